@@ -1,0 +1,24 @@
+package dev.keel.protocol.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One broker's picture of the cluster: the agreed map, and the hints that gossip adds to it. */
+public record ClusterView(
+    ClusterMap map, Map<DiskId, Presence> presence, List<LeaderHint> leaders) {
+  public Optional<Address> addressOf(DiskId disk) {
+    Presence seen = presence.get(disk);
+    return seen != null ? Optional.of(seen.address()) : map.broker(disk).map(Broker::address);
+  }
+
+  public boolean isUp(DiskId disk) {
+    Presence seen = presence.get(disk);
+    return seen != null && seen.up();
+  }
+
+  /** The operator's name for the broker that has this disk. */
+  public BrokerId nameOf(DiskId disk) {
+    return map.broker(disk).map(Broker::id).orElseGet(() -> new BrokerId(disk.toString()));
+  }
+}

@@ -1,0 +1,14 @@
+package dev.keel.protocol.cluster;
+
+import java.util.HexFormat;
+
+/**
+ * The identity of one data directory, drawn at random when it is first used. Votes and copies
+ * belong to a disk, so a broker that comes back empty is a stranger and answers for nothing.
+ */
+public record DiskId(long value) {
+  @Override
+  public String toString() {
+    return HexFormat.of().toHexDigits(value);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.keel.protocol.result;
+
+import java.util.function.Consumer;
+
+/**
+ * Takes the result of an operation, once, on the loop that began it. Protocol logic uses this and
+ * not futures, because a future would swallow the exception of a broken invariant.
+ */
+@FunctionalInterface
+public interface Callback<T> {
+  void complete(Result<T> result);
+
+  static <T> Callback<T> of(Consumer<T> onValue, Consumer<Failure> onFailure) {
+    return result -> {
+      switch (result) {
+        case Result.Ok<T>(var value) -> onValue.accept(value);
+        case Result.Failed<T>(var failure) -> onFailure.accept(failure);
+      }
+    };
+  }
+
+  /** For work that is tried again by other means if it fails. */
+  static <T> Callback<T> ignore() {
+    return result -> {};
+  }
+
+  default void ok(T value) {
+    complete(Result.ok(value));
+  }
+
+  default void fail(Failure failure) {
+    complete(Result.failed(failure));
+  }
+
+  default void refuse(ErrorCode code, String message) {
+    fail(Failure.refused(code, message));
+  }
+
+  /** A callback for an earlier step: its value goes to {@code next}, and its failure comes here. */
+  default <U> Callback<U> after(Consumer<U> next) {
+    return of(next, this::fail);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.keel.protocol.result;
+
+import dev.keel.protocol.cluster.LeaderHint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why an operation failed, and whether it may have taken effect all the same.
+ *
+ * @param message one plain sentence for a person
+ * @param redirect where to try next, with {@link ErrorCode#NOT_LEADER}
+ */
+public record Failure(
+    ErrorCode code, Outcome outcome, String message, @Nullable LeaderHint redirect) {
+  public static Failure refused(ErrorCode code, String message) {
+    return new Failure(code, Outcome.REFUSED, message, null);
+  }
+
+  public static Failure unknown(ErrorCode code, String message) {
+    return new Failure(code, Outcome.UNKNOWN, message, null);
+  }
+
+  public static Failure notLeader(@Nullable LeaderHint redirect) {
+    return new Failure(
+        ErrorCode.NOT_LEADER, Outcome.REFUSED, "This broker does not lead that vnode.", redirect);
+  }
+
+  public boolean isRefusal() {
+    return outcome == Outcome.REFUSED;
+  }
+
+  /** Whether the same request may succeed later, or at another broker. */
+  public boolean isTransient() {
+    return switch (code) {
+      case UNAVAILABLE, OVERLOADED, NOT_LEADER, MOVED, OUT_OF_ORDER -> true;
+      default -> false;
+    };
+  }
+
+  public Failure withOutcome(Outcome other) {
+    return new Failure(code, other, message, redirect);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.keel.runtime;
+
+import dev.keel.protocol.Bytes;
+
+/** One end of a stream of frames. It is used only on the loop that owns it. */
+public interface Connection {
+  /** Hears from a connection, on its loop, and never from inside a call to it. */
+  interface Handler {
+    /** The frame's bytes are the handler's to keep. */
+    void onFrame(Bytes frame);
+
+    /** The other end closed or could not be reached. Nothing follows. */
+    void onClosed();
+  }
+
+  /** Queues a frame. All of a turn's frames leave together. Does nothing once closed. */
+  void send(Bytes frame);
+
+  /** How many bytes are queued and not yet taken by the network. */
+  long backlogBytes();
+
+  /** Closes, after handing the network what it will take at once. The handler hears no more. */
+  void close();
+}

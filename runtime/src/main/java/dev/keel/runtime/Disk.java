@@ -1,0 +1,51 @@
+package dev.keel.runtime;
+
+import dev.keel.protocol.Bytes;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One directory of files. Every call blocks, and throws {@link java.io.UncheckedIOException} if it
+ * fails. A power cut may undo any write that was not flushed, wholly or in part, and any creation,
+ * renaming or deletion since the last {@link #flushDirectory}.
+ */
+public interface Disk {
+  /** The names of the files, sorted. */
+  List<String> list();
+
+  /** Opens a file, making an empty one if there is none. */
+  DiskFile open(String name);
+
+  /** Renames in one step, replacing any file named {@code to}. */
+  void rename(String from, String to);
+
+  /** Deletes a file, if it exists. Those who have it open can still read it. */
+  void delete(String name);
+
+  void flushDirectory();
+
+  /** The whole of a small file. */
+  default Optional<Bytes> readAll(String name) {
+    if (!list().contains(name)) {
+      return Optional.empty();
+    }
+    try (DiskFile file = open(name)) {
+      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      file.read(0, contents);
+      return Optional.of(Bytes.wrap(contents.array()));
+    }
+  }
+
+  /** Durably replaces a small file. A power cut leaves either the old contents or the new. */
+  default void replace(String name, Bytes contents) {
+    String draft = name + ".new";
+    try (DiskFile file = open(draft)) {
+      file.truncate(0);
+      file.write(0, contents.buffer());
+      file.flush();
+    }
+    rename(draft, name);
+    flushDirectory();
+  }
+}

@@ -1,0 +1,22 @@
+package dev.keel.runtime;
+
+import java.nio.ByteBuffer;
+
+/** An open file of a {@link Disk}. Several loops may use it at once. */
+public interface DiskFile extends AutoCloseable {
+  long size();
+
+  /** Fills {@code into} from {@code offset}, stopping short only at the end of the file. */
+  void read(long offset, ByteBuffer into);
+
+  /** Writes all that remains of {@code from}. */
+  void write(long offset, ByteBuffer from);
+
+  void truncate(long size);
+
+  /** Returns once everything written so far, and the file's size, would survive a power cut. */
+  void flush();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,38 @@
+package dev.keel.runtime;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * A single thread of control. Each piece of state belongs to one loop, and other loops reach it
+ * only through {@link #execute}. Every other method must be called on the loop itself.
+ */
+public interface Loop {
+  /** Runs {@code task} later, in the order of submission. Any thread may call this. */
+  void execute(Runnable task);
+
+  /**
+   * Runs {@code task} once the input and tasks that are ready now have been handled, and before the
+   * loop waits for more. This is how work is batched without adding delay. A task may itself defer
+   * another, which also runs before the loop waits.
+   */
+  void defer(Runnable task);
+
+  Timer schedule(Duration delay, Runnable task);
+
+  /**
+   * Runs {@code task} for ever, with a gap of {@code period} between runs. Missed runs are not made
+   * up, so counting them measures only the time for which this loop was awake.
+   */
+  default Timer every(Duration period, Runnable task) {
+    return new Repeating(this, period, task);
+  }
+
+  /** A clock for deciding when to act. No answer's rightness may rest on it. */
+  long nanoTime();
+
+  /** The time of day, for stamping records. */
+  long wallMillis();
+
+  RandomGenerator random();
+}

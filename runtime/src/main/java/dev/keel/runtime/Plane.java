@@ -1,0 +1,7 @@
+package dev.keel.runtime;
+
+/** Which of a broker's loops serves a connection. Control traffic never queues behind records. */
+public enum Plane {
+  CONTROL,
+  DATA
+}

@@ -1,0 +1,57 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.Tally;
+import java.util.List;
+
+/**
+ * The data plane's side of the disk: this broker's copies of segments, and their fences. It is used
+ * only on the data loop. A change shows at once, and is durable, along with every earlier one, when
+ * a later {@link #afterFlush} fires.
+ */
+public interface SegmentStore {
+  /** Adds a batch, which must begin at {@link #end} unless it is the copy's first. */
+  void append(SegmentId segment, Batch batch);
+
+  /** The position after the copy's last record, or 0 if it has none. */
+  long end(SegmentId segment);
+
+  /** A snapshot of what the copy holds, answered from memory. */
+  Tally tally(SegmentId segment);
+
+  /**
+   * Marks a segment as fenced for good, even if there is no copy of it here. The mark does not stop
+   * {@link #append}: it is the caller who refuses the writer, and lets a sealer through.
+   */
+  void fence(SegmentId segment);
+
+  boolean isFenced(SegmentId segment);
+
+  /**
+   * Fences a segment whose end is agreed, and drops the producers from its tally to save memory.
+   */
+  void settle(SegmentId segment);
+
+  /** Fences a segment and deletes its copy. The space comes back in the background. */
+  void delete(SegmentId segment);
+
+  /** Does as {@link #delete} to every segment of a topic with a lower number, at a fixed cost. */
+  void deleteBelow(SegmentId lowestKept);
+
+  /** Runs {@code task} once all changes made so far are flushed. Tasks keep their order. */
+  void afterFlush(Runnable task);
+
+  /**
+   * Reads consecutive whole batches, flushed or not, beginning with the one that holds {@code from}
+   * and ending before the first that begins at or after {@code until}. It may stop early, near
+   * {@code maxBytes} or wherever is convenient, but gives at least one. Recent batches come from
+   * memory, before this returns; others come later, on the data loop. It fails with {@code MOVED}
+   * if the copy does not hold {@code from}, or is damaged there.
+   */
+  void read(SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done);
+
+  /** Finds the position of the first batch stamped at or after a time, or else {@link #end}. */
+  void seek(SegmentId segment, long timestampMillis, Callback<Long> done);
+}
