@@ -1,0 +1,64 @@
+package dev.keel.protocol.codec;
+
+import dev.keel.protocol.Bytes;
+
+/**
+ * The encoding of a record, or of a sealed interface of records. Any thread may use it.
+ *
+ * <p>A component may be a boolean, int, long, String, enum, {@link Bytes}, {@code long[]}, List,
+ * Map, SequencedMap, record or sealed interface, and may be {@code @Nullable}. A record whose only
+ * component is named {@code value} is, as a component or element, written as that value.
+ *
+ * <p>Components are numbered by position, constants by ordinal, and the variants of a sealed
+ * interface by a hash of their simple names. So a component or a constant may be added at the end,
+ * and a variant anywhere, but none may be removed, and no variant renamed. An old reader skips a
+ * new component. A new reader takes a missing one as null if it may be, and otherwise as zero,
+ * false or empty; a missing record has no such default, so add one as {@code @Nullable}.
+ */
+public final class Codec<T> {
+  private static final ClassValue<Codec<?>> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+          return new Codec<>(type);
+        }
+      };
+
+  private final Class<T> type;
+  private final MessageShape shape;
+
+  private Codec(Class<T> type) {
+    this.type = type;
+    this.shape = Shapes.message(type);
+  }
+
+  @SuppressWarnings("unchecked") // Each codec is cached under its own type.
+  public static <T> Codec<T> of(Class<T> type) {
+    return (Codec<T>) CODECS.get(type);
+  }
+
+  public Bytes encode(T value) {
+    Ruler ruler = new Ruler();
+    shape.writeFields(ruler, value);
+    Pen pen = ruler.pen();
+    shape.writeFields(pen, value);
+    return pen.written();
+  }
+
+  /**
+   * Any {@link Bytes} in the result are slices of {@code bytes}, and so keep all of it in memory.
+   *
+   * @throws MalformedException whatever is wrong with the bytes
+   */
+  public T decode(Bytes bytes) {
+    return type.cast(shape.readFields(new Input(bytes)));
+  }
+
+  /**
+   * The layout of this type and of all that it contains. Records are examined when first used, so
+   * this is also how to learn early that a component's type has no encoding.
+   */
+  public String schema() {
+    return Schema.of(shape);
+  }
+}

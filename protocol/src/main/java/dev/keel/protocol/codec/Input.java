@@ -1,0 +1,122 @@
+package dev.keel.protocol.codec;
+
+import dev.keel.protocol.Bytes;
+
+/** Reads fields from bytes that nobody vouches for. No length is believed until it is checked. */
+final class Input {
+  private final byte[] array;
+  private int position;
+  private int limit;
+  private int depth;
+  private int type;
+
+  Input(Bytes bytes) {
+    this.array = bytes.array();
+    this.position = bytes.offset();
+    this.limit = bytes.offset() + bytes.length();
+  }
+
+  boolean hasMore() {
+    return position < limit;
+  }
+
+  /** Moves to the next field, whose value must then be read or skipped, and gives its number. */
+  int nextField() {
+    long tag = varint();
+    int field = (int) (tag >>> Wire.TYPE_BITS);
+    if (tag >>> Integer.SIZE != 0 || field == 0) {
+      throw new MalformedException("A field has an impossible number.");
+    }
+    type = (int) tag & ((1 << Wire.TYPE_BITS) - 1);
+    return field;
+  }
+
+  long number() {
+    expect(Wire.VARINT);
+    return varint();
+  }
+
+  Bytes bytes() {
+    int length = length();
+    position += length;
+    return Bytes.wrap(array, position - length, length);
+  }
+
+  /** Confines reading to the inside of this field, until the result is passed to {@link #leave}. */
+  int enter() {
+    if (++depth > Wire.MAX_DEPTH) {
+      throw new MalformedException("Messages are nested too deeply.");
+    }
+    int length = length();
+    int outer = limit;
+    limit = position + length;
+    return outer;
+  }
+
+  void leave(int outer) {
+    if (hasMore()) {
+      throw cutShort();
+    }
+    depth--;
+    limit = outer;
+  }
+
+  void skip() {
+    int length =
+        switch (type) {
+          case Wire.FIXED64 -> available(Long.BYTES);
+          case Wire.FIXED32 -> available(Integer.BYTES);
+          case Wire.VARINT -> {
+            varint();
+            yield 0;
+          }
+          default -> length();
+        };
+    position += length;
+  }
+
+  long varint() {
+    long number = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      if (!hasMore()) {
+        throw cutShort();
+      }
+      byte next = array[position++];
+      number |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return number;
+      }
+    }
+    throw new MalformedException("A number is too long.");
+  }
+
+  int varintsLeft() {
+    int count = 0;
+    for (int i = position; i < limit; i++) {
+      count += array[i] >= 0 ? 1 : 0;
+    }
+    return count;
+  }
+
+  private int length() {
+    expect(Wire.DELIMITED);
+    return available(varint());
+  }
+
+  private int available(long length) {
+    if (length < 0 || length > limit - position) {
+      throw cutShort();
+    }
+    return (int) length;
+  }
+
+  private void expect(int expected) {
+    if (type != expected) {
+      throw new MalformedException("A field is of the wrong type.");
+    }
+  }
+
+  private static MalformedException cutShort() {
+    return new MalformedException("A field is cut short.");
+  }
+}

@@ -1,0 +1,26 @@
+package dev.keel.protocol.codec;
+
+/** A named type that is made of fields, and so can stand alone as well as inside another. */
+interface MessageShape extends Shape {
+  void writeFields(Output out, Object value);
+
+  Object readFields(Input in);
+
+  /** The lines that this type adds to a schema. */
+  String define(Schema schema);
+
+  @Override
+  default void write(Output out, int field, Object value) {
+    int message = out.begin(field);
+    writeFields(out, value);
+    out.end(message);
+  }
+
+  @Override
+  default Object read(Input in) {
+    int outer = in.enter();
+    Object value = readFields(in);
+    in.leave(outer);
+    return value;
+  }
+}

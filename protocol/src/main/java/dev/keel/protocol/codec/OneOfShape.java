@@ -1,0 +1,82 @@
+package dev.keel.protocol.codec;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A sealed interface, as a message with one field, whose number says which record it holds. */
+final class OneOfShape implements MessageShape {
+  // Above the numbers that Protocol Buffers reserves, and low enough for a tag of four bytes.
+  private static final int FIRST_FIELD = 20_000;
+  private static final int FIELDS = (1 << 25) - FIRST_FIELD;
+
+  private record Variant(Class<?> type, int field, MessageShape shape) {}
+
+  private final String name;
+  private final Map<Class<?>, Variant> byType = new HashMap<>();
+  private final Map<Integer, Variant> byField = new HashMap<>();
+
+  OneOfShape(Class<?> type) {
+    this.name = type.getSimpleName();
+    addLeavesOf(type);
+  }
+
+  private void addLeavesOf(Class<?> type) {
+    if (type.isSealed() && type.isInterface()) {
+      for (Class<?> permitted : type.getPermittedSubclasses()) {
+        addLeavesOf(permitted);
+      }
+    } else if (!byType.containsKey(type)) {
+      // The language fixes String.hashCode, so the number is the same in every release.
+      int field = FIRST_FIELD + Math.floorMod(type.getSimpleName().hashCode(), FIELDS);
+      Variant variant = new Variant(type, field, Shapes.message(type));
+      byType.put(type, variant);
+      Variant rival = byField.put(field, variant);
+      if (rival != null) {
+        throw new IllegalArgumentException(
+            "%s and %s have the same number in %s: rename the newer."
+                .formatted(rival.type().getName(), type.getName(), name));
+      }
+    }
+  }
+
+  @Override
+  public void writeFields(Output out, Object value) {
+    Variant variant = requireNonNull(byType.get(value.getClass()));
+    variant.shape().write(out, variant.field(), value);
+  }
+
+  @Override
+  public Object readFields(Input in) {
+    Object value = null;
+    while (in.hasMore()) {
+      Variant variant = byField.get(in.nextField());
+      if (variant != null) {
+        value = variant.shape().read(in);
+      } else {
+        in.skip();
+      }
+    }
+    if (value == null) {
+      throw new MalformedException("This is no known kind of " + name + ".");
+    }
+    return value;
+  }
+
+  @Override
+  public String describe(Schema schema) {
+    schema.mention(this);
+    return name;
+  }
+
+  @Override
+  public String define(Schema schema) {
+    StringBuilder text = new StringBuilder("oneof " + name + "\n");
+    for (Variant variant : new TreeMap<>(byField).values()) {
+      text.append("  " + variant.field() + " " + variant.shape().describe(schema) + "\n");
+    }
+    return text.toString();
+  }
+}

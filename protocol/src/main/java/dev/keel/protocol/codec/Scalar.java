@@ -1,0 +1,91 @@
+package dev.keel.protocol.codec;
+
+import dev.keel.protocol.Bytes;
+import java.util.Locale;
+
+/** The types that hold no others. Numbers are zigzag varints, so that -1 takes one byte. */
+enum Scalar implements Shape {
+  BOOL,
+  SINT32,
+  SINT64,
+  STRING,
+  BYTES,
+  PACKED_SINT64;
+
+  private static final long[] NO_LONGS = {};
+
+  @Override
+  public void write(Output out, int field, Object value) {
+    switch (this) {
+      case BOOL -> out.number(field, (boolean) value ? 1 : 0);
+      case SINT32 -> out.number(field, Wire.zigzag((int) value));
+      case SINT64 -> out.number(field, Wire.zigzag((long) value));
+      case STRING -> out.bytes(field, Bytes.utf8((String) value));
+      case BYTES -> out.bytes(field, (Bytes) value);
+      case PACKED_SINT64 -> writeLongs(out, field, (long[]) value);
+    }
+  }
+
+  @Override
+  public Object read(Input in) {
+    return switch (this) {
+      case BOOL -> in.number() != 0;
+      case SINT32 -> narrow(Wire.unzigzag(in.number()));
+      case SINT64 -> Wire.unzigzag(in.number());
+      case STRING -> text(in.bytes());
+      case BYTES -> in.bytes();
+      case PACKED_SINT64 -> readLongs(in);
+    };
+  }
+
+  @Override
+  public Object zero() {
+    return switch (this) {
+      case BOOL -> false;
+      case SINT32 -> 0;
+      case SINT64 -> 0L;
+      case STRING -> "";
+      case BYTES -> Bytes.EMPTY;
+      case PACKED_SINT64 -> NO_LONGS;
+    };
+  }
+
+  @Override
+  public String describe(Schema schema) {
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  private static int narrow(long number) {
+    if (number != (int) number) {
+      throw new MalformedException("A number does not fit in 32 bits.");
+    }
+    return (int) number;
+  }
+
+  private static String text(Bytes bytes) {
+    String text = bytes.toUtf8();
+    // Decoding turns a bad sequence into U+FFFD, which good text may also hold.
+    if (text.indexOf(0xFFFD) >= 0 && !Bytes.utf8(text).equals(bytes)) {
+      throw new MalformedException("A string is not UTF-8.");
+    }
+    return text;
+  }
+
+  private static void writeLongs(Output out, int field, long[] numbers) {
+    int run = out.begin(field);
+    for (long number : numbers) {
+      out.varint(Wire.zigzag(number));
+    }
+    out.end(run);
+  }
+
+  private static long[] readLongs(Input in) {
+    int outer = in.enter();
+    long[] numbers = new long[in.varintsLeft()];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = Wire.unzigzag(in.varint());
+    }
+    in.leave(outer);
+    return numbers;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.keel.protocol.codec;
+
+import dev.keel.protocol.Bytes;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/** Derives the shape of a Java type. */
+final class Shapes {
+  private static final Map<Class<?>, Shape> SCALARS =
+      Map.of(
+          boolean.class, Scalar.BOOL,
+          Boolean.class, Scalar.BOOL,
+          int.class, Scalar.SINT32,
+          Integer.class, Scalar.SINT32,
+          long.class, Scalar.SINT64,
+          Long.class, Scalar.SINT64,
+          String.class, Scalar.STRING,
+          Bytes.class, Scalar.BYTES,
+          long[].class, Scalar.PACKED_SINT64);
+
+  private static final ClassValue<MessageShape> MESSAGES =
+      new ClassValue<>() {
+        @Override
+        protected MessageShape computeValue(Class<?> type) {
+          if (type.isRecord()) {
+            return new RecordShape(type);
+          }
+          if (type.isSealed() && type.isInterface()) {
+            return new OneOfShape(type);
+          }
+          throw unsupported(type);
+        }
+      };
+
+  private Shapes() {}
+
+  static MessageShape message(Class<?> type) {
+    return MESSAGES.get(type);
+  }
+
+  static Shape of(Type type) {
+    return switch (type) {
+      case Class<?> plain -> ofPlain(plain);
+      case ParameterizedType generic -> ofGeneric(generic);
+      case TypeVariable<?> variable -> of(variable.getBounds()[0]);
+      default -> throw unsupported(type);
+    };
+  }
+
+  private static Shape ofPlain(Class<?> type) {
+    Shape scalar = SCALARS.get(type);
+    if (scalar != null) {
+      return scalar;
+    }
+    if (type.isEnum()) {
+      return new EnumShape(List.of(type.getEnumConstants()));
+    }
+    if (type.isRecord() && isWrapper(type.getRecordComponents())) {
+      return new InlineShape(Constructor.of(type), Component.allOf(type).getFirst());
+    }
+    return message(type);
+  }
+
+  private static boolean isWrapper(RecordComponent[] components) {
+    return components.length == 1
+        && components[0].getName().equals("value")
+        && !Component.isNullable(components[0]);
+  }
+
+  private static Shape ofGeneric(ParameterizedType type) {
+    Class<?> raw = (Class<?>) type.getRawType();
+    Type[] arguments = type.getActualTypeArguments();
+    if (raw == List.class) {
+      return new ListShape(of(arguments[0]));
+    }
+    if (raw == Map.class || raw == SequencedMap.class) {
+      return new MapShape(of(arguments[0]), of(arguments[1]));
+    }
+    return ofPlain(raw);
+  }
+
+  private static IllegalArgumentException unsupported(Type type) {
+    return new IllegalArgumentException(type.getTypeName() + " has no encoding.");
+  }
+}
