@@ -1,0 +1,14 @@
+package dev.keel.simulator;
+
+import java.util.random.RandomGenerator;
+
+/** How long something takes: any time from the least to the most. */
+record Latency(long leastNanos, long mostNanos) {
+  static Latency micros(long least, long most) {
+    return new Latency(least * 1_000, most * 1_000);
+  }
+
+  long drawNanos(RandomGenerator random) {
+    return random.nextLong(leastNanos, mostNanos + 1);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.keel.simulator;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.Host;
+import org.jspecify.annotations.Nullable;
+
+/** A computer with a disk, which runs one process at a time, and the faults that can befall it. */
+public final class Machine {
+  private final String name;
+  private final Timeline timeline;
+  private final NetworkCard card;
+  private final SimulatedDisk disk;
+  private @Nullable SimulatedHost process;
+
+  Machine(String name, Timeline timeline, Fabric fabric) {
+    this.name = name;
+    this.timeline = timeline;
+    this.card = fabric.attach(name);
+    this.disk = new SimulatedDisk(timeline);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Calls made outside any loop take no time. All of a loop's calls block that loop. */
+  public Disk disk() {
+    return disk;
+  }
+
+  /** Starts a new process, turning the power on first if it was cut. */
+  public Host start() {
+    check(process == null, "a machine runs one process at a time");
+    card.powerOn();
+    process = new SimulatedHost(name, timeline, card);
+    return process;
+  }
+
+  /** Whether it has a process, paused or not. */
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  public boolean isPaused() {
+    return process != null && process.isPaused();
+  }
+
+  /**
+   * Ends the process as {@code kill -9} does. Peers see its connections close. What it wrote and
+   * did not flush can still be read, and can still be lost to a later power cut.
+   */
+  public void kill() {
+    endProcess();
+    card.closeAll();
+  }
+
+  /**
+   * Ends the process, and loses or tears whatever was not flushed. Peers hear nothing. Once the
+   * machine has started again, it answers a frame on an old connection by closing it.
+   */
+  public void cutPower() {
+    endProcess();
+    card.powerOff();
+    disk.losePower();
+  }
+
+  /** Kills the process, if there is one, and empties the disk. */
+  public void wipe() {
+    kill();
+    disk.wipe();
+  }
+
+  /** Stops the process as SIGSTOP does. Connections are still accepted, and input queues up. */
+  public void pause() {
+    if (process != null) {
+      process.pause();
+    }
+  }
+
+  /** Wakes a paused process. Every timer that came due meanwhile fires at once. */
+  public void resume() {
+    if (process != null) {
+      process.resume();
+    }
+  }
+
+  public int pendingTimers() {
+    return process == null ? 0 : process.pendingTimers();
+  }
+
+  public int openFiles() {
+    return disk.openFiles();
+  }
+
+  public int openConnections() {
+    return card.openConnections();
+  }
+
+  /** How many frames all of this machine's processes have sent. */
+  public long framesSent() {
+    return card.framesSent();
+  }
+
+  /** How many bytes those frames held. */
+  public long bytesSent() {
+    return card.bytesSent();
+  }
+
+  NetworkCard card() {
+    return card;
+  }
+
+  private void endProcess() {
+    if (process != null) {
+      process.die();
+      process = null;
+    }
+    disk.abandon();
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

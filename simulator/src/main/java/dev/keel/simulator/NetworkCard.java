@@ -1,0 +1,128 @@
+package dev.keel.simulator;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One machine's place on the network: its ports, its connections, and its paths to the others. */
+final class NetworkCard implements Network {
+  private static final Latency USUAL_LATENCY = Latency.micros(30, 300);
+
+  private final Timeline timeline;
+  private final Fabric fabric;
+  private final Map<Integer, Map<Plane, Acceptor>> ports = new HashMap<>();
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private final Set<NetworkCard> cutFrom = new LinkedHashSet<>();
+  private final Map<NetworkCard, Latency> latencies = new LinkedHashMap<>();
+  private boolean powered = true;
+  private long framesSent;
+  private long bytesSent;
+
+  NetworkCard(Timeline timeline, Fabric fabric) {
+    this.timeline = timeline;
+    this.fabric = fabric;
+  }
+
+  @Override
+  public void listen(Address address, Map<Plane, Acceptor> acceptors) {
+    if (ports.putIfAbsent(address.port(), acceptors) != null) {
+      throw new UncheckedIOException(
+          "Cannot listen at " + address + ": the port is in use.", new BindException());
+    }
+  }
+
+  @Override
+  public Connection connect(Loop loop, Address address, Plane plane, Connection.Handler handler) {
+    var near = new SimulatedConnection(timeline, fabric, this, fabric.find(address.host()));
+    near.dial((SimulatedLoop) loop, handler, new Packet.Open(address.port(), plane));
+    return near;
+  }
+
+  @Nullable Acceptor acceptorFor(Packet.Open open) {
+    return ports.getOrDefault(open.port(), Map.of()).get(open.plane());
+  }
+
+  void add(SimulatedConnection connection) {
+    connections.add(connection);
+  }
+
+  void remove(SimulatedConnection connection) {
+    connections.remove(connection);
+  }
+
+  void closeAll() {
+    ports.clear();
+    List.copyOf(connections).forEach(SimulatedConnection::hangUp);
+  }
+
+  void powerOff() {
+    powered = false;
+    ports.clear();
+    List.copyOf(connections).forEach(SimulatedConnection::vanish);
+  }
+
+  void powerOn() {
+    if (!powered) {
+      powered = true;
+      fabric.retryStalled();
+    }
+  }
+
+  void breakConnectionsTo(NetworkCard other) {
+    connections.stream()
+        .filter(connection -> connection.leadsTo(other))
+        .toList()
+        .forEach(SimulatedConnection::reset);
+  }
+
+  void cutFrom(NetworkCard other) {
+    if (other != this) {
+      cutFrom.add(other);
+    }
+  }
+
+  void heal() {
+    cutFrom.clear();
+  }
+
+  boolean reaches(NetworkCard other) {
+    return other.powered && !cutFrom.contains(other);
+  }
+
+  void setLatency(NetworkCard other, Latency latency) {
+    latencies.put(other, latency);
+  }
+
+  Latency latencyTo(NetworkCard other) {
+    return latencies.getOrDefault(other, USUAL_LATENCY);
+  }
+
+  void countSent(Bytes frame) {
+    framesSent++;
+    bytesSent += frame.length();
+  }
+
+  long framesSent() {
+    return framesSent;
+  }
+
+  long bytesSent() {
+    return bytesSent;
+  }
+
+  int openConnections() {
+    return connections.size();
+  }
+}

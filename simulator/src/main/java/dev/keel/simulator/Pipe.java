@@ -1,0 +1,84 @@
+package dev.keel.simulator;
+
+import dev.keel.protocol.Bytes;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** One direction of a connection. Packets keep their order, and wait while the path is cut. */
+final class Pipe {
+  /** How much the network takes from a sender before the receiver has read any. */
+  private static final long BUFFER_BYTES = 256 << 10;
+
+  private record InFlight(Packet packet, long arrivalNanos) {}
+
+  private final Timeline timeline;
+  private final Fabric fabric;
+  private final NetworkCard from;
+  private final NetworkCard to;
+  private final Consumer<Packet> receiver;
+  private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(2);
+  private long unreadBytes;
+
+  Pipe(
+      Timeline timeline,
+      Fabric fabric,
+      NetworkCard from,
+      NetworkCard to,
+      Consumer<Packet> receiver) {
+    this.timeline = timeline;
+    this.fabric = fabric;
+    this.from = from;
+    this.to = to;
+    this.receiver = receiver;
+  }
+
+  void send(Packet packet) {
+    if (packet instanceof Packet.Frame(var bytes)) {
+      from.countSent(bytes);
+      unreadBytes += bytes.length();
+    }
+    long arrivalNanos = drawArrivalNanos();
+    inFlight.add(new InFlight(packet, arrivalNanos));
+    timeline.at(arrivalNanos, this::deliver);
+  }
+
+  void retry() {
+    timeline.at(drawArrivalNanos(), this::deliver);
+  }
+
+  void markRead(Bytes frame) {
+    unreadBytes -= frame.length();
+  }
+
+  long backlogBytes() {
+    return Math.max(0, unreadBytes - BUFFER_BYTES);
+  }
+
+  /** Loses the frames that the network has not taken whole. */
+  void dropBacklog() {
+    while (backlogBytes() > 0
+        && !inFlight.isEmpty()
+        && inFlight.getLast().packet() instanceof Packet.Frame(var bytes)) {
+      inFlight.removeLast();
+      unreadBytes -= bytes.length();
+    }
+  }
+
+  void dropAll() {
+    inFlight.clear();
+  }
+
+  private long drawArrivalNanos() {
+    return timeline.nowNanos() + from.latencyTo(to).drawNanos(timeline.random());
+  }
+
+  private void deliver() {
+    while (!inFlight.isEmpty() && inFlight.getFirst().arrivalNanos() <= timeline.nowNanos()) {
+      if (!from.reaches(to)) {
+        fabric.stall(this);
+        return;
+      }
+      receiver.accept(inFlight.remove().packet());
+    }
+  }
+}

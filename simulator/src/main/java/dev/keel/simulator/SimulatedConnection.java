@@ -1,0 +1,178 @@
+package dev.keel.simulator;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Network;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection. It has two halves: what the machine does as packets arrive, even while
+ * the process is paused, and what the handler then hears on its loop.
+ */
+final class SimulatedConnection implements Connection {
+  private final Timeline timeline;
+  private final NetworkCard card;
+  private final SimulatedConnection peer;
+  private final Pipe out;
+
+  /** The owner, for as long as the machine knows of this connection. */
+  private @Nullable SimulatedLoop loop;
+
+  /** Who listens, until the owner has closed or heard of a close. */
+  private @Nullable Handler handler;
+
+  private boolean closedByOwner;
+  private boolean closeSent;
+
+  /** Makes both ends. The far one comes to life when an {@link Packet.Open} reaches it. */
+  SimulatedConnection(Timeline timeline, Fabric fabric, NetworkCard card, NetworkCard far) {
+    this.timeline = timeline;
+    this.card = card;
+    this.peer = new SimulatedConnection(timeline, fabric, far, this);
+    this.out = new Pipe(timeline, fabric, card, far, peer::receive);
+  }
+
+  private SimulatedConnection(
+      Timeline timeline, Fabric fabric, NetworkCard card, SimulatedConnection peer) {
+    this.timeline = timeline;
+    this.card = card;
+    this.peer = peer;
+    this.out = new Pipe(timeline, fabric, card, peer.card, peer::receive);
+  }
+
+  void dial(SimulatedLoop owner, Handler listener, Packet.Open open) {
+    owner.checkCaller();
+    if (owner.isAlive()) {
+      attach(owner);
+      handler = listener;
+      transmit(open);
+    }
+  }
+
+  @Override
+  public void send(Bytes frame) {
+    if (loop != null) {
+      loop.checkCaller();
+      transmit(new Packet.Frame(frame));
+    }
+  }
+
+  @Override
+  public long backlogBytes() {
+    return out.backlogBytes();
+  }
+
+  @Override
+  public void close() {
+    handler = null;
+    closedByOwner = true;
+    if (loop != null) {
+      loop.checkCaller();
+      timeline.inCallersTime(this::hangUp);
+    }
+  }
+
+  boolean leadsTo(NetworkCard other) {
+    return peer.card == other;
+  }
+
+  /** Closes this end, and lets the other know. */
+  void hangUp() {
+    detach();
+    if (!closeSent) {
+      closeSent = true;
+      out.dropBacklog();
+      out.send(new Packet.Close());
+    }
+  }
+
+  /** Forgets this end, and tells nobody. */
+  void vanish() {
+    detach();
+    out.dropAll();
+  }
+
+  /** Breaks the connection under both ends. */
+  void reset() {
+    out.dropAll();
+    peer.out.dropAll();
+    lose();
+    peer.lose();
+  }
+
+  private void transmit(Packet packet) {
+    timeline.inCallersTime(
+        () -> {
+          if (loop != null) {
+            out.send(packet);
+          }
+        });
+  }
+
+  private void receive(Packet packet) {
+    switch (packet) {
+      case Packet.Open open -> accept(card.acceptorFor(open));
+      case Packet.Frame(var frame) -> receive(frame);
+      case Packet.Close() -> lose();
+    }
+  }
+
+  private void accept(Network.@Nullable Acceptor acceptor) {
+    if (acceptor == null) {
+      hangUp();
+      return;
+    }
+    var owner = (SimulatedLoop) acceptor.loop();
+    attach(owner);
+    owner.enqueue(
+        () -> {
+          Handler accepted = acceptor.accept().apply(this);
+          handler = closedByOwner ? null : accepted;
+        });
+  }
+
+  private void receive(Bytes frame) {
+    if (loop == null || frame.length() > Network.MAX_FRAME_BYTES) {
+      lose();
+      hangUp();
+      return;
+    }
+    var checksum = new CRC32C();
+    checksum.update(frame.array(), frame.offset(), frame.length());
+    timeline.trace(checksum.getValue());
+    loop.enqueue(() -> hear(frame));
+  }
+
+  private void hear(Bytes frame) {
+    peer.out.markRead(frame);
+    if (handler != null) {
+      handler.onFrame(frame);
+    }
+  }
+
+  private void lose() {
+    if (loop != null) {
+      loop.enqueue(this::hearClose);
+      detach();
+    }
+  }
+
+  private void hearClose() {
+    Handler last = handler;
+    handler = null;
+    if (last != null) {
+      last.onClosed();
+    }
+  }
+
+  private void attach(SimulatedLoop owner) {
+    loop = owner;
+    card.add(this);
+  }
+
+  private void detach() {
+    loop = null;
+    card.remove(this);
+  }
+}

@@ -1,0 +1,179 @@
+package dev.keel.simulator;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** A directory: the names that would survive a power cut, and the edits made to them since. */
+final class SimulatedDisk implements Disk {
+  private interface Edit {
+    void applyTo(SortedMap<String, Inode> names);
+  }
+
+  private final RandomGenerator random;
+  private final Device device;
+  private final Set<OpenFile> open = new LinkedHashSet<>();
+  private SortedMap<String, Inode> flushed = new TreeMap<>();
+  private List<Edit> edits = new ArrayList<>();
+  private SortedMap<String, Inode> current = new TreeMap<>();
+
+  SimulatedDisk(Timeline timeline) {
+    this.random = timeline.random();
+    this.device = new Device(timeline);
+  }
+
+  @Override
+  public List<String> list() {
+    device.read();
+    return List.copyOf(current.keySet());
+  }
+
+  @Override
+  public DiskFile open(String name) {
+    device.read();
+    var file = new OpenFile(current.containsKey(name) ? current.get(name) : create(name));
+    open.add(file);
+    return file;
+  }
+
+  private Inode create(String name) {
+    var inode = new Inode(device);
+    edit(names -> names.putIfAbsent(name, inode));
+    return inode;
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    Inode inode = current.get(from);
+    if (inode == null) {
+      throw new UncheckedIOException(new NoSuchFileException(from));
+    }
+    edit(
+        names -> {
+          names.values().remove(inode);
+          names.put(to, inode);
+        });
+  }
+
+  @Override
+  public void delete(String name) {
+    Inode inode = current.get(name);
+    edit(names -> names.remove(name, inode));
+  }
+
+  @Override
+  public void flushDirectory() {
+    SortedMap<String, Inode> oldFlushed = flushed;
+    List<Edit> oldEdits = edits;
+    settle();
+    device.flush(
+        () -> {
+          flushed = oldFlushed;
+          edits = oldEdits;
+        });
+  }
+
+  int openFiles() {
+    return open.size();
+  }
+
+  /** The process has died: its files are closed, and calls that it had not reached never happen. */
+  void abandon() {
+    open.clear();
+    device.rewind();
+    replay(() -> false);
+  }
+
+  void losePower() {
+    replay(drawLosses());
+    settle();
+    current.values().forEach(inode -> inode.losePower(drawLosses()));
+  }
+
+  void wipe() {
+    current.clear();
+    settle();
+  }
+
+  /** Losing all, none and just a few each find their own bugs, so each is made likely. */
+  private BooleanSupplier drawLosses() {
+    double share = Math.clamp(random.nextDouble(-0.3, 1.3), 0, 1);
+    return () -> random.nextDouble() < share;
+  }
+
+  private void edit(Edit edit) {
+    edit.applyTo(current);
+    edits.add(edit);
+    device.change(() -> edits.removeLast());
+  }
+
+  private void replay(BooleanSupplier isLost) {
+    current = new TreeMap<>(flushed);
+    for (Edit edit : edits) {
+      if (!isLost.getAsBoolean()) {
+        edit.applyTo(current);
+      }
+    }
+  }
+
+  private void settle() {
+    flushed = new TreeMap<>(current);
+    edits = new ArrayList<>();
+  }
+
+  private final class OpenFile implements DiskFile {
+    private final Inode inode;
+
+    OpenFile(Inode inode) {
+      this.inode = inode;
+    }
+
+    @Override
+    public long size() {
+      return inode().size();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer into) {
+      inode().read(offset, into);
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer from) {
+      inode().write(offset, from);
+    }
+
+    @Override
+    public void truncate(long size) {
+      inode().truncate(size);
+    }
+
+    @Override
+    public void flush() {
+      inode().flush();
+    }
+
+    @Override
+    public void close() {
+      open.remove(this);
+    }
+
+    private Inode inode() {
+      if (!open.contains(this)) {
+        throw new UncheckedIOException(new ClosedChannelException());
+      }
+      return inode;
+    }
+  }
+}

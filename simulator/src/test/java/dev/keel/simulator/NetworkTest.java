@@ -1,0 +1,180 @@
+package dev.keel.simulator;
+
+import static dev.keel.simulator.Ear.CLOSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NetworkTest {
+  private static final Address ADDRESS = new Address("server", 9);
+
+  /** A client that has connected to a server. */
+  private static final class Pair {
+    final World world;
+    final Machine server;
+    final Machine client;
+    final Ear serverEar = new Ear();
+    final Ear clientEar = new Ear();
+    final List<Connection> accepted = new ArrayList<>();
+    final Host clientHost;
+    final Connection connection;
+
+    Pair(long seed) {
+      world = new World(seed);
+      server = world.addMachine("server");
+      client = world.addMachine("client");
+      Host host = server.start();
+      var acceptor =
+          new Network.Acceptor(
+              host.newLoop("main"),
+              incoming -> {
+                accepted.add(incoming);
+                return serverEar;
+              });
+      host.network().listen(ADDRESS, Map.of(Plane.DATA, acceptor));
+      clientHost = client.start();
+      connection = connect(ADDRESS, Plane.DATA, clientEar);
+      settle();
+    }
+
+    Connection connect(Address address, Plane plane, Ear ear) {
+      return clientHost.network().connect(clientHost.newLoop("main"), address, plane, ear);
+    }
+
+    void send(String text) {
+      connection.send(Bytes.utf8(text));
+    }
+
+    void settle() {
+      world.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private final Pair pair = new Pair(1);
+
+  @Test
+  void framesKeepTheirOrderAndComeBeforeTheClose() {
+    List<String> sent = IntStream.range(0, 100).mapToObj(Integer::toString).toList();
+    sent.forEach(pair::send);
+    pair.connection.close();
+    pair.send("too late");
+    pair.settle();
+
+    assertThat(String.join(" ", pair.serverEar.heard))
+        .isEqualTo(String.join(" ", sent) + " " + CLOSED);
+    assertThat(pair.clientEar.heard).isEmpty();
+    assertThat(pair.server.openConnections()).isZero();
+  }
+
+  @Test
+  void aCutHoldsFramesOneWayUntilItHeals() {
+    pair.world.cut(pair.client, pair.server);
+    pair.send("one");
+    pair.send("two");
+    pair.accepted.getFirst().send(Bytes.utf8("back"));
+    pair.settle();
+    assertThat(pair.serverEar.heard).isEmpty();
+    assertThat(pair.clientEar.heard).containsExactly("back");
+
+    pair.world.heal();
+    pair.settle();
+
+    assertThat(pair.serverEar.heard).containsExactly("one", "two");
+  }
+
+  @Test
+  void aKillClosesConnectionsAndRefusesNewOnes() {
+    var late = new Ear();
+    pair.server.kill();
+    pair.connect(ADDRESS, Plane.DATA, late);
+    pair.settle();
+
+    assertThat(pair.clientEar.heard).containsExactly(CLOSED);
+    assertThat(late.heard).containsExactly(CLOSED);
+  }
+
+  @Test
+  void aPowerCutIsSilentUntilTheMachineIsBack() {
+    pair.server.cutPower();
+    pair.send("anyone?");
+    pair.settle();
+    assertThat(pair.clientEar.heard).isEmpty();
+
+    pair.server.start();
+    pair.settle();
+
+    assertThat(pair.clientEar.heard).containsExactly(CLOSED);
+    assertThat(pair.serverEar.heard).isEmpty();
+  }
+
+  @Test
+  void aPausedServerTakesConnectionsAndBuildsABacklog() {
+    pair.server.pause();
+    pair.connect(ADDRESS, Plane.DATA, new Ear());
+    pair.send("x".repeat(1 << 20));
+    pair.settle();
+    assertThat(pair.connection.backlogBytes()).isPositive();
+
+    pair.server.resume();
+    pair.settle();
+
+    assertThat(pair.accepted).hasSize(2);
+    assertThat(pair.serverEar.heard).hasSize(1);
+    assertThat(pair.connection.backlogBytes()).isZero();
+  }
+
+  @Test
+  void aBreakLosesWhatIsInFlightAndBothEndsHear() {
+    pair.send("lost");
+    pair.world.breakConnections(pair.server, pair.client);
+    pair.settle();
+
+    assertThat(pair.serverEar.heard).containsExactly(CLOSED);
+    assertThat(pair.clientEar.heard).containsExactly(CLOSED);
+  }
+
+  @Test
+  void anOverlongFrameClosesTheConnection() {
+    pair.connection.send(Bytes.wrap(new byte[Network.MAX_FRAME_BYTES + 1]));
+    pair.settle();
+
+    assertThat(pair.serverEar.heard).containsExactly(CLOSED);
+    assertThat(pair.clientEar.heard).containsExactly(CLOSED);
+  }
+
+  @Test
+  void nothingAnswersAtAnUnknownHostOrPlane() {
+    var ear = new Ear();
+    pair.connect(new Address("nowhere", 9), Plane.DATA, ear);
+    pair.connect(ADDRESS, Plane.CONTROL, ear);
+    pair.settle();
+
+    assertThat(ear.heard).containsExactly(CLOSED, CLOSED);
+  }
+
+  @Test
+  void theTraceDependsOnTheSeedAndTheBytesAndNothingElse() {
+    assertThat(traceOf(3, "a"))
+        .isEqualTo(traceOf(3, "a"))
+        .isNotEqualTo(traceOf(4, "a"))
+        .isNotEqualTo(traceOf(3, "b"));
+  }
+
+  private static long traceOf(long seed, String text) {
+    var pair = new Pair(seed);
+    pair.send(text);
+    pair.settle();
+    return pair.world.traceHash();
+  }
+}
