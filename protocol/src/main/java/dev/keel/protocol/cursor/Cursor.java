@@ -1,0 +1,91 @@
+package dev.keel.protocol.cursor;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.codec.MalformedException;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place in one or more topics. Applications treat it as opaque: they commit it, or keep its
+ * {@link #toString} text and {@link #parse} that later.
+ *
+ * <p>For each key hash it holds the position of the next record. A key's positions rise for life,
+ * and a cursor names no range, segment or broker, so no split, merge or move can make it wrong.
+ *
+ * @param issuer set if a group's member was given this cursor
+ */
+public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issuer) {
+  private static final byte VERSION = 1;
+  private static final Codec<Cursor> CODEC = Codec.of(Cursor.class);
+
+  /** A member's cursor speaks only for keys that the member has held unbroken since then. */
+  public record Issuer(GroupName group, Generation generation) {}
+
+  /** Reads a cursor's text, or throws a {@link KeelException} with {@code INVALID_CURSOR}. */
+  public static Cursor parse(String text) {
+    try {
+      Bytes bytes = Bytes.wrap(Base64.getUrlDecoder().decode(text));
+      Cursor cursor = CODEC.decode(bytes.slice(1, bytes.length() - 1 - Integer.BYTES));
+      if (cursor.toString().equals(text)) { // This checks the version and the checksum too.
+        return cursor;
+      }
+      throw damaged();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | MalformedException e) {
+      throw damaged();
+    }
+  }
+
+  private static KeelException damaged() {
+    return KeelException.refused(
+        ErrorCode.INVALID_CURSOR, "The cursor is damaged: pass one exactly as Keel gave it.");
+  }
+
+  /** The cursor's positions in a topic, or a refusal if it has none. */
+  public Result<Steps> in(TopicName topic, TopicId id) {
+    Steps found = positions.get(id);
+    return found != null ? Result.ok(found) : Result.failed(foreignTo(topic));
+  }
+
+  /** The generation in which a member of {@code group} was given this cursor, or a refusal. */
+  public Result<Generation> generationIn(GroupName group, Generation current) {
+    return issuer != null && issuer.group().equals(group) && !issuer.generation().isAfter(current)
+        ? Result.ok(issuer.generation())
+        : Result.refused(
+            ErrorCode.INVALID_CURSOR,
+            "The cursor was not given to a member of group '" + group + "'.");
+  }
+
+  /** The refusal of a cursor that says nothing of this topic. */
+  public static Failure foreignTo(TopicName topic) {
+    return Failure.refused(
+        ErrorCode.INVALID_CURSOR,
+        "The cursor belongs to another topic than '"
+            + topic
+            + "', or to an earlier one of that name.");
+  }
+
+  /** URL-safe text: a version, the cursor, and a checksum of both. */
+  @Override
+  public String toString() {
+    Bytes body = CODEC.encode(this);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(1 + body.length() + Integer.BYTES).put(VERSION).put(body.buffer());
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.array(), 0, bytes.position());
+    bytes.putInt((int) checksum.getValue());
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
+  }
+}

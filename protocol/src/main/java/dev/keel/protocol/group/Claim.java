@@ -1,0 +1,20 @@
+package dev.keel.protocol.group;
+
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.segment.TopicId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A serving broker's question: may this member have records of these keys now?
+ *
+ * @param active the range of the segment, if that is still being written
+ * @param lagging whether the member is well behind
+ */
+public record Claim(
+    Seat seat,
+    Token token,
+    TopicId topic,
+    KeySet keys,
+    @Nullable KeyRange active,
+    boolean lagging) {}

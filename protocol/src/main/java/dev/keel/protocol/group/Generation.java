@@ -1,0 +1,14 @@
+package dev.keel.protocol.group;
+
+/** Counts the changes to a group's members and to what they hold. No value is used twice. */
+public record Generation(long value) {
+  public static final Generation NONE = new Generation(0);
+
+  public Generation next() {
+    return new Generation(value + 1);
+  }
+
+  public boolean isAfter(Generation other) {
+    return value > other.value;
+  }
+}

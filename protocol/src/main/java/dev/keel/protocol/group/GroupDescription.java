@@ -1,0 +1,18 @@
+package dev.keel.protocol.group;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
+import java.util.List;
+
+/** A group as operators see it. */
+public record GroupDescription(
+    GroupName name,
+    DiskId coordinator,
+    Token token,
+    List<Member> members,
+    List<GroupDescription.Committed> topics) {
+  /** How far the group has committed in one topic. */
+  public record Committed(TopicName topic, TopicId id, Steps positions) {}
+}

@@ -1,0 +1,22 @@
+package dev.keel.protocol.group;
+
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.topic.TopicName;
+
+/**
+ * The keys of one topic that a member holds.
+ *
+ * @param since for each of them, the generation from which the member has held it unbroken
+ * @param revoking those of them that it is asked to commit and release
+ */
+public record Holding(TopicName topic, Steps since, KeySet revoking) {
+  public KeySet keys() {
+    return new KeySet(since);
+  }
+
+  /** The keys that a cursor issued in {@code generation} still speaks for. */
+  public KeySet heldSince(Generation generation) {
+    return KeySet.where(since, first -> first <= generation.value());
+  }
+}

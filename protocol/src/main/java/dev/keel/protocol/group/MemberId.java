@@ -1,0 +1,27 @@
+package dev.keel.protocol.group;
+
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import java.util.HexFormat;
+
+/**
+ * Names one stay in a group. The client draws the nonce, so that a repeated join is harmless; the
+ * generation makes sure that a late copy of a join can never bring back a member that has left.
+ */
+public record MemberId(Generation joined, long nonce) {
+  /** Reads what {@link #toString} wrote. */
+  public static MemberId parse(String text) {
+    if (!text.matches("\\d{1,18}-[0-9a-f]{16}")) {
+      throw KeelException.refused(
+          ErrorCode.UNKNOWN_MEMBER, "That is not a member's id: join the group to get one.");
+    }
+    String[] parts = text.split("-", 2);
+    return new MemberId(
+        new Generation(Long.parseLong(parts[0])), HexFormat.fromHexDigitsToLong(parts[1]));
+  }
+
+  @Override
+  public String toString() {
+    return joined.value() + "-" + HexFormat.of().toHexDigits(nonce);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.keel.protocol.keys;
+
+import java.util.function.LongPredicate;
+
+/** Any set of key hashes: those for which {@code marks} is present. */
+public record KeySet(Steps marks) {
+  public static final KeySet NONE = new KeySet(Steps.NONE);
+  public static final KeySet ALL = new KeySet(Steps.ZERO);
+
+  public KeySet {
+    marks = marks.map(value -> 0);
+  }
+
+  public static KeySet of(KeyRange range) {
+    return new KeySet(Steps.over(range, 0));
+  }
+
+  /** The keys at which {@code steps} has a value that passes {@code test}. */
+  public static KeySet where(Steps steps, LongPredicate test) {
+    return new KeySet(steps.map(value -> test.test(value) ? 0 : Steps.ABSENT));
+  }
+
+  public boolean isEmpty() {
+    return marks.isEmpty();
+  }
+
+  public boolean contains(long hash) {
+    return marks.at(hash) != Steps.ABSENT;
+  }
+
+  public boolean containsAll(KeySet other) {
+    return !other.marks.exceeds(marks);
+  }
+
+  public KeySet plus(KeySet other) {
+    return new KeySet(marks.max(other.marks));
+  }
+
+  public KeySet minus(KeySet other) {
+    return new KeySet(
+        marks.combine(other.marks, (mine, theirs) -> theirs == Steps.ABSENT ? mine : Steps.ABSENT));
+  }
+
+  /** What {@code steps} says of these keys, and nothing of any other. */
+  public Steps select(Steps steps) {
+    return steps.combine(marks, (value, mark) -> mark == Steps.ABSENT ? Steps.ABSENT : value);
+  }
+
+  /** Has {@code value} over these keys, and is absent elsewhere. */
+  public Steps at(long value) {
+    return marks.map(mark -> value);
+  }
+
+  /** The part of the whole key space that this is, from 0 to 1. */
+  public double share() {
+    return marks.present().stream().mapToDouble(step -> step.to() - step.from()).sum()
+        / KeyRange.SPACE;
+  }
+}

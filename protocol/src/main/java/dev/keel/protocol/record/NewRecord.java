@@ -1,0 +1,16 @@
+package dev.keel.protocol.record;
+
+import dev.keel.protocol.Bytes;
+import java.util.Map;
+
+/** A record to publish. Records with the same key are read in the order of their acknowledgment. */
+public record NewRecord(Bytes key, Bytes value, Map<String, String> headers) {
+  public static NewRecord of(String key, String value) {
+    return new NewRecord(Bytes.utf8(key), Bytes.utf8(value), Map.of());
+  }
+
+  /** What counts against the cluster's limit on a record's size. */
+  public long size() {
+    return (long) key.length() + value.length() + RecordPacker.packHeaders(headers).length();
+  }
+}

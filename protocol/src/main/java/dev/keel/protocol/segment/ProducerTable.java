@@ -1,0 +1,75 @@
+package dev.keel.protocol.segment;
+
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The number of each producer's last stored record, by key. A segment inherits it from those that
+ * it follows, so a record that is sent again after a roll, split or merge is still stored only
+ * once.
+ */
+public record ProducerTable(Map<ProducerId, ProducerTable.Entry> entries) {
+  public static final ProducerTable EMPTY = new ProducerTable(Map.of());
+
+  /** How long a silent producer is remembered: far longer than any library retries. */
+  public static final Duration MEMORY = Duration.ofDays(1);
+
+  /** The most producers that a range remembers, so that the table fits in one message. */
+  public static final int MAX_PRODUCERS = 50_000;
+
+  public record Entry(Steps lastSequence, long seenMillis) {
+    Entry max(Entry other) {
+      return new Entry(
+          lastSequence.max(other.lastSequence), Math.max(seenMillis, other.seenMillis));
+    }
+  }
+
+  /** What the records of one segment add. */
+  public static ProducerTable of(KeyRange keys, Tally tally) {
+    Map<ProducerId, Entry> entries = new LinkedHashMap<>();
+    tally
+        .lastSequences()
+        .forEach(
+            (producer, last) ->
+                entries.put(
+                    producer, new Entry(Steps.over(keys, last), tally.lastTimestampMillis())));
+    return new ProducerTable(entries);
+  }
+
+  public Steps lastSequenceOf(ProducerId producer) {
+    Entry entry = entries.get(producer);
+    return entry == null ? Steps.NONE : entry.lastSequence();
+  }
+
+  public ProducerTable plus(ProducerTable other) {
+    Map<ProducerId, Entry> both = new LinkedHashMap<>(entries);
+    other.entries.forEach((producer, entry) -> both.merge(producer, entry, Entry::max));
+    return new ProducerTable(both);
+  }
+
+  /**
+   * The part that a range of {@code keys} needs, whose last record was stamped {@code nowMillis}.
+   */
+  public ProducerTable inheritedBy(KeyRange keys, long nowMillis) {
+    KeySet mine = KeySet.of(keys);
+    List<Map.Entry<ProducerId, Entry>> latestFirst = new ArrayList<>(entries.entrySet());
+    latestFirst.sort(Comparator.comparingLong(row -> -row.getValue().seenMillis()));
+    Map<ProducerId, Entry> kept = new LinkedHashMap<>();
+    for (var row : latestFirst) {
+      Entry entry =
+          new Entry(mine.select(row.getValue().lastSequence()), row.getValue().seenMillis());
+      boolean recent = nowMillis - entry.seenMillis() <= MEMORY.toMillis();
+      if (recent && !entry.lastSequence().isEmpty() && kept.size() < MAX_PRODUCERS) {
+        kept.put(row.getKey(), entry);
+      }
+    }
+    return kept.isEmpty() ? EMPTY : new ProducerTable(kept);
+  }
+}

@@ -1,0 +1,10 @@
+package dev.keel.protocol.segment;
+
+import dev.keel.protocol.keys.KeyRange;
+
+/**
+ * The facts about a segment that never change.
+ *
+ * @param start its first position, which is the highest end among the segments that it follows
+ */
+public record Segment(SegmentId id, KeyRange keys, long start, Placement placement) {}

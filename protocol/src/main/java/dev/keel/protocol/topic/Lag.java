@@ -1,0 +1,15 @@
+package dev.keel.protocol.topic;
+
+/**
+ * How far a cursor is behind.
+ *
+ * @param records exact, except for history that the cursor has passed for only some of its keys
+ * @param millis the age of the oldest record ahead of it
+ */
+public record Lag(long records, long millis) {
+  public static final Lag NONE = new Lag(0, 0);
+
+  public Lag plus(Lag other) {
+    return new Lag(records + other.records, Math.max(millis, other.millis));
+  }
+}

@@ -1,0 +1,29 @@
+package dev.keel.protocol.topic;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.TopicId;
+import java.util.List;
+
+/**
+ * A topic as operators see it.
+ *
+ * @param ranges the active segment of each range, in the order of their keys
+ */
+public record TopicDescription(
+    TopicName name,
+    TopicId id,
+    TopicSettings settings,
+    List<Segment> ranges,
+    int sealedSegments,
+    long sealedBytes) {
+  public KeyRange rangeOf(Bytes key) {
+    long hash = KeyRange.hash(key);
+    return ranges.stream()
+        .map(Segment::keys)
+        .filter(keys -> keys.contains(hash))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,13 @@
+package dev.keel.protocol.topic;
+
+/** A topic's name, which also decides its vnode. */
+public record TopicName(String value) {
+  public TopicName {
+    Names.require("topic", value);
+  }
+
+  @Override
+  public String toString() {
+    return value;
+  }
+}

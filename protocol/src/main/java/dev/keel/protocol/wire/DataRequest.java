@@ -1,0 +1,99 @@
+package dev.keel.protocol.wire;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.ProducerTable;
+import dev.keel.protocol.segment.Progress;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.List;
+import java.util.Map;
+
+/** A request for a replica of a segment. */
+public sealed interface DataRequest<R> extends Request<R> {
+  /**
+   * Appends records, and answers once a majority has flushed them.
+   *
+   * @param previous the last number in the batch that this one must not overtake, or 0 if all the
+   *     producer's earlier records in this range are settled
+   * @param sequences the producer's number for each record, rising, from 1
+   */
+  @SuppressWarnings(
+      "ArrayRecordComponent") // Never compared, and boxing would cost on every record.
+  record Produce(
+      SegmentId segment, ProducerId producer, long previous, long[] sequences, Bytes records)
+      implements DataRequest<Done> {
+    /** A batch of several records is no larger than this. */
+    public static final int MAX_BYTES = 1 << 20;
+  }
+
+  /** All that one writing broker has for one follower. It is answered once that is flushed. */
+  record Replicate(List<Append> appends)
+      implements DataRequest<Replicate.Shortfalls>, BetweenBrokers {
+    public record Append(SegmentId segment, long start, List<Batch> batches) {}
+
+    /**
+     * Why an append was not taken: the segment is fenced, or the copy reaches only to {@code end}.
+     */
+    public record Shortfall(boolean fenced, long end) {}
+
+    /** The appends that were not taken, by their index. */
+    public record Shortfalls(Map<Integer, Shortfall> byIndex) {}
+  }
+
+  /** Has the writer take up its segment, if it has not, and say how far it is. */
+  record Open(
+      TopicName topic,
+      TopicSettings settings,
+      Segment segment,
+      ProducerTable producers,
+      long notBeforeMillis)
+      implements DataRequest<Progress>, BetweenBrokers {}
+
+  /** Has the writer stop for good, and answer once a majority holds all that it took. */
+  record Stop(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
+
+  /** Has a replica flush a fence, and then say what it holds. */
+  record Fence(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
+
+  /**
+   * Fences too, and has a replica copy from the others until it holds the records up to {@code
+   * end}.
+   */
+  record Fill(Segment segment, long end) implements DataRequest<Done>, BetweenBrokers {}
+
+  /** Work that a vnode keeps on record until a replica has done it. */
+  sealed interface Chore extends DataRequest<Done>, BetweenBrokers {
+    SegmentId id();
+  }
+
+  /** A {@link Fill} up to the committed end, after which the replica can forget the producers. */
+  record Settle(Segment segment, long end) implements DataRequest<Done>, Chore {
+    @Override
+    public SegmentId id() {
+      return segment.id();
+    }
+  }
+
+  /**
+   * Deletes a copy, and those of all the topic's segments with a number below {@code lowestKept}.
+   */
+  record Discard(SegmentId id, long lowestKept) implements DataRequest<Done>, Chore {}
+
+  /** Reads whole batches of a replica's copy. */
+  record Copy(SegmentId segment, long from, long until, int maxBytes)
+      implements DataRequest<Copy.Batches>, BetweenBrokers {
+    public record Batches(List<Batch> batches) {}
+  }
+
+  /** Finds the first record stamped at or after a time, in a copy that must reach {@code end}. */
+  record Seek(SegmentId segment, long timestampMillis, long end)
+      implements DataRequest<Seek.Found>, BetweenBrokers {
+    public record Found(long position) {}
+  }
+}

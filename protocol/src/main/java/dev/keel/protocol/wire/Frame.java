@@ -1,0 +1,42 @@
+package dev.keel.protocol.wire;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.result.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One message on a connection. The end that dialled says {@link Hello} first, and makes the calls.
+ */
+public sealed interface Frame
+    permits Frame.Hello,
+        Frame.Welcome,
+        Frame.Call,
+        Frame.Answer,
+        Frame.Refusal,
+        Frame.Ping,
+        Notice {
+  Codec<Frame> CODEC = Codec.of(Frame.class);
+
+  /**
+   * Opens a conversation.
+   *
+   * @param from the caller's disk, if it is a broker
+   * @param to the disk that it wants; any other closes the connection
+   */
+  record Hello(@Nullable DiskId from, @Nullable DiskId to) implements Frame {}
+
+  record Welcome() implements Frame {}
+
+  record Call(long id, Request<?> request) implements Frame {}
+
+  /** A call's reply, in the encoding of its request's reply type. */
+  record Answer(long id, Bytes reply) implements Frame {}
+
+  /** A call's failure. */
+  record Refusal(long id, Failure failure) implements Frame {}
+
+  /** Asks for a sign of life, and is echoed as one. */
+  record Ping() implements Frame {}
+}

@@ -1,0 +1,60 @@
+package dev.keel.protocol.wire;
+
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.topic.TopicName;
+import java.util.List;
+
+/** A request for a group's coordinator: the leader of the vnode that its name hashes to. */
+public sealed interface GroupRequest<R> extends VnodeRequest<R> {
+  GroupName group();
+
+  @Override
+  default VnodeId vnodeIn(Ring ring) {
+    return ring.ownerOf(group().value());
+  }
+
+  /** Joins, making the group if need be. {@code start} counts only for topics new to the group. */
+  record Join(GroupName group, long nonce, List<TopicName> topics, Start start)
+      implements GroupRequest<Assignment> {
+    public static final int MAX_TOPICS = 1000;
+
+    public Join {
+      topics = topics.stream().distinct().toList();
+      if (topics.isEmpty() || topics.size() > MAX_TOPICS) {
+        throw KeelException.refused(
+            ErrorCode.BAD_REQUEST, "A member must name from 1 to " + MAX_TOPICS + " topics.");
+      }
+    }
+  }
+
+  /**
+   * Asks for a member's current assignment, and counts as a heartbeat.
+   *
+   * @param recheck asks the coordinator to look first whether the topics have been made again
+   */
+  record Sync(GroupName group, MemberId member, boolean recheck)
+      implements GroupRequest<Assignment> {}
+
+  /** Commits a cursor and then, with {@code release}, gives up the keys that are being revoked. */
+  record Commit(GroupName group, MemberId member, Token token, Cursor cursor, boolean release)
+      implements GroupRequest<Done> {}
+
+  record Leave(GroupName group, MemberId member) implements GroupRequest<Done> {}
+
+  record DescribeGroup(GroupName group) implements GroupRequest<GroupDescription> {}
+
+  /** Deletes a group that has had no member since {@code generation}; or finds it gone already. */
+  record DeleteGroup(GroupName group, Generation generation) implements GroupRequest<Done> {}
+}

@@ -1,0 +1,65 @@
+package dev.keel.protocol.wire;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.record.Run;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.SegmentId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message that has no answer. A stream of records is named by a number that its client chooses.
+ */
+public sealed interface Notice extends Frame {
+  /** From one Raft replica to another. */
+  record Raft(VnodeId group, Bytes message) implements Notice, BetweenBrokers {}
+
+  /** From a follower to a writer that may not have heard of the fence. */
+  record Fenced(SegmentId segment) implements Notice, BetweenBrokers {}
+
+  /** From a coordinator to a member whose assignment has changed. */
+  record Nudge(Seat seat) implements Notice {}
+
+  /**
+   * Opens a stream of one segment's records.
+   *
+   * @param from the keys wanted, and the first position wanted for each
+   * @param until the segment's committed end, or {@link Leg#OPEN} to follow its writer
+   * @param pass set if the reader is a member of a group
+   * @param windowBytes how much may be sent before the next {@link Grant}
+   */
+  record Subscribe(
+      long stream, SegmentId segment, Steps from, long until, @Nullable Pass pass, int windowBytes)
+      implements Notice {
+    public record Pass(Seat seat, Token token) {}
+  }
+
+  record Grant(long stream, int bytes) implements Notice {}
+
+  record Cancel(long stream) implements Notice {}
+
+  /**
+   * All the wanted records before position {@code next} that were not sent yet, which may be none.
+   *
+   * @param caughtUp whether that reaches the last acknowledged record of an active segment
+   */
+  record Deliver(long stream, List<Run> runs, long next, boolean caughtUp) implements Notice {
+    private static final int OVERHEAD_BYTES = 64;
+
+    /** How much of the window this uses up. */
+    public int weight() {
+      int weight = OVERHEAD_BYTES;
+      for (Run run : runs) {
+        weight += OVERHEAD_BYTES + run.records().length();
+      }
+      return weight;
+    }
+  }
+
+  /** The stream is over: without a failure, because the segment has no more to give. */
+  record End(long stream, @Nullable Failure failure) implements Notice {}
+}

@@ -1,0 +1,44 @@
+package dev.keel.protocol.wire;
+
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.result.Callback;
+import java.util.List;
+
+/**
+ * Something to ask of a broker. Every request is safe to send again.
+ *
+ * @param <R> its reply
+ */
+public sealed interface Request<R>
+    permits ClusterRequest, VnodeRequest, DataRequest, Request.FindLeader, Request.Heartbeat {
+  /**
+   * Asks a replica who leads. It waits briefly for a leader of a later term than {@code doubted}.
+   */
+  record FindLeader(VnodeId vnode, Term doubted) implements Request<LeaderHint> {}
+
+  /** Keeps alive all of a client's members that it takes this broker to coordinate. */
+  record Heartbeat(List<Beat> beats) implements Request<Heartbeat.Behind> {
+    public record Beat(Seat seat, Generation generation) {}
+
+    /**
+     * The members that should {@link GroupRequest.Sync}. It is only a hint, so it holds no token.
+     */
+    public record Behind(List<Seat> seats) {}
+  }
+
+  /** Gives back to a callback the type that a {@code switch} on requests cannot carry along. */
+  @SuppressWarnings("unchecked")
+  default Callback<R> replyTo(Callback<?> done) {
+    return (Callback<R>) done;
+  }
+
+  @SuppressWarnings("unchecked")
+  default Codec<R> replyCodec() {
+    return (Codec<R>) ReplyCodecs.BY_REQUEST.get(getClass());
+  }
+}

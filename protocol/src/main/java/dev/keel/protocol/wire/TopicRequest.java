@@ -1,0 +1,72 @@
+package dev.keel.protocol.wire;
+
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.Origin;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request for the leader of a topic's vnode. */
+public sealed interface TopicRequest<R> extends VnodeRequest<R> {
+  TopicName topic();
+
+  @Override
+  default VnodeId vnodeIn(Ring ring) {
+    return ring.ownerOf(topic().value());
+  }
+
+  /** Succeeds too if the topic exists with these very settings. */
+  record CreateTopic(TopicName topic, TopicSettings settings)
+      implements TopicRequest<TopicDescription> {}
+
+  record AlterTopic(TopicName topic, TopicId id, TopicSettings settings)
+      implements TopicRequest<TopicDescription> {}
+
+  /** Succeeds too if the topic of this identity is gone already. */
+  record DeleteTopic(TopicName topic, TopicId id) implements TopicRequest<Done> {}
+
+  record DescribeTopic(TopicName topic) implements TopicRequest<TopicDescription> {}
+
+  /** Halves a range, and answers once {@code range} is no longer in one piece. */
+  record Split(TopicName topic, TopicId id, KeyRange range)
+      implements TopicRequest<TopicDescription> {}
+
+  /** Joins the two halves of {@code range}, and answers once it is in one piece. */
+  record Merge(TopicName topic, TopicId id, KeyRange range)
+      implements TopicRequest<TopicDescription> {}
+
+  /** A writer asks for its segment to be sealed and followed by a new one. */
+  record Roll(TopicName topic, SegmentId segment) implements TopicRequest<Done>, BetweenBrokers {}
+
+  /**
+   * Asks which segments come next for the keys and positions of {@code from}.
+   *
+   * @param id the topic that the positions belong to; a producer takes whichever has the name
+   * @param suspects active segments whose writers have just failed the caller
+   */
+  record Locate(TopicName topic, @Nullable TopicId id, Steps from, List<SegmentId> suspects)
+      implements TopicRequest<Locate.Legs> {
+    /** At least one leg. Keys whose writer is still being replaced are left out. */
+    public record Legs(List<Leg> legs) {}
+  }
+
+  record Resolve(TopicName topic, Start start) implements TopicRequest<Origin> {}
+
+  record MeasureLag(TopicName topic, TopicId id, Steps from) implements TopicRequest<Lag> {}
+
+  /** A coordinator asks for the layout, and says how many members of a group share the topic. */
+  record Survey(TopicName topic, int members, boolean lagging)
+      implements TopicRequest<Layout>, BetweenBrokers {}
+}

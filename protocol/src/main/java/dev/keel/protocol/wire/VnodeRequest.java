@@ -1,0 +1,45 @@
+package dev.keel.protocol.wire;
+
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.VnodeStatus;
+import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.topic.Load;
+import java.util.List;
+import java.util.Map;
+
+/** A request for the leader of one vnode. */
+public sealed interface VnodeRequest<R> extends Request<R>
+    permits TopicRequest, GroupRequest, VnodeRequest.Whole {
+  VnodeId vnodeIn(Ring ring);
+
+  /** A request that names its vnode, since it concerns no one topic or group. */
+  sealed interface Whole<R> extends VnodeRequest<R> {
+    VnodeId vnode();
+
+    @Override
+    default VnodeId vnodeIn(Ring ring) {
+      return vnode();
+    }
+  }
+
+  record ListTopics(VnodeId vnode) implements Whole<Listing> {}
+
+  record ListGroups(VnodeId vnode) implements Whole<Listing> {}
+
+  record Listing(List<String> names) {}
+
+  record Inspect(VnodeId vnode) implements Whole<VnodeStatus> {}
+
+  /** Asks the coordinator about the batches that a broker has ready for members. */
+  record Confirm(VnodeId vnode, List<Claim> claims)
+      implements Whole<Confirm.Verdicts>, BetweenBrokers {
+    /** The claims that are refused, by their index. All others stand. */
+    public record Verdicts(Map<Integer, Failure> refusals) {}
+  }
+
+  /** Tells of the segments that are not quiet. */
+  record ReportLoad(VnodeId vnode, List<Load> loads) implements Whole<Done>, BetweenBrokers {}
+}
