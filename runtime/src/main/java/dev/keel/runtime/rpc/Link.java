@@ -1,0 +1,241 @@
+package dev.keel.runtime.rpc;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.codec.MalformedException;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The calling end of a conversation with one broker. When that fails, it dials again by itself. */
+final class Link implements Connection.Handler {
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(10);
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
+  private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
+  private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+  /** What all the links of one {@link Links} have in common. */
+  record Shared(
+      Loop loop,
+      Network network,
+      Plane plane,
+      @Nullable DiskId self,
+      Patience patience,
+      List<Links.Listener> listeners) {}
+
+  private enum State {
+    /** Dialling for the first time. Frames wait for the welcome, so a failure is a refusal. */
+    NEW,
+    UP,
+    DOWN,
+    CLOSED
+  }
+
+  private final Shared shared;
+  private final @Nullable DiskId peer;
+  private final Supplier<Optional<Address>> address;
+  private final PendingCalls calls = new PendingCalls();
+  private final List<Frame> unsent = new ArrayList<>();
+  private @Nullable Connection connection;
+  private State state = State.NEW;
+  private int watchers;
+  private int failures;
+
+  // Times, in ticks.
+  private long now;
+  private long lastUsed;
+  private long lastSent;
+  private long nextDial;
+  private int silence;
+
+  /** Whether something was sent since the peer was last heard. */
+  private boolean expecting;
+
+  Link(Shared shared, @Nullable DiskId peer, Supplier<Optional<Address>> address) {
+    this.shared = shared;
+    this.peer = peer;
+    this.address = address;
+    dial();
+  }
+
+  <R> void call(Request<R> request, Callback<R> done) {
+    if (isDown()) {
+      shared.loop().execute(() -> done.fail(unreachable()));
+    } else if (connection != null && connection.backlogBytes() > MAX_BACKLOG_BYTES) {
+      shared
+          .loop()
+          .execute(
+              () ->
+                  done.refuse(
+                      ErrorCode.OVERLOADED, "Too much is waiting to be sent to " + this + "."));
+    } else {
+      submit(calls.add(request, done, now));
+    }
+  }
+
+  void tell(Notice notice) {
+    if (!isDown()) {
+      submit(notice);
+    }
+  }
+
+  boolean isDown() {
+    lastUsed = now;
+    return state == State.DOWN || state == State.CLOSED;
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  void addWatchers(int change) {
+    watchers += change;
+    lastUsed = now;
+  }
+
+  void tick() {
+    Patience patience = shared.patience();
+    now++;
+    calls.failOlderThan(
+        now - patience.ticksIn(CALL_LIMIT),
+        () -> Failure.unknown(ErrorCode.UNAVAILABLE, "No answer came in time from " + this + "."));
+    if (watchers == 0 && now - lastUsed > patience.ticksIn(IDLE_LIMIT)) {
+      close();
+    } else if (state == State.DOWN && connection == null) {
+      if (now >= nextDial) {
+        dial();
+      }
+    } else if (expecting || watchers > 0 || !calls.isEmpty()) {
+      silence++;
+      if (silence >= patience.ticksToGiveUp()) {
+        fail();
+      } else if (state == State.UP
+          && (silence == patience.ticksToPing() || now - lastSent > patience.ticksIn(CALL_LIMIT))) {
+        send(new Frame.Ping());
+      }
+    }
+  }
+
+  void close() {
+    drop(State.CLOSED);
+  }
+
+  @Override
+  public void onFrame(Bytes bytes) {
+    Frame frame;
+    try {
+      frame = Frame.CODEC.decode(bytes);
+    } catch (MalformedException e) {
+      fail();
+      return;
+    }
+    silence = 0;
+    expecting = false;
+    switch (frame) {
+      case Frame.Welcome welcome -> welcomed();
+      case Frame.Answer answer -> calls.answer(answer);
+      case Frame.Refusal refusal -> calls.fail(refusal);
+      case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
+      case Frame.Ping echo -> {}
+      case Frame.Hello hello -> fail();
+      case Frame.Call call -> fail();
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    fail();
+  }
+
+  private void dial() {
+    silence = 0;
+    expecting = true;
+    address
+        .get()
+        .ifPresent(
+            found ->
+                connection = shared.network().connect(shared.loop(), found, shared.plane(), this));
+    send(new Frame.Hello(shared.self(), peer));
+  }
+
+  private void welcomed() {
+    state = State.UP;
+    failures = 0;
+    unsent.forEach(this::send);
+    unsent.clear();
+    report(Links.Listener::up);
+  }
+
+  private void submit(Frame frame) {
+    if (state == State.UP) {
+      send(frame);
+    } else {
+      unsent.add(frame);
+    }
+  }
+
+  private void send(Frame frame) {
+    if (connection != null) {
+      connection.send(Frame.CODEC.encode(frame));
+      lastSent = now;
+      expecting = true;
+    }
+  }
+
+  private void fail() {
+    failures++;
+    nextDial = now + Math.min(failures, shared.patience().ticksIn(LONGEST_REDIAL));
+    drop(State.DOWN);
+  }
+
+  private void drop(State next) {
+    State was = state;
+    state = next;
+    unsent.clear();
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+    if (next == State.DOWN && was != State.DOWN) {
+      report(Links.Listener::down);
+    }
+    Failure failure = was == State.UP ? unreachable().withOutcome(Outcome.UNKNOWN) : unreachable();
+    calls.failOlderThan(Long.MAX_VALUE, () -> failure);
+  }
+
+  private void report(BiConsumer<Links.Listener, DiskId> news) {
+    if (peer != null) {
+      for (Links.Listener listener : shared.listeners()) {
+        news.accept(listener, peer);
+      }
+    }
+  }
+
+  private Failure unreachable() {
+    return Failure.refused(ErrorCode.UNAVAILABLE, "No answer comes from " + this + ".");
+  }
+
+  @Override
+  public String toString() {
+    return address
+        .get()
+        .map(found -> "the broker at " + found)
+        .orElse("the broker with disk " + peer);
+  }
+}

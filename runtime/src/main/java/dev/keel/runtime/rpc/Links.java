@@ -1,0 +1,131 @@
+package dev.keel.runtime.rpc;
+
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.Timer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's links to one plane of other brokers: one connection each, made when first needed and
+ * dropped when idle. A broker is named by its disk, so that no other can answer for it; or by an
+ * address, when it is not yet known who is there.
+ */
+public final class Links {
+  /** Hears of the brokers that were called by their disks. */
+  public interface Listener {
+    /** The link is connected, for the first time or again. */
+    default void up(DiskId peer) {}
+
+    /** The link broke or went silent. Its calls fail next, and so do later ones until it is up. */
+    default void down(DiskId peer) {}
+
+    default void hear(DiskId peer, Notice notice) {}
+  }
+
+  private final Link.Shared shared;
+  private final Function<DiskId, Optional<Address>> directory;
+  private final Map<DiskId, Link> byDisk = new LinkedHashMap<>();
+  private final Map<Address, Link> byAddress = new LinkedHashMap<>();
+  private final List<Listener> listeners = new ArrayList<>();
+  private final Timer ticker;
+
+  /**
+   * Call this on {@code loop}.
+   *
+   * @param self this broker's disk, or null in a client
+   * @param directory says where a disk is now
+   */
+  public Links(
+      Loop loop,
+      Network network,
+      Plane plane,
+      @Nullable DiskId self,
+      Function<DiskId, Optional<Address>> directory) {
+    Patience patience = self == null ? Patience.CLIENT : Patience.BROKER;
+    this.shared = new Link.Shared(loop, network, plane, self, patience, listeners);
+    this.directory = directory;
+    this.ticker = loop.every(patience.tick(), this::tick);
+  }
+
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  /**
+   * Makes one attempt. {@code done} always runs, and never from inside this call. If the link
+   * fails, so does the call, with {@code UNAVAILABLE}: refused if it never left, and otherwise
+   * unknown.
+   */
+  public <R> void call(DiskId peer, Request<R> request, Callback<R> done) {
+    link(peer).call(request, done);
+  }
+
+  /** The same, to whoever is at an address. */
+  public <R> void call(Address address, Request<R> request, Callback<R> done) {
+    byAddress
+        .computeIfAbsent(address, unused -> new Link(shared, null, () -> Optional.of(address)))
+        .call(request, done);
+  }
+
+  /** Sends a notice, unless the link is down. If it is lost on the way, listeners hear of that. */
+  public void tell(DiskId peer, Notice notice) {
+    link(peer).tell(notice);
+  }
+
+  /** Whether the link has failed and not come back. Asking keeps it trying to. */
+  public boolean isDown(DiskId peer) {
+    Link link = byDisk.get(peer);
+    return link != null && link.isDown();
+  }
+
+  /** Keeps a link connected and checked for life, even when nothing is asked of it. */
+  public void watch(DiskId peer) {
+    link(peer).addWatchers(1);
+  }
+
+  /** Undoes one {@link #watch}. */
+  public void unwatch(DiskId peer) {
+    link(peer).addWatchers(-1);
+  }
+
+  /** Fails the calls in flight, and drops every connection. Nothing may be called afterwards. */
+  public void close() {
+    ticker.cancel();
+    listeners.clear();
+    all().forEach(Link::close);
+  }
+
+  private Link link(DiskId peer) {
+    Link link = byDisk.get(peer);
+    if (link == null) {
+      link = new Link(shared, peer, () -> directory.apply(peer));
+      byDisk.put(peer, link);
+    }
+    return link;
+  }
+
+  private void tick() {
+    all().forEach(Link::tick);
+    byDisk.values().removeIf(Link::isClosed);
+    byAddress.values().removeIf(Link::isClosed);
+  }
+
+  /** A copy, because what a link reports may make others. */
+  private List<Link> all() {
+    List<Link> all = new ArrayList<>(byDisk.values());
+    all.addAll(byAddress.values());
+    return all;
+  }
+}

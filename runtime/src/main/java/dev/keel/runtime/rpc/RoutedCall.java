@@ -1,0 +1,106 @@
+package dev.keel.runtime.rpc;
+
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Timer;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** One request on its way to a vnode's leader, through as many attempts as its time allows. */
+final class RoutedCall<R> {
+  private final Request<R> request;
+  private final Route route;
+  private final Links links;
+  private final Retries retries;
+  private final Callback<R> done;
+  private final Timer deadline;
+  private @Nullable Failure lastFailure;
+  private int failures;
+  private boolean inFlight;
+  private boolean maybeApplied;
+  private boolean finished;
+
+  RoutedCall(
+      Loop loop,
+      Request<R> request,
+      Route route,
+      Links links,
+      Retries retries,
+      Duration limit,
+      Callback<R> done) {
+    this.request = request;
+    this.route = route;
+    this.links = links;
+    this.retries = retries;
+    this.done = done;
+    this.deadline = loop.schedule(limit, this::expire);
+  }
+
+  void attempt() {
+    if (!finished) {
+      route.dispatch(this);
+    }
+  }
+
+  void sendTo(LeaderHint leader) {
+    inFlight = true;
+    links.call(
+        leader.leader(),
+        request,
+        result -> {
+          inFlight = false;
+          if (result instanceof Result.Failed<R>(var failure) && failure.isTransient()) {
+            retry(leader, failure);
+          } else {
+            finish(result);
+          }
+        });
+  }
+
+  private void retry(LeaderHint used, Failure failure) {
+    maybeApplied |= !failure.isRefusal();
+    if (failure.code() == ErrorCode.NOT_LEADER) {
+      route.doubt(used);
+      if (failure.redirect() != null) {
+        route.learn(failure.redirect());
+      }
+    } else {
+      lastFailure = failure;
+    }
+    // Only a route that has since changed, or must be looked up anyway, is tried without a pause.
+    failures = used.equals(route.leader()) ? Math.max(2, failures + 1) : 1;
+    retries.after(failures, this::attempt);
+  }
+
+  private void expire() {
+    maybeApplied |= inFlight;
+    route.abandon(this);
+    finish(
+        Result.failed(
+            lastFailure != null
+                ? lastFailure.withOutcome(Outcome.REFUSED)
+                : Failure.refused(
+                    ErrorCode.UNAVAILABLE,
+                    "No leader answered in time: check that a majority of the brokers is up.")));
+  }
+
+  /** A call is refused only if every one of its attempts was. */
+  private void finish(Result<R> result) {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    deadline.cancel();
+    if (maybeApplied && result instanceof Result.Failed<R>(var failure)) {
+      done.fail(failure.withOutcome(Outcome.UNKNOWN));
+    } else {
+      done.complete(result);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.keel.runtime.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Takes requests to the leaders of vnodes, with one cached route for each vnode. */
+public final class Router {
+  private final Loop loop;
+  private final Links links;
+  private final Retries retries;
+  private final Map<VnodeId, Route> routes = new HashMap<>();
+  private @Nullable ClusterMap map;
+
+  public Router(Loop loop, Links links, Retries retries) {
+    this.loop = loop;
+    this.links = links;
+    this.retries = retries;
+  }
+
+  /** Takes in a newer picture of the cluster. There must be one before the first call. */
+  public void update(ClusterView view) {
+    if (map == null || map.epoch() < view.map().epoch()) {
+      map = view.map();
+      route(VnodeId.ROOT).setReplicas(view.map().root());
+      view.map().ring().vnodes().forEach(vnode -> route(vnode.id()).setReplicas(vnode.replicas()));
+    }
+    view.leaders().forEach(hint -> route(hint.vnode()).learn(hint));
+  }
+
+  public Ring ring() {
+    return requireNonNull(map, "The router has not been told of a cluster.").ring();
+  }
+
+  /** Who is taken to lead a vnode just now, if anyone. */
+  public @Nullable DiskId leaderOf(VnodeId vnode) {
+    LeaderHint hint = route(vnode).leader();
+    return hint == null ? null : hint.leader();
+  }
+
+  /** Tries until there is an answer that is not transient, or {@code limit} has passed. */
+  public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
+    call(request.vnodeIn(ring()), request, limit, done);
+  }
+
+  /** The same, for any request and any Raft group, the root included. */
+  public <R> void call(VnodeId vnode, Request<R> request, Duration limit, Callback<R> done) {
+    new RoutedCall<>(loop, request, route(vnode), links, retries, limit, done).attempt();
+  }
+
+  private Route route(VnodeId vnode) {
+    return routes.computeIfAbsent(vnode, id -> new Route(id, links, retries));
+  }
+}
