@@ -1,0 +1,70 @@
+package dev.keel.runtime.real;
+
+import dev.keel.protocol.Invariant;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Loops that are threads, and a network that is TCP. No thread keeps the JVM alive. */
+public final class RealHost implements Host, AutoCloseable {
+  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(10);
+
+  private final String threadPrefix;
+  private final Fuse fuse;
+  private final Resolver resolver;
+  private final Network network;
+  private final List<RealLoop> loops = new ArrayList<>();
+  private boolean closed;
+
+  /**
+   * Makes a host with no threads yet.
+   *
+   * @param onFatal hears, on the loop where it happened, of the first exception to escape a task, a
+   *     timer or a connection's handler. By then no loop will begin another task or send a frame.
+   */
+  public RealHost(String threadPrefix, Consumer<Throwable> onFatal) {
+    this(threadPrefix, onFatal, Listener.PREAMBLE_PATIENCE);
+  }
+
+  RealHost(String threadPrefix, Consumer<Throwable> onFatal, Duration preamblePatience) {
+    this.threadPrefix = threadPrefix;
+    this.fuse = new Fuse(onFatal);
+    this.resolver = new Resolver(new Daemons(threadPrefix + "-resolver"));
+    this.network = new RealNetwork(this, resolver, preamblePatience);
+  }
+
+  @Override
+  public synchronized Loop newLoop(String name) {
+    Invariant.check(!closed, "a closed host starts no loops");
+    RealLoop loop = new RealLoop(new Daemons(threadPrefix + "-" + name), fuse);
+    loops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  /**
+   * Runs the tasks that were already submitted, sends what the network will take at once, and
+   * closes every socket. It waits for this, unless it is called on one of the loops.
+   */
+  @Override
+  public void close() {
+    List<RealLoop> all;
+    synchronized (this) {
+      closed = true;
+      all = List.copyOf(loops);
+    }
+    resolver.close();
+    all.forEach(RealLoop::stop);
+    if (all.stream().noneMatch(RealLoop::isCurrent)) {
+      all.forEach(loop -> loop.awaitStop(CLOSE_PATIENCE));
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.keel.runtime.real;
+
+import dev.keel.protocol.Invariant;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Timer;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** One thread, which both polls its sockets and runs the logic that they feed. */
+final class RealLoop implements Loop {
+  /** Tasks that defer each other for longer than this go on after a look at the sockets. */
+  private static final int DEFERRED_ROUNDS_PER_TURN = 64;
+
+  private final Fuse fuse;
+  private final EventLoop netty;
+  private final RandomGenerator random = new SplittableRandom();
+  private final Queue<Runnable> deferred = new ArrayDeque<>();
+  private final Queue<Runnable> writes = new ArrayDeque<>();
+  private boolean lastTurn;
+  private boolean stopped;
+
+  RealLoop(ThreadFactory threads, Fuse fuse) {
+    this.fuse = fuse;
+    this.netty = new TurnTaker(threads, this::endTurn);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    submit(() -> run(task));
+  }
+
+  @Override
+  public void defer(Runnable task) {
+    checkCurrent();
+    deferred.add(task);
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    checkCurrent();
+    long nanos = TimeUnit.NANOSECONDS.convert(delay);
+    Future<?> timer = netty.schedule(() -> run(task), nanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  EventLoop netty() {
+    return netty;
+  }
+
+  boolean isCurrent() {
+    return netty.inEventLoop();
+  }
+
+  void checkCurrent() {
+    Invariant.check(isCurrent(), "a loop and its connections are used only on that loop");
+  }
+
+  /** Runs {@code task} now. All of Keel's code is entered from Netty's through here. */
+  void run(Runnable task) {
+    if (!stopped) {
+      fuse.run(task);
+    }
+  }
+
+  void fail(Throwable cause) {
+    fuse.blow(cause);
+  }
+
+  /** Runs {@code write} last in this turn, when every frame of the turn has been queued. */
+  void writeLater(Runnable write) {
+    writes.add(write);
+  }
+
+  void stop() {
+    submit(() -> lastTurn = true);
+  }
+
+  void awaitStop(Duration patience) {
+    netty.terminationFuture().awaitUninterruptibly(patience.toMillis());
+  }
+
+  private void submit(Runnable task) {
+    try {
+      netty.execute(task);
+    } catch (RejectedExecutionException closed) {
+      // The host has closed. Its tasks are lost, as they are when a process ends.
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // awaitStop waits for the same future.
+  private void endTurn() {
+    for (int round = 0; round < DEFERRED_ROUNDS_PER_TURN && !deferred.isEmpty(); round++) {
+      runWaiting(deferred);
+    }
+    runWaiting(writes);
+    if (lastTurn) {
+      stopped = true;
+      netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    } else if (!deferred.isEmpty()) {
+      // A loop with a task to run does not sleep.
+      submit(() -> {});
+    }
+  }
+
+  private void runWaiting(Queue<Runnable> tasks) {
+    for (int left = tasks.size(); left > 0; left--) {
+      run(tasks.remove());
+    }
+  }
+}

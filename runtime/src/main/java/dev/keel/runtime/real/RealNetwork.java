@@ -1,0 +1,74 @@
+package dev.keel.runtime.real;
+
+import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+
+/** Frames over TCP. */
+final class RealNetwork implements Network {
+  /** Past this, a fresh attempt is likely to get through sooner than TCP's own retries. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  private final Host host;
+  private final Resolver resolver;
+  private final Duration preamblePatience;
+
+  RealNetwork(Host host, Resolver resolver, Duration preamblePatience) {
+    this.host = host;
+    this.resolver = resolver;
+    this.preamblePatience = preamblePatience;
+  }
+
+  @Override
+  public void listen(Address address, Map<Plane, Acceptor> acceptors) {
+    new Listener((RealLoop) host.newLoop("listener"), acceptors, preamblePatience).bind(address);
+  }
+
+  @Override
+  public Connection connect(Loop loop, Address address, Plane plane, Connection.Handler handler) {
+    RealLoop owner = (RealLoop) loop;
+    owner.checkCurrent();
+    RealConnection connection = new RealConnection(owner);
+    connection.reportTo(handler);
+    resolver.resolve(address, owner, remote -> dial(owner, remote, plane, connection));
+    return connection;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails ends up closed.
+  private static void dial(
+      RealLoop loop, InetSocketAddress remote, Plane plane, RealConnection connection) {
+    if (remote.isUnresolved()) {
+      connection.abandon();
+      return;
+    }
+    ChannelFuture dialing =
+        new Bootstrap()
+            .group(loop.netty())
+            .channelFactory(Transport.BEST.sockets())
+            .disableResolver()
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(remote);
+    dialing.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            dialing.channel().write(Preamble.of(plane));
+            loop.run(() -> connection.attach(dialing.channel()));
+          } else {
+            connection.abandon();
+          }
+        });
+  }
+}

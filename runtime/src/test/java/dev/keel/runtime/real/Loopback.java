@@ -1,0 +1,104 @@
+package dev.keel.runtime.real;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network.Acceptor;
+import dev.keel.runtime.Plane;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A host with a client's loop and a loop for each plane, and a free port to serve at. */
+final class Loopback implements AutoCloseable {
+  final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
+  final RealHost host;
+  final Loop client;
+  final Address address = freeAddress();
+
+  Loopback(Duration preamblePatience) {
+    host = new RealHost("test", fatal::complete, preamblePatience);
+    client = host.newLoop("client");
+  }
+
+  Loopback() {
+    this(Listener.PREAMBLE_PATIENCE);
+  }
+
+  void serve(Function<Connection, Connection.Handler> accept) {
+    host.network()
+        .listen(
+            address,
+            Map.of(
+                Plane.CONTROL, new Acceptor(host.newLoop("control"), accept),
+                Plane.DATA, new Acceptor(host.newLoop("data"), accept)));
+  }
+
+  void serveEchoes() {
+    serve(connection -> onFrame(connection::send));
+  }
+
+  /** Connects, and sends {@code frames} in the same turn. */
+  Connection connect(Address to, Plane plane, Inbox inbox, List<Bytes> frames) throws Exception {
+    return onClient(
+        () -> {
+          Connection connection = host.network().connect(client, to, plane, inbox);
+          frames.forEach(connection::send);
+          return connection;
+        });
+  }
+
+  Inbox send(Bytes... frames) throws Exception {
+    Inbox inbox = new Inbox();
+    connect(address, Plane.DATA, inbox, List.of(frames));
+    return inbox;
+  }
+
+  /** A plain socket that has sent these bytes. */
+  Socket raw(String hex) throws IOException {
+    Socket socket = new Socket(address.host(), address.port());
+    socket.setTcpNoDelay(true);
+    socket.getOutputStream().write(HexFormat.of().parseHex(hex));
+    return socket;
+  }
+
+  <T> T onClient(Supplier<T> task) throws Exception {
+    return CompletableFuture.supplyAsync(task, client::execute).get();
+  }
+
+  static Connection.Handler onFrame(Consumer<Bytes> action) {
+    return new Connection.Handler() {
+      @Override
+      public void onFrame(Bytes frame) {
+        action.accept(frame);
+      }
+
+      @Override
+      public void onClosed() {}
+    };
+  }
+
+  @Override
+  public void close() {
+    host.close();
+  }
+
+  private static Address freeAddress() {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
