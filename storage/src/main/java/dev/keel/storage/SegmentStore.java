@@ -12,8 +12,17 @@ import java.util.List;
  * a later {@link #afterFlush} fires.
  */
 public interface SegmentStore {
-  /** Adds a batch, which must begin at {@link #end} unless it is the copy's first. */
+  /**
+   * Adds a batch, which must have records, and must begin at {@link #end} unless it is the copy's
+   * first. A batch for a deleted segment is ignored.
+   */
   void append(SegmentId segment, Batch batch);
+
+  /**
+   * Whether the disk has fallen so far behind that new records should be refused for now. {@link
+   * #append} takes them all the same, so memory is bounded only if its callers heed this.
+   */
+  boolean isOverloaded();
 
   /** The position after the copy's last record, or 0 if it has none. */
   long end(SegmentId segment);

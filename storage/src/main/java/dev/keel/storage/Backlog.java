@@ -1,0 +1,138 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.storage.journal.Change;
+import dev.keel.storage.journal.Entry;
+import dev.keel.storage.journal.FileStart;
+import dev.keel.storage.journal.Journal;
+import dev.keel.storage.journal.LedgerWrite;
+import dev.keel.storage.journal.Stage;
+import dev.keel.storage.journal.Unit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Knows why the journal's files are still needed, and sets about removing each reason: it hands
+ * flushed changes to the sorter, and asks owners to replace old ledgers. It is on the journal's
+ * loop.
+ */
+final class Backlog {
+  /** The part of one file that must hold records before an idle journal is worth emptying. */
+  private static final int WORTH_EMPTYING_DIVISOR = 32;
+
+  private final StorageSettings settings;
+  private final Sorter sorter;
+  private final Consumer<VnodeId> askToReplace;
+
+  /** The file in which each ledger's oldest live record is. */
+  private final Map<VnodeId, FileStart> ledgerStarts = new LinkedHashMap<>();
+
+  private List<Change> unsorted = new ArrayList<>();
+  private long unsortedBytes;
+  private long units;
+  private FileStart newest;
+  private FileStart keptFrom;
+
+  private long emptiedBelow;
+  private long appendedBytesSinceEmptied;
+  private boolean deletedSinceEmptied;
+  private boolean appendedSinceTick;
+
+  Backlog(
+      StorageSettings settings, FileStart keptFrom, Sorter sorter, Consumer<VnodeId> askToReplace) {
+    this.settings = settings;
+    this.sorter = sorter;
+    this.askToReplace = askToReplace;
+    this.newest = keptFrom;
+    this.keptFrom = keptFrom;
+  }
+
+  /** Takes note of a unit, and does nothing about it yet. */
+  void note(Unit unit, boolean isSorted) {
+    newest = unit.file();
+    units = unit.number() + 1;
+    for (Entry entry : unit.entries()) {
+      switch (entry) {
+        case LedgerWrite write -> noteLedger(write);
+        case Change change -> noteChange(change, isSorted);
+      }
+    }
+  }
+
+  void onFlushed(Unit unit) {
+    note(unit, false);
+    if (unit.number() == unit.file().unit()) {
+      askForOldLedgers();
+    }
+    if (unsortedBytes >= settings.sortBytes()) {
+      handOver();
+    }
+  }
+
+  /** Does for a quiet broker what traffic does for a busy one. */
+  void tick(Journal journal) {
+    if (!unsorted.isEmpty() || !keepFrom().equals(keptFrom)) {
+      handOver();
+    }
+    long worthBytes = settings.journal().fileBytes() / WORTH_EMPTYING_DIVISOR;
+    if (!appendedSinceTick && deletedSinceEmptied && appendedBytesSinceEmptied >= worthBytes) {
+      emptiedBelow = journal.startAfresh();
+      appendedBytesSinceEmptied = 0;
+      deletedSinceEmptied = false;
+    } else {
+      askForOldLedgers();
+    }
+    appendedSinceTick = false;
+  }
+
+  private void noteLedger(LedgerWrite write) {
+    if (write.replaces()) {
+      ledgerStarts.remove(write.ledger());
+    }
+    if (!write.records().isEmpty()) {
+      ledgerStarts.putIfAbsent(write.ledger(), newest);
+    }
+  }
+
+  private void noteChange(Change change, boolean isSorted) {
+    switch (change) {
+      case Change.Append append -> {
+        appendedBytesSinceEmptied += append.weightBytes();
+        appendedSinceTick = true;
+      }
+      case Change.Advance advance -> deletedSinceEmptied |= advance.stage() == Stage.DELETED;
+      case Change.DeleteBelow below -> deletedSinceEmptied = true;
+    }
+    if (!isSorted) {
+      unsorted.add(change);
+      unsortedBytes += change.weightBytes();
+    }
+  }
+
+  private void askForOldLedgers() {
+    long oldest = Math.max(emptiedBelow, newest.number() - settings.journal().filesKept() + 1);
+    ledgerStarts.forEach(
+        (ledger, start) -> {
+          if (start.number() < oldest) {
+            askToReplace.accept(ledger);
+          }
+        });
+  }
+
+  private void handOver() {
+    keptFrom = keepFrom();
+    sorter.submit(unsorted, units, keptFrom);
+    unsorted = new ArrayList<>();
+    unsortedBytes = 0;
+  }
+
+  private FileStart keepFrom() {
+    return ledgerStarts.values().stream()
+        .min(Comparator.comparingLong(FileStart::number))
+        .orElse(newest);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.keel.storage;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.storage.catalog.Catalog;
+import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.FrameWriter;
+import dev.keel.storage.format.Frames;
+import dev.keel.storage.journal.FileStart;
+import dev.keel.storage.sorted.Shelf;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What makes the journal's older files needless: the outcome of all the changes in them.
+ *
+ * @param keepFrom the oldest journal file that is still needed, perhaps only for a ledger
+ * @param sortedUnits how many units have had their changes put in the catalog and on the shelf
+ */
+record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog catalog) {
+  private static final String NAME = FileKind.CHECKPOINT.fileName(0);
+
+  /** Reads the last checkpoint, afresh each time. A new disk has an empty one. */
+  static Checkpoint read(Disk disk) {
+    if (!disk.list().contains(NAME)) {
+      return new Checkpoint(FileStart.FIRST, 0, new Shelf(List.of()), new Catalog());
+    }
+    try (DiskFile file = disk.open(NAME)) {
+      long sortedUnits = FileKind.CHECKPOINT.readHeader(file, NAME);
+      int length = Math.toIntExact(file.size() - FileKind.HEADER_BYTES);
+      ByteBuffer in = Frames.read(file, NAME, FileKind.HEADER_BYTES, length);
+      FileStart keepFrom = new FileStart(in.getLong(), in.getLong());
+      return new Checkpoint(keepFrom, sortedUnits, Shelf.get(in), Catalog.get(in));
+    }
+  }
+
+  /** Takes the place of the last checkpoint, durably and in one step. */
+  void write(Disk disk, int bufferBytes) {
+    String draft = FileKind.CHECKPOINT.draftName(0);
+    try (DiskFile file = disk.open(draft)) {
+      FrameWriter out = new FrameWriter(file, 0, bufferBytes);
+      FileKind.CHECKPOINT.writeHeader(out, sortedUnits);
+      out.putLong(keepFrom.number());
+      out.putLong(keepFrom.unit());
+      shelf.put(out);
+      catalog.put(out);
+      out.endFrame();
+      out.flush();
+    }
+    disk.rename(draft, NAME);
+    disk.flushDirectory();
+  }
+
+  /** Deletes what a crash left half made or half deleted. */
+  void deleteStrays(Disk disk) {
+    Set<String> needed = new HashSet<>(List.of(NAME));
+    shelf.files().forEach(file -> needed.add(file.name()));
+    FileKind.JOURNAL.numbers(disk).stream()
+        .filter(number -> number >= keepFrom.number())
+        .forEach(number -> needed.add(FileKind.JOURNAL.fileName(number)));
+    for (String name : disk.list()) {
+      if (!needed.contains(name) && Stream.of(FileKind.values()).anyMatch(k -> k.owns(name))) {
+        disk.delete(name);
+      }
+    }
+    disk.flushDirectory();
+  }
+}

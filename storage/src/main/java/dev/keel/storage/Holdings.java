@@ -1,0 +1,104 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.catalog.Catalog;
+import dev.keel.storage.catalog.Copy;
+import dev.keel.storage.format.Bisection;
+import dev.keel.storage.journal.Change;
+import dev.keel.storage.sorted.Reading;
+import dev.keel.storage.sorted.Shelf;
+import dev.keel.storage.sorted.SortedFile;
+import java.util.List;
+import java.util.Optional;
+
+/** What the data loop knows of the copies on this broker, and where to find their records. */
+final class Holdings {
+  private final Loop data;
+  private final Readers readers;
+  private final Catalog catalog;
+  private final Tails tails;
+  private final long overloadBytes;
+  private Shelf shelf;
+
+  Holdings(Loop data, StorageSettings settings, Checkpoint from, Readers readers) {
+    this.data = data;
+    this.readers = readers;
+    this.catalog = from.catalog();
+    this.tails = new Tails(settings.cacheBytes(), catalog.appends());
+    this.overloadBytes = settings.overloadBytes();
+    this.shelf = from.shelf();
+  }
+
+  Copy copy(SegmentId segment) {
+    return catalog.copy(segment);
+  }
+
+  boolean isOverloaded() {
+    return tails.weightBytes() > overloadBytes;
+  }
+
+  /** Says whether the change made any difference. */
+  boolean apply(Change change) {
+    boolean changed = catalog.apply(change, deleted -> {});
+    if (changed && change instanceof Change.Append append) {
+      tails.add(append);
+    }
+    return changed;
+  }
+
+  /**
+   * Takes a new shelf, which holds the first {@code appends} appends. Any loop may call this.
+   *
+   * @param whenUnused runs, on some other loop, once nobody reads the {@code retired} files
+   */
+  void publish(Shelf next, long appends, List<SortedFile> retired, Runnable whenUnused) {
+    data.execute(
+        () -> {
+          shelf = next;
+          tails.onSorted(appends);
+          if (!retired.isEmpty()) {
+            readers.forget(retired, whenUnused);
+          }
+        });
+  }
+
+  void read(SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done) {
+    Copy copy = copy(segment);
+    if (from < copy.start() || from >= copy.end()) {
+      done.refuse(ErrorCode.MOVED, "This broker does not hold that part of the segment.");
+      return;
+    }
+    Reading reading = new Reading(from, until, maxBytes);
+    List<Batch> tail = tails.of(segment);
+    if (!tail.isEmpty() && tail.getFirst().position() <= from) {
+      reading.offer(tail);
+      done.ok(reading.batches());
+    } else {
+      List<SortedFile> files = shelf.during(copy.span());
+      readers.search(reader -> reader.read(files, segment, reading), done);
+    }
+  }
+
+  void seek(SegmentId segment, long timestampMillis, Callback<Long> done) {
+    Copy copy = copy(segment);
+    if (copy.isEmpty() || copy.lastTimestampMillis() < timestampMillis) {
+      done.ok(copy.end());
+      return;
+    }
+    List<Batch> tail = tails.of(segment);
+    int index = Bisection.first(tail, batch -> batch.timestampMillis() >= timestampMillis);
+    Optional<Long> inMemory =
+        tail.isEmpty() ? Optional.empty() : Optional.of(tail.get(index).position());
+    if (inMemory.isPresent() && (index > 0 || inMemory.get() == copy.start())) {
+      done.ok(inMemory.get());
+    } else {
+      List<SortedFile> files = shelf.during(copy.span());
+      readers.search(
+          reader -> reader.seek(files, segment, timestampMillis).or(() -> inMemory), done);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.sorted.Reader;
+import dev.keel.storage.sorted.SortedFile;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The loops that read sorted files for the data loop. Each request goes to the least busy. */
+final class Readers {
+  private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
+
+  private static final class Lane {
+    final Loop loop;
+    final Reader reader;
+    int pending;
+
+    Lane(Loop loop, Reader reader) {
+      this.loop = loop;
+      this.reader = reader;
+    }
+  }
+
+  private final Loop data;
+  private final List<Lane> lanes = new ArrayList<>();
+
+  Readers(Host host, Disk disk, Loop data, StorageSettings settings) {
+    this.data = data;
+    for (int i = 0; i < settings.readers(); i++) {
+      lanes.add(new Lane(host.newLoop("reader-" + i), new Reader(disk, settings.sorted())));
+    }
+  }
+
+  /** Fails with {@code MOVED} if the search finds nothing, or meets damage. */
+  <T> void search(Function<Reader, Optional<T>> search, Callback<T> done) {
+    Lane lane = Collections.min(lanes, Comparator.comparingInt(each -> each.pending));
+    lane.pending++;
+    lane.loop.execute(
+        () -> {
+          Result<T> result = attempt(search, lane.reader);
+          data.execute(
+              () -> {
+                lane.pending--;
+                done.complete(result);
+              });
+        });
+  }
+
+  /** Closes files, and runs {@code then} once no search begun so far can be using them. */
+  void forget(List<SortedFile> files, Runnable then) {
+    forget(0, files, then);
+  }
+
+  private void forget(int index, List<SortedFile> files, Runnable then) {
+    if (index == lanes.size()) {
+      then.run();
+      return;
+    }
+    Lane lane = lanes.get(index);
+    lane.loop.execute(
+        () -> {
+          files.forEach(lane.reader::forget);
+          forget(index + 1, files, then);
+        });
+  }
+
+  private static <T> Result<T> attempt(Function<Reader, Optional<T>> search, Reader reader) {
+    try {
+      Optional<T> found = search.apply(reader);
+      if (found.isPresent()) {
+        return Result.ok(found.get());
+      }
+      LOG.error("The sorted files lack records that they should hold.");
+    } catch (UncheckedIOException e) {
+      LOG.error("{}", e.getMessage());
+    }
+    return Result.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged.");
+  }
+}

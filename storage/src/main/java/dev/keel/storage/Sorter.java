@@ -1,0 +1,115 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.catalog.Catalog;
+import dev.keel.storage.catalog.Span;
+import dev.keel.storage.journal.Change;
+import dev.keel.storage.journal.FileStart;
+import dev.keel.storage.journal.Spares;
+import dev.keel.storage.sorted.Archive;
+import dev.keel.storage.sorted.SortedFile;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The background work, on a loop of its own. Flushed changes become a sorted file and a checkpoint,
+ * which lets the journal's old files go. Between sorts, the archive is tidied in small steps.
+ */
+final class Sorter {
+  private final Disk disk;
+  private final Loop loop;
+  private final StorageSettings settings;
+  private final Spares spares;
+  private final Holdings holdings;
+  private final Catalog catalog;
+  private final Archive archive;
+  private FileStart keepFrom;
+  private long sortedUnits;
+  private boolean tidying;
+
+  Sorter(
+      Disk disk,
+      Loop loop,
+      StorageSettings settings,
+      Checkpoint from,
+      Spares spares,
+      Holdings holdings) {
+    this.disk = disk;
+    this.loop = loop;
+    this.settings = settings;
+    this.spares = spares;
+    this.holdings = holdings;
+    this.catalog = from.catalog();
+    this.archive = new Archive(disk, settings.sorted(), from.shelf(), catalog, this::checkpoint);
+    this.keepFrom = from.keepFrom();
+    this.sortedUnits = from.sortedUnits();
+  }
+
+  /** Takes up any tidying that the last run left undone. Any thread may call this. */
+  void start() {
+    loop.execute(this::beginTidying);
+  }
+
+  /**
+   * Any loop may call this.
+   *
+   * @param changes all that are not yet sorted in the journal's first {@code units} units
+   * @param needed the oldest journal file that will be needed once they are
+   */
+  void submit(List<Change> changes, long units, FileStart needed) {
+    loop.execute(
+        () -> {
+          boolean busy = sort(changes);
+          sortedUnits = units;
+          keepFrom = needed;
+          checkpoint(List.of());
+          spares.releaseBelow(needed.number());
+          if (!busy) {
+            spares.discard();
+          }
+          beginTidying();
+        });
+  }
+
+  /** Says whether there were any records. */
+  private boolean sort(List<Change> changes) {
+    long firstAppend = catalog.appends();
+    Map<SegmentId, List<Batch>> runs = new LinkedHashMap<>();
+    for (Change change : changes) {
+      catalog.apply(change, archive::onDeleted);
+      if (change instanceof Change.Append(var segment, var batch)) {
+        runs.computeIfAbsent(segment, absent -> new ArrayList<>()).add(batch);
+      }
+    }
+    archive.add(new Span(firstAppend, catalog.appends()), runs);
+    return !runs.isEmpty();
+  }
+
+  private void checkpoint(List<SortedFile> retired) {
+    new Checkpoint(keepFrom, sortedUnits, archive.shelf(), catalog)
+        .write(disk, settings.journal().bufferBytes());
+    holdings.publish(
+        archive.shelf(),
+        catalog.appends(),
+        retired,
+        () -> loop.execute(() -> retired.forEach(file -> disk.delete(file.name()))));
+  }
+
+  private void beginTidying() {
+    if (!tidying) {
+      tidy();
+    }
+  }
+
+  private void tidy() {
+    tidying = archive.tidy();
+    if (tidying) {
+      loop.execute(this::tidy);
+    }
+  }
+}

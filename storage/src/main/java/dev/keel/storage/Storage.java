@@ -1,0 +1,54 @@
+package dev.keel.storage;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.journal.FileStart;
+import dev.keel.storage.journal.Journal;
+import dev.keel.storage.journal.Replay;
+import dev.keel.storage.journal.Spares;
+import dev.keel.storage.journal.Turns;
+
+/** A broker's disk, recovered and running. It runs for as long as its host does. */
+public record Storage(Ledgers ledgers, SegmentStore segments) {
+  /**
+   * Recovers, on the calling thread, and starts the loops that do the blocking work. All that the
+   * result shows is durable.
+   *
+   * @throws java.io.UncheckedIOException with a plain sentence, if the journal or the checkpoint is
+   *     damaged
+   */
+  public static Storage open(
+      Host host, Disk disk, Loop control, Loop data, StorageSettings settings) {
+    // After a kill, the names that are about to be trusted may not be durable yet.
+    disk.flushDirectory();
+    Checkpoint checkpoint = Checkpoint.read(disk);
+    FileStart keepFrom = checkpoint.keepFrom();
+
+    Loop journalLoop = host.newLoop("journal");
+    Loop sorterLoop = host.newLoop("sorter");
+    Readers readers = new Readers(host, disk, data, settings);
+    Holdings holdings = new Holdings(data, settings, checkpoint, readers);
+    Spares spares = new Spares(disk, sorterLoop, settings.journal(), keepFrom.number());
+    // A second reading gives the sorter a catalog of its own.
+    Sorter sorter = new Sorter(disk, sorterLoop, settings, Checkpoint.read(disk), spares, holdings);
+    ReplaceRequests requests = new ReplaceRequests(control);
+    Backlog backlog = new Backlog(settings, keepFrom, sorter, requests::ask);
+
+    Recovery recovery = new Recovery(checkpoint.sortedUnits(), holdings, backlog);
+    FileStart next = Replay.run(disk, keepFrom, checkpoint.sortedUnits(), recovery::replay);
+    checkpoint.deleteStrays(disk);
+
+    Journal journal =
+        new Journal(disk, journalLoop, settings.journal(), spares, next, backlog::onFlushed);
+    journalLoop.execute(
+        () -> {
+          journal.startAfresh();
+          journalLoop.every(settings.sortPeriod(), () -> backlog.tick(journal));
+        });
+    sorter.start();
+    return new Storage(
+        new JournalledLedgers(new Turns(control, journal), requests, recovery.ledgers()),
+        new JournalledSegments(holdings, new Turns(data, journal)));
+  }
+}

@@ -1,0 +1,65 @@
+package dev.keel.storage.format;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The kinds of file. Each begins with a frame that holds its kind, its version and one number. */
+public enum FileKind {
+  JOURNAL("journal", 0x4b4a4e4c, 1),
+  SORTED("sorted", 0x4b535254, 1),
+  CHECKPOINT("checkpoint", 0x4b43504b, 1);
+
+  public static final int HEADER_BYTES = 20;
+
+  private final String prefix;
+  private final int magic;
+  private final int version;
+
+  FileKind(String prefix, int magic, int version) {
+    this.prefix = prefix;
+    this.magic = magic;
+    this.version = version;
+  }
+
+  public String fileName(long number) {
+    return String.format(Locale.ROOT, "%s-%012d", prefix, number);
+  }
+
+  /** The name under which a file is made, so that its real name never holds half of one. */
+  public String draftName(long number) {
+    return fileName(number) + ".new";
+  }
+
+  /** Whether a name is that of a file of this kind, or of a draft of one. */
+  public boolean owns(String name) {
+    return name.startsWith(prefix + "-");
+  }
+
+  /** The numbers of the finished files of this kind, from the lowest. */
+  public List<Long> numbers(Disk disk) {
+    return disk.list().stream()
+        .filter(Pattern.compile(prefix + "-\\d{12}").asMatchPredicate())
+        .map(name -> Long.valueOf(name.substring(prefix.length() + 1)))
+        .toList();
+  }
+
+  public void writeHeader(FrameWriter out, long value) {
+    out.putInt(magic);
+    out.putInt(version);
+    out.putLong(value);
+    out.endFrame();
+  }
+
+  /** Checks a file's header, and returns the number in it. */
+  public long readHeader(DiskFile file, String name) {
+    ByteBuffer header = Frames.read(file, name, 0, HEADER_BYTES);
+    if (header.getInt() != magic || header.getInt() != version) {
+      throw new DamageException(name, "has a format that this version of Keel cannot read");
+    }
+    return header.getLong();
+  }
+}

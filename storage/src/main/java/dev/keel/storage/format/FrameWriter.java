@@ -1,0 +1,86 @@
+package dev.keel.storage.format;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Writes frames of any length, one after another, through a buffer of fixed size. */
+public final class FrameWriter {
+  public static final int CHECKSUM_BYTES = Integer.BYTES;
+
+  private final DiskFile file;
+  private final ByteBuffer buffer;
+  private final CRC32C checksum = new CRC32C();
+  private long written;
+
+  /** How much of the buffer the checksum has taken in, or belongs to earlier frames. */
+  private int summed;
+
+  public FrameWriter(DiskFile file, long offset, int bufferBytes) {
+    this.file = file;
+    this.written = offset;
+    this.buffer = ByteBuffer.allocate(bufferBytes);
+  }
+
+  /** Where in the file the next byte will go. */
+  public long offset() {
+    return written + buffer.position();
+  }
+
+  public void putByte(int value) {
+    room(Byte.BYTES).put((byte) value);
+  }
+
+  public void putInt(int value) {
+    room(Integer.BYTES).putInt(value);
+  }
+
+  public void putLong(long value) {
+    room(Long.BYTES).putLong(value);
+  }
+
+  /** Writes a length, and then the bytes. */
+  public void putBytes(Bytes bytes) {
+    putInt(bytes.length());
+    int done = 0;
+    while (done < bytes.length()) {
+      int part = Math.min(room(1).remaining(), bytes.length() - done);
+      buffer.put(bytes.array(), bytes.offset() + done, part);
+      done += part;
+    }
+  }
+
+  public void endFrame() {
+    sum();
+    putInt((int) checksum.getValue());
+    checksum.reset();
+    summed = buffer.position();
+  }
+
+  public void flush() {
+    drain();
+    file.flush();
+  }
+
+  private ByteBuffer room(int bytes) {
+    if (buffer.remaining() < bytes) {
+      drain();
+    }
+    return buffer;
+  }
+
+  private void drain() {
+    sum();
+    int length = buffer.position();
+    file.write(written, buffer.flip());
+    written += length;
+    buffer.clear();
+    summed = 0;
+  }
+
+  private void sum() {
+    checksum.update(buffer.array(), summed, buffer.position() - summed);
+    summed = buffer.position();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.keel.storage.journal;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.FrameWriter;
+
+/** One of the journal's files, open for writing. */
+final class JournalFile {
+  private final long number;
+  private final long salt;
+  private final DiskFile file;
+  private final FrameWriter out;
+
+  private JournalFile(long number, long salt, DiskFile file, int bufferBytes) {
+    this.number = number;
+    this.salt = salt;
+    this.file = file;
+    this.out = new FrameWriter(file, 0, bufferBytes);
+  }
+
+  /**
+   * Makes a journal file out of the file named {@code draft}, whatever that holds. It takes its
+   * real name only once its header is flushed, so a bad header is always damage.
+   */
+  static JournalFile create(Disk disk, String draft, long number, long salt, int bufferBytes) {
+    JournalFile created = new JournalFile(number, salt, disk.open(draft), bufferBytes);
+    FileKind.JOURNAL.writeHeader(created.out, salt);
+    created.flush();
+    disk.rename(draft, FileKind.JOURNAL.fileName(number));
+    disk.flushDirectory();
+    return created;
+  }
+
+  long number() {
+    return number;
+  }
+
+  long usedBytes() {
+    return out.offset();
+  }
+
+  void write(Unit unit, long flushedUnits) {
+    int bodyBytes = Long.BYTES + FrameWriter.CHECKSUM_BYTES;
+    for (Entry entry : unit.entries()) {
+      bodyBytes = Math.addExact(bodyBytes, EntryFormat.sizeOf(entry));
+    }
+    new UnitHeader(unit.number(), flushedUnits, bodyBytes).put(out, salt);
+    out.putLong(salt);
+    for (Entry entry : unit.entries()) {
+      EntryFormat.put(out, entry);
+    }
+    out.endFrame();
+  }
+
+  void flush() {
+    out.flush();
+  }
+
+  void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.keel.storage.journal;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.storage.format.DamageException;
+import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.Frames;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Reads the journal back. Each file counts up to its first unit that is not whole. That is a torn
+ * tail, unless something shows that the unit had been flushed: a later unit in the file that says
+ * so, or a later file that begins beyond it. Then it is damage.
+ */
+public final class Replay {
+  private final Disk disk;
+  private final Consumer<Unit> onUnit;
+  private long nextUnit;
+
+  /** The file that would have held the next unit. */
+  private long lastUsedFile;
+
+  private Replay(Disk disk, FileStart from, Consumer<Unit> onUnit) {
+    this.disk = disk;
+    this.onUnit = onUnit;
+    this.nextUnit = from.unit();
+    this.lastUsedFile = from.number();
+  }
+
+  /**
+   * Gives each whole unit to {@code onUnit}, which must copy any bytes that it keeps.
+   *
+   * @param flushedUnits how many units are known, by other means, to have been flushed
+   * @return where the journal is to carry on
+   */
+  public static FileStart run(Disk disk, FileStart from, long flushedUnits, Consumer<Unit> onUnit) {
+    Replay replay = new Replay(disk, from, onUnit);
+    long nextFile = from.number();
+    for (long number : FileKind.JOURNAL.numbers(disk)) {
+      if (number >= from.number()) {
+        replay.readFile(number);
+        nextFile = number + 1;
+      }
+    }
+    replay.requireUnits(flushedUnits);
+    return new FileStart(nextFile, replay.nextUnit);
+  }
+
+  private void readFile(long number) {
+    String name = FileKind.JOURNAL.fileName(number);
+    try (DiskFile file = disk.open(name)) {
+      // After a kill, what is read may be only in the page cache, yet it will be taken as durable.
+      file.flush();
+      long salt = FileKind.JOURNAL.readHeader(file, name);
+      ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      file.read(0, bytes);
+      int end = readUnits(new FileStart(number, nextUnit), bytes.flip(), salt);
+      for (int offset = end; offset < bytes.limit(); offset++) {
+        Optional<UnitHeader> beyond = UnitHeader.find(bytes, offset, salt);
+        if (beyond.isPresent() && beyond.get().flushedUnits() > nextUnit) {
+          throw new DamageException(name, "is damaged at byte " + end);
+        }
+      }
+    }
+  }
+
+  /** Returns the offset after the last whole unit. */
+  private int readUnits(FileStart file, ByteBuffer bytes, long salt) {
+    int offset = FileKind.HEADER_BYTES;
+    while (true) {
+      UnitHeader header = UnitHeader.find(bytes, offset, salt).orElse(null);
+      if (header == null) {
+        return offset;
+      }
+      requireUnits(header.number());
+      ByteBuffer body =
+          Frames.find(bytes, offset + UnitHeader.BYTES, header.bodyBytes()).orElse(null);
+      if (body == null || body.getLong() != salt) {
+        return offset;
+      }
+      check(header.number() == nextUnit, "no unit is in the journal twice");
+      List<Entry> entries = new ArrayList<>();
+      while (body.hasRemaining()) {
+        entries.add(EntryFormat.get(body));
+      }
+      onUnit.accept(new Unit(file, nextUnit++, entries));
+      lastUsedFile = file.number();
+      offset += UnitHeader.BYTES + header.bodyBytes();
+    }
+  }
+
+  private void requireUnits(long flushedUnits) {
+    if (nextUnit < flushedUnits) {
+      throw new DamageException(
+          FileKind.JOURNAL.fileName(lastUsedFile),
+          "has lost writes that were flushed, or the file after it is missing");
+    }
+  }
+}

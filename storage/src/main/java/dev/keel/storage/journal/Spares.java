@@ -1,0 +1,70 @@
+package dev.keel.storage.journal;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.format.FileKind;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * Gets the journal's next file ready, away from the journal's loop. A file that already has its
+ * blocks flushes faster than one that grows, so a spare is an old file, or is filled with zeros.
+ */
+public final class Spares {
+  private final Disk disk;
+  private final Loop loop;
+  private final JournalSettings settings;
+  private final Deque<String> reusable = new ArrayDeque<>();
+  private long firstKept;
+
+  public Spares(Disk disk, Loop loop, JournalSettings settings, long firstKept) {
+    this.disk = disk;
+    this.loop = loop;
+    this.settings = settings;
+    this.firstKept = firstKept;
+  }
+
+  /** Takes back the files below {@code number}, which a checkpoint has made needless. */
+  public void releaseBelow(long number) {
+    for (; firstKept < number; firstKept++) {
+      reusable.add(FileKind.JOURNAL.fileName(firstKept));
+    }
+    keepAtMost(settings.filesKept());
+  }
+
+  /** Deletes the files that were being kept for reuse. */
+  public void discard() {
+    keepAtMost(0);
+  }
+
+  /** Any loop may call this. {@code ready} runs on the spares' loop. */
+  void order(long number, long salt, Consumer<JournalFile> ready) {
+    loop.execute(
+        () -> {
+          String draft =
+              reusable.isEmpty() ? FileKind.JOURNAL.draftName(number) : reusable.remove();
+          fill(draft);
+          ready.accept(JournalFile.create(disk, draft, number, salt, settings.bufferBytes()));
+        });
+  }
+
+  /** Flushes as it goes, so that the journal's own flush never waits behind much. */
+  private void fill(String name) {
+    try (DiskFile file = disk.open(name)) {
+      ByteBuffer zeros = ByteBuffer.allocate(settings.bufferBytes());
+      for (long size = file.size(); size < settings.fileBytes(); size += zeros.capacity()) {
+        file.write(size, zeros.clear());
+        file.flush();
+      }
+    }
+  }
+
+  private void keepAtMost(int files) {
+    while (reusable.size() > files) {
+      disk.delete(reusable.remove());
+    }
+  }
+}

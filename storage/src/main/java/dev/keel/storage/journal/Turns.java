@@ -1,0 +1,65 @@
+package dev.keel.storage.journal;
+
+import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** One loop's way into the journal. It makes a unit of all that the loop writes in a turn. */
+public final class Turns {
+  private record Waiter(long units, Runnable task) {}
+
+  private final Loop loop;
+  private final Journal journal;
+  private final Deferred release;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private List<Entry> entries = new ArrayList<>();
+  private long begunUnits;
+  private long flushedUnits;
+
+  public Turns(Loop loop, Journal journal) {
+    this.loop = loop;
+    this.journal = journal;
+    this.release = new Deferred(loop, this::release);
+  }
+
+  public void write(Entry entry) {
+    if (entries.isEmpty()) {
+      begunUnits++;
+      loop.defer(() -> submitIfStill(0));
+    }
+    entries.add(entry);
+  }
+
+  /** Runs {@code task} once all that was written so far is flushed, and never from in here. */
+  public void afterFlush(Runnable task) {
+    waiters.add(new Waiter(begunUnits, task));
+    if (begunUnits == flushedUnits) {
+      release.request();
+    }
+  }
+
+  /** Deferred tasks write too, so this steps behind them for as long as the unit keeps growing. */
+  private void submitIfStill(int sizeBefore) {
+    int size = entries.size();
+    if (size > sizeBefore) {
+      loop.defer(() -> submitIfStill(size));
+    } else {
+      journal.submit(entries, () -> loop.execute(this::onUnitFlushed));
+      entries = new ArrayList<>();
+    }
+  }
+
+  private void onUnitFlushed() {
+    flushedUnits++;
+    release();
+  }
+
+  private void release() {
+    while (!waiters.isEmpty() && waiters.element().units() <= flushedUnits) {
+      waiters.remove().task().run();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.keel.storage.sorted;
+
+import dev.keel.runtime.Disk;
+import dev.keel.storage.catalog.Catalog;
+import dev.keel.storage.catalog.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites neighbouring files as one, a step at a time, leaving out deleted segments. */
+final class Merge {
+  private final Disk disk;
+  private final List<SortedFile> inputs;
+  private final SortedFileWriter output;
+  private final List<OpenFile> opened = new ArrayList<>();
+  private final List<OpenFile.Walk> walks = new ArrayList<>();
+
+  Merge(Disk disk, List<SortedFile> inputs, SortedFileWriter output) {
+    this.disk = disk;
+    this.inputs = List.copyOf(inputs);
+    this.output = output;
+  }
+
+  Span span() {
+    return new Span(inputs.getFirst().span().first(), inputs.getLast().span().end());
+  }
+
+  /** Goes through about {@code bytes} of the inputs, and says whether that was the last of them. */
+  boolean step(Catalog catalog, long bytes) {
+    while (opened.size() < inputs.size()) {
+      opened.add(new OpenFile(disk, inputs.get(opened.size())));
+      walks.add(opened.getLast().walk());
+    }
+    for (long left = bytes; left > 0; ) {
+      OpenFile.Walk walk = lowest();
+      if (walk == null) {
+        return true;
+      }
+      Extent block = walk.block();
+      if (!catalog.isDeleted(block.segment())) {
+        output.add(block.segment(), walk.batches());
+      }
+      left -= block.length();
+      walk.advance();
+    }
+    return false;
+  }
+
+  Optional<SortedFile> finish() {
+    opened.forEach(OpenFile::close);
+    int tier = inputs.getFirst().tier();
+    return output.finish(inputs.size() > 1 ? tier + 1 : tier, span());
+  }
+
+  void abandon() {
+    opened.forEach(OpenFile::close);
+    output.abandon();
+  }
+
+  /** Of the inputs that are at the lowest segment, the oldest, for it has the lowest positions. */
+  private OpenFile.@Nullable Walk lowest() {
+    OpenFile.Walk lowest = null;
+    for (OpenFile.Walk walk : walks) {
+      if (walk.hasBlock() && (lowest == null || isBefore(walk.block(), lowest.block()))) {
+        lowest = walk;
+      }
+    }
+    return lowest;
+  }
+
+  private static boolean isBefore(Extent one, Extent other) {
+    return Extent.SEGMENT_ORDER.compare(one.segment(), other.segment()) < 0;
+  }
+}

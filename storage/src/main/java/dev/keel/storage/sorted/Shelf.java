@@ -1,0 +1,48 @@
+package dev.keel.storage.sorted;
+
+import dev.keel.storage.catalog.Span;
+import dev.keel.storage.format.Bisection;
+import dev.keel.storage.format.FrameWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The sorted files, oldest first. Their spans do not overlap, so a segment's positions rise from
+ * each file to the next.
+ */
+public record Shelf(List<SortedFile> files) {
+  /** The files that may hold appends of that span. */
+  public List<SortedFile> during(Span span) {
+    return files.subList(indexOfFirstDuring(span), indexOfFirstAfter(span));
+  }
+
+  /** Puts {@code replacements} in place of the files during {@code span}. */
+  Shelf with(Span span, List<SortedFile> replacements) {
+    List<SortedFile> changed = new ArrayList<>(files.subList(0, indexOfFirstDuring(span)));
+    changed.addAll(replacements);
+    changed.addAll(files.subList(indexOfFirstAfter(span), files.size()));
+    return new Shelf(changed);
+  }
+
+  private int indexOfFirstDuring(Span span) {
+    return Bisection.first(files, file -> file.span().end() > span.first());
+  }
+
+  private int indexOfFirstAfter(Span span) {
+    return Bisection.first(files, file -> file.span().first() >= span.end());
+  }
+
+  public void put(FrameWriter out) {
+    out.putInt(files.size());
+    files.forEach(file -> file.put(out));
+  }
+
+  public static Shelf get(ByteBuffer in) {
+    List<SortedFile> files = new ArrayList<>();
+    for (int left = in.getInt(); left > 0; left--) {
+      files.add(SortedFile.get(in));
+    }
+    return new Shelf(files);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keel.storage.sorted;
+
+import dev.keel.storage.catalog.Span;
+import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.FrameWriter;
+import java.nio.ByteBuffer;
+
+/**
+ * All that memory and the checkpoint hold of a sorted file.
+ *
+ * @param tier how many merges its records have been through
+ * @param bytes the size of its blocks
+ * @param segments how many segments have records in it
+ * @param deadBytesAtMost a bound on how much of {@code bytes} belongs to deleted segments
+ */
+public record SortedFile(
+    long number,
+    int tier,
+    Span span,
+    long bytes,
+    int segments,
+    long rootOffset,
+    int rootLength,
+    long deadBytesAtMost) {
+
+  public String name() {
+    return FileKind.SORTED.fileName(number);
+  }
+
+  SortedFile withDeadBytesAtMost(long bound) {
+    return new SortedFile(
+        number, tier, span, bytes, segments, rootOffset, rootLength, Math.min(bound, bytes));
+  }
+
+  void put(FrameWriter out) {
+    out.putLong(number);
+    out.putInt(tier);
+    out.putLong(span.first());
+    out.putLong(span.end());
+    out.putLong(bytes);
+    out.putInt(segments);
+    out.putLong(rootOffset);
+    out.putInt(rootLength);
+    out.putLong(deadBytesAtMost);
+  }
+
+  static SortedFile get(ByteBuffer in) {
+    return new SortedFile(
+        in.getLong(),
+        in.getInt(),
+        new Span(in.getLong(), in.getLong()),
+        in.getLong(),
+        in.getInt(),
+        in.getLong(),
+        in.getInt(),
+        in.getLong());
+  }
+}

@@ -1,0 +1,119 @@
+package dev.keel.storage.sorted;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.storage.catalog.Span;
+import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.FrameWriter;
+import dev.keel.storage.format.SegmentFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one sorted file, from batches given in order of segment and then of position. */
+final class SortedFileWriter {
+  private final Disk disk;
+  private final SortedSettings settings;
+  private final long number;
+  private final DiskFile file;
+  private final FrameWriter out;
+  private final List<Extent> page = new ArrayList<>();
+  private final List<Extent> root = new ArrayList<>();
+  private @Nullable SegmentId lastSegment;
+
+  /** The last batch of the block being written, or null between blocks. */
+  private @Nullable Batch lastBatch;
+
+  private long blockOffset;
+  private long flushedOffset;
+  private long bytes;
+  private int segments;
+
+  SortedFileWriter(Disk disk, SortedSettings settings, long number) {
+    this.disk = disk;
+    this.settings = settings;
+    this.number = number;
+    this.file = disk.open(FileKind.SORTED.fileName(number));
+    this.out = new FrameWriter(file, 0, settings.stepBytes() / 4);
+    FileKind.SORTED.writeHeader(out, number);
+  }
+
+  void add(SegmentId segment, List<Batch> batches) {
+    if (!segment.equals(lastSegment)) {
+      endBlock();
+      lastSegment = segment;
+      segments++;
+    }
+    for (Batch batch : batches) {
+      if (lastBatch == null) {
+        blockOffset = out.offset();
+      }
+      SegmentFormat.putBatch(out, batch);
+      lastBatch = batch;
+      if (out.offset() - blockOffset >= settings.blockBytes()) {
+        endBlock();
+      }
+    }
+  }
+
+  /** Makes the file durable, or leaves none if nothing was added. */
+  Optional<SortedFile> finish(int tier, Span span) {
+    if (segments == 0) {
+      abandon();
+      return Optional.empty();
+    }
+    endBlock();
+    endPage();
+    Extent top = writeIndex(root);
+    out.flush();
+    file.close();
+    disk.flushDirectory();
+    return Optional.of(
+        new SortedFile(number, tier, span, bytes, segments, top.offset(), top.length(), 0));
+  }
+
+  void abandon() {
+    file.close();
+    disk.delete(FileKind.SORTED.fileName(number));
+  }
+
+  private void endBlock() {
+    if (lastBatch == null) {
+      return;
+    }
+    out.endFrame();
+    int length = Math.toIntExact(out.offset() - blockOffset);
+    SegmentId segment = requireNonNull(lastSegment);
+    page.add(
+        new Extent(segment, lastBatch.end(), lastBatch.timestampMillis(), blockOffset, length));
+    bytes += length;
+    lastBatch = null;
+    if (page.size() == settings.pageExtents()) {
+      endPage();
+    }
+    // One large flush at the end would hold up the journal's.
+    if (out.offset() - flushedOffset >= settings.stepBytes()) {
+      out.flush();
+      flushedOffset = out.offset();
+    }
+  }
+
+  private void endPage() {
+    if (!page.isEmpty()) {
+      root.add(writeIndex(page));
+      page.clear();
+    }
+  }
+
+  private Extent writeIndex(List<Extent> extents) {
+    long offset = out.offset();
+    extents.forEach(extent -> extent.put(out));
+    out.endFrame();
+    return extents.getLast().forPage(offset, Math.toIntExact(out.offset() - offset));
+  }
+}
