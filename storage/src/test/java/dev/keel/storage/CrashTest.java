@@ -1,0 +1,72 @@
+package dev.keel.storage;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random traffic, cut by kills and power cuts at random moments. Each recovery must find, for each
+ * loop, a whole number of its first turns, among them all that were reported flushed or recovered.
+ */
+class CrashTest {
+  private static final int LIVES = 15;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("keel.seeds", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void whatWasFlushedSurvivesAndTheRestIsAPrefixOfWholeTurns(long seed) {
+    var rig = new Rig(seed);
+    var segments = new SegmentTraffic(rig);
+    var ledgers = new LedgerTraffic(rig);
+    RandomGenerator random = rig.world.random();
+
+    for (int life = 0; life < LIVES; life++) {
+      rig.start();
+      segments.checkRecovered();
+      ledgers.checkRecovered();
+      if (random.nextInt(4) == 0) {
+        segments.checkAllRecords();
+      }
+      for (int turns = random.nextInt(4) == 0 ? 0 : random.nextInt(300); turns > 0; turns--) {
+        if (random.nextInt(3) == 0) {
+          rig.control().execute(ledgers::turn);
+        } else {
+          rig.data().execute(segments::turn);
+        }
+        runAWhile(rig, random.nextInt(100) == 0 ? 3_000_000 : 2_000);
+      }
+      if (random.nextInt(4) == 0) {
+        rig.world.runUntil(segments::isAnswered);
+      }
+      crash(rig);
+      while (random.nextBoolean()) {
+        rig.boot();
+        runAWhile(rig, 12_000);
+        crash(rig);
+      }
+    }
+
+    rig.start();
+    segments.checkRecovered();
+    ledgers.checkRecovered();
+    rig.idle();
+    segments.checkAllRecords();
+  }
+
+  private static void runAWhile(Rig rig, long mostMicros) {
+    rig.world.runFor(Duration.ofNanos(rig.world.random().nextLong(mostMicros * 1_000)));
+  }
+
+  private static void crash(Rig rig) {
+    if (rig.world.random().nextBoolean()) {
+      rig.machine.kill();
+    } else {
+      rig.machine.cutPower();
+    }
+  }
+}

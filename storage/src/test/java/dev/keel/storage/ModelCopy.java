@@ -1,0 +1,67 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.Tally;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What {@link SegmentStore} promises of one segment, said as plainly as possible. */
+final class ModelCopy {
+  final List<Batch> batches = new ArrayList<>();
+  boolean fenced;
+  private boolean settled;
+  private boolean deleted;
+
+  void append(Batch batch) {
+    if (!deleted) {
+      batches.add(batch);
+    }
+  }
+
+  void fence() {
+    fenced = true;
+  }
+
+  void settle() {
+    fence();
+    settled = true;
+  }
+
+  void delete() {
+    fence();
+    deleted = true;
+    batches.clear();
+  }
+
+  Tally tally() {
+    if (batches.isEmpty()) {
+      return Tally.EMPTY;
+    }
+    Map<ProducerId, Long> sequences = new HashMap<>();
+    batches.forEach(batch -> sequences.put(batch.producer(), batch.lastSequence()));
+    return new Tally(
+        batches.getLast().end(),
+        batches.stream().mapToLong(batch -> batch.records().length()).sum(),
+        batches.getLast().timestampMillis(),
+        settled ? Map.of() : sequences);
+  }
+
+  /** The most that a read may give. Empty if it must fail. */
+  List<Batch> read(long from, long until) {
+    if (batches.isEmpty() || from < batches.getFirst().position()) {
+      return List.of();
+    }
+    return batches.stream().filter(each -> each.end() > from && each.position() < until).toList();
+  }
+
+  long seek(long timestampMillis) {
+    return batches.stream()
+        .filter(batch -> batch.timestampMillis() >= timestampMillis)
+        .map(Batch::position)
+        .findFirst()
+        .orElse(tally().end());
+  }
+}

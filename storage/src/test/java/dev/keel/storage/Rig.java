@@ -1,0 +1,170 @@
+package dev.keel.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.World;
+import dev.keel.storage.format.FileKind;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Storage with tiny sizes, on one simulated machine. */
+final class Rig {
+  final World world;
+  final Machine machine;
+  private @Nullable Running running;
+
+  private record Running(Storage storage, Loop control, Loop data) {}
+
+  Rig(long seed) {
+    world = new World(seed);
+    machine = world.addMachine("broker");
+  }
+
+  static SegmentId segment(long topic, long number) {
+    return new SegmentId(new TopicId(topic), number);
+  }
+
+  /** Begins to recover, on a loop so that it takes time and a crash can cut it short. */
+  void boot() {
+    running = null;
+    Host host = machine.start();
+    Loop main = host.newLoop("main");
+    Loop control = host.newLoop("control");
+    Loop data = host.newLoop("data");
+    main.execute(
+        () -> {
+          var storage = Storage.open(host, machine.disk(), control, data, StorageSettings.TINY);
+          main.execute(() -> running = new Running(storage, control, data));
+        });
+  }
+
+  Rig start() {
+    boot();
+    world.runUntil(() -> running != null);
+    return this;
+  }
+
+  void cutPowerAndRestart() {
+    machine.cutPower();
+    start();
+  }
+
+  SegmentStore segments() {
+    return requireNonNull(running).storage().segments();
+  }
+
+  Ledgers ledgers() {
+    return requireNonNull(running).storage().ledgers();
+  }
+
+  Loop control() {
+    return requireNonNull(running).control();
+  }
+
+  Loop data() {
+    return requireNonNull(running).data();
+  }
+
+  /** Appends one record, stamped with its position. */
+  Batch append(SegmentId segment, int bytes) {
+    long position = segments().end(segment);
+    var batch = new Batch(position, 1, position, new ProducerId(7), position, randomBytes(bytes));
+    segments().append(segment, batch);
+    return batch;
+  }
+
+  /**
+   * Appends to each segment in turn, flushing after each round, and returns the first's batches.
+   */
+  List<Batch> fill(List<SegmentId> segments, int rounds, int bytes) {
+    List<Batch> first = new ArrayList<>();
+    for (int round = 0; round < rounds; round++) {
+      first.add(segments.stream().map(segment -> append(segment, bytes)).toList().getFirst());
+      flush();
+    }
+    return first;
+  }
+
+  /** A slice of a larger array, as bytes from the network are. */
+  Bytes randomBytes(int length) {
+    byte[] frame = new byte[length + 3];
+    world.random().nextBytes(frame);
+    return Bytes.wrap(frame, 2, length);
+  }
+
+  void flush() {
+    var pending = new AtomicInteger(2);
+    segments().afterFlush(pending::decrementAndGet);
+    ledgers().afterFlush(pending::decrementAndGet);
+    world.runUntil(() -> pending.get() == 0);
+  }
+
+  /** Gives the background work time to finish. */
+  void idle() {
+    world.runFor(StorageSettings.TINY.sortPeriod().multipliedBy(6));
+  }
+
+  Result<List<Batch>> read(SegmentId segment, long from) {
+    List<Result<List<Batch>>> results = new ArrayList<>();
+    segments().read(segment, from, Long.MAX_VALUE, 1 << 20, results::add);
+    world.runUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  /** Reads on until a read fails, as it does at the end. */
+  List<Batch> readOn(SegmentId segment, long from) {
+    List<Batch> all = new ArrayList<>();
+    while (read(segment, all.isEmpty() ? from : all.getLast().end())
+        instanceof Result.Ok<List<Batch>>(var batches)) {
+      all.addAll(batches);
+    }
+    return all;
+  }
+
+  List<String> files(FileKind kind) {
+    return kind.numbers(machine.disk()).stream().map(kind::fileName).toList();
+  }
+
+  long diskBytes() {
+    return machine.disk().list().stream().mapToLong(name -> contents(name).length()).sum();
+  }
+
+  Bytes contents(String name) {
+    return machine.disk().readAll(name).orElseThrow();
+  }
+
+  /** Flips a bit in the first file of that kind that holds {@code bytes}, and returns its name. */
+  String flipBitOf(Bytes bytes, FileKind kind) {
+    for (String name : files(kind)) {
+      Bytes contents = contents(name);
+      for (int offset = 0; offset + bytes.length() <= contents.length(); offset++) {
+        if (contents.slice(offset, bytes.length()).equals(bytes)) {
+          flipBit(name, offset);
+          return name;
+        }
+      }
+    }
+    throw new AssertionError("No file holds those bytes.");
+  }
+
+  void flipBit(String name, int offset) {
+    byte flipped = (byte) (contents(name).buffer().get(offset) ^ 1);
+    try (DiskFile file = machine.disk().open(name)) {
+      file.write(offset, ByteBuffer.wrap(new byte[] {flipped}));
+      file.flush();
+    }
+  }
+}
