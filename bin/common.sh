@@ -49,8 +49,8 @@ lock=$root/target/build.lock
 
 is_current() {
   local path sources=("$root/pom.xml")
-  for path in "$root"/*/pom.xml "$root"/*/src/main; do
-    [[ $path == "$root"/lab/* ]] || sources+=("$path")
+  for path in "$root"/*/{pom.xml,src/main,src/build,patches}; do
+    [[ ! -e $path || $path == "$root"/lab/* ]] || sources+=("$path")
   done
   [[ -f $jar && -z $(find "${sources[@]}" -newer "$jar" -print -quit) ]]
 }

@@ -19,6 +19,13 @@
       <groupId>dev.keel</groupId>
       <artifactId>keel-gateway</artifactId>
     </dependency>
+    <!-- Optional, so that modules which use this one choose their own log. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+      <optional>true</optional>
+    </dependency>
   </dependencies>
 
   <!-- bin/keel runs target/keel-cli.jar with target/lib, and takes the jar's time as the build's. -->

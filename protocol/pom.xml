@@ -14,6 +14,7 @@
     <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.dynatrace.hash4j</groupId>
