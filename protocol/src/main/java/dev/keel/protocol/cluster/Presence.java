@@ -1,4 +1,11 @@
 package dev.keel.protocol.cluster;
 
-/** What gossip last said of a broker: which run of it is at which address, and whether it is up. */
-public record Presence(DiskId disk, Boot boot, Address address, boolean up) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What gossip last said of a broker: which run of it is at which address, and whether it is up.
+ *
+ * @param http where it serves HTTP, if it does
+ */
+public record Presence(
+    DiskId disk, Boot boot, Address address, boolean up, @Nullable Address http) {}

@@ -3,6 +3,7 @@ package dev.keel.protocol.wire;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Gossip;
 
 /** Requests about the cluster itself. */
 public sealed interface ClusterRequest<R> extends Request<R> {
@@ -15,4 +16,24 @@ public sealed interface ClusterRequest<R> extends Request<R> {
 
   /** Asks the root's leader to put a broker on the roster, or to note its new address. */
   record Register(Broker broker) implements ClusterRequest<ClusterMap>, BetweenBrokers {}
+
+  /** Passes an {@link Init} on to the broker with the lowest disk id, which decides it. */
+  record DecideInit(Init init) implements ClusterRequest<ClusterView>, BetweenBrokers {}
+
+  /** The {@link Exchange} that comes before a founding. A broker that has a cluster refuses it. */
+  record Canvass(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
+
+  /** Asks for a sign of life, and trades recent news. */
+  record Ping(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
+
+  /** Trades all that two brokers believe. */
+  record Exchange(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
+
+  /** Asks a broker to ping a third, which has not answered the caller. */
+  record Probe(Broker target) implements ClusterRequest<Probed>, BetweenBrokers {}
+
+  record Probed(boolean reached) {}
+
+  /** Asks for the map of a broker whose gossip showed a later epoch. */
+  record PullMap() implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 }

@@ -1,0 +1,57 @@
+package dev.keel.protocol.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one broker believes of another, or of itself.
+ *
+ * @param http where it serves HTTP, if it does
+ * @param incarnation raised only by the broker itself, to overrule all that was said of it before
+ * @param founding whether it has begun to found a cluster, which it may have finished unseen
+ */
+public record Rumor(
+    Broker broker,
+    Boot boot,
+    @Nullable Address http,
+    long incarnation,
+    Health health,
+    boolean founding) {
+
+  /** Within one incarnation, a later constant overrules an earlier one. */
+  public enum Health {
+    ALIVE,
+    SUSPECT,
+    DEAD
+  }
+
+  public DiskId disk() {
+    return broker.disk();
+  }
+
+  public Address address() {
+    return broker.address();
+  }
+
+  /** A suspect still counts as up. */
+  public boolean isUp() {
+    return health != Health.DEAD;
+  }
+
+  public boolean overrules(Rumor other) {
+    return incarnation != other.incarnation
+        ? incarnation > other.incarnation
+        : health.compareTo(other.health) > 0;
+  }
+
+  public Rumor with(Health newHealth) {
+    return new Rumor(broker, boot, http, incarnation, newHealth, founding);
+  }
+
+  public Rumor reborn(long newIncarnation, boolean nowFounding) {
+    return new Rumor(broker, boot, http, newIncarnation, Health.ALIVE, nowFounding);
+  }
+
+  public Presence presence() {
+    return new Presence(disk(), boot, address(), isUp(), http);
+  }
+}
