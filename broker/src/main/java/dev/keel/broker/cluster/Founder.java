@@ -1,0 +1,176 @@
+package dev.keel.broker.cluster;
+
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Gossip;
+import dev.keel.protocol.cluster.Rumor;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.ClusterRequest.Init;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.rpc.Links;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Founds a cluster when an operator asks. The broker with the lowest disk id decides, but two
+ * brokers may each take themselves for the lowest. So before it founds, a broker:
+ *
+ * <ol>
+ *   <li>marks its own rumor as founding;
+ *   <li>canvasses every broker that is up, and every one so marked, up or not, and then any more
+ *       that their answers name;
+ *   <li>goes ahead only if all answered, none has a cluster, and it is still the lowest.
+ * </ol>
+ *
+ * <p>Of two rivals that canvass the same broker, the later learns of the earlier and must hear from
+ * it. Then either that one has founded already, or each knows of the other and the higher yields.
+ */
+final class Founder {
+  private static final int MAX_VNODES = 4_096;
+
+  private final Loop loop;
+  private final Beliefs beliefs;
+  private final SavedMap saved;
+  private final Gossiper gossiper;
+  private final Links links;
+
+  Founder(Loop loop, Beliefs beliefs, SavedMap saved, Gossiper gossiper, Links links) {
+    this.loop = loop;
+    this.beliefs = beliefs;
+    this.saved = saved;
+    this.gossiper = gossiper;
+    this.links = links;
+  }
+
+  /** Takes an operator's request to the broker that decides. */
+  void init(Init init, Callback<ClusterMap> done) {
+    Rumor lowest = lowestOf(voters());
+    if (saved.isSpokenFor() || isSelf(lowest)) {
+      found(init, done);
+    } else {
+      links.call(
+          lowest.address(),
+          new ClusterRequest.DecideInit(init),
+          done.after(view -> adopt(view.map(), done)));
+    }
+  }
+
+  void found(Init init, Callback<ClusterMap> done) {
+    if (init.vnodes() < 1 || init.vnodes() > MAX_VNODES) {
+      done.refuse(ErrorCode.BAD_REQUEST, "A cluster has from 1 to " + MAX_VNODES + " vnodes.");
+    } else if (init.maxRecordBytes() < 1
+        || init.maxRecordBytes() > ClusterMap.HIGHEST_MAX_RECORD_BYTES) {
+      done.refuse(
+          ErrorCode.BAD_REQUEST,
+          "The limit on a record is from 1 to " + ClusterMap.HIGHEST_MAX_RECORD_BYTES + " bytes.");
+    } else {
+      decide(init, new HashSet<>(Set.of(beliefs.self().disk())), done);
+    }
+  }
+
+  Result<Gossip> answerCanvass(Gossip gossip) {
+    return saved.isSpokenFor() ? Result.failed(alreadyFounded()) : gossiper.answerExchange(gossip);
+  }
+
+  private void decide(Init init, Set<DiskId> heard, Callback<ClusterMap> done) {
+    List<Rumor> voters = voters();
+    List<Rumor> unheard = voters.stream().filter(voter -> !heard.contains(voter.disk())).toList();
+    Failure obstacle = obstacleTo(init, voters);
+    if (obstacle != null) {
+      done.fail(obstacle);
+    } else if (!unheard.isEmpty()) {
+      heard.addAll(unheard.stream().map(Rumor::disk).toList());
+      canvass(unheard, done, () -> decide(init, heard, done));
+    } else {
+      var id = new ClusterId(loop.random().nextLong());
+      List<Broker> founders = voters.stream().map(Rumor::broker).toList();
+      adopt(FoundingMap.of(id, founders, init.vnodes(), init.maxRecordBytes()), done);
+    }
+  }
+
+  private @Nullable Failure obstacleTo(Init init, List<Rumor> voters) {
+    int needed = Math.max(FoundingMap.REPLICAS, init.expectedBrokers());
+    if (saved.isSpokenFor()) {
+      return alreadyFounded();
+    }
+    if (voters.size() < needed) {
+      return notYet(
+          "Only %d of the %d brokers needed have found each other: start the rest, and check their seeds."
+              .formatted(voters.size(), needed));
+    }
+    if (!isSelf(lowestOf(voters))) {
+      return notYet("The brokers are still finding each other: try again.");
+    }
+    var names = new HashSet<BrokerId>();
+    return voters.stream()
+        .map(Rumor::broker)
+        .filter(broker -> !names.add(broker.id()))
+        .findFirst()
+        .map(twin -> notYet("Two brokers have the id " + twin.id() + ": give each its own."))
+        .orElse(null);
+  }
+
+  private void canvass(List<Rumor> voters, Callback<?> refused, Runnable allAgree) {
+    beliefs.announce(true);
+    Poll.<Rumor, Gossip>each(
+        voters,
+        (voter, answer) ->
+            gossiper.canvass(
+                voter.address(), result -> answer.complete(result.then(of -> from(voter, of)))),
+        answers ->
+            answers.stream()
+                .flatMap(Founder::failureIn)
+                .min(Comparator.comparing(Failure::isTransient))
+                .ifPresentOrElse(
+                    failure -> refused.fail(failure.withOutcome(Outcome.REFUSED)), allAgree));
+  }
+
+  private static Result<Gossip> from(Rumor voter, Gossip reply) {
+    return reply.sender().disk().equals(voter.disk())
+        ? Result.ok(reply)
+        : Result.failed(notYet("The broker at " + voter.address() + " has changed: try again."));
+  }
+
+  private static Stream<Failure> failureIn(Result<Gossip> answer) {
+    return answer instanceof Result.Failed<Gossip>(var failure)
+        ? Stream.of(failure)
+        : Stream.empty();
+  }
+
+  private void adopt(ClusterMap map, Callback<ClusterMap> done) {
+    saved.offer(map, () -> done.ok(map));
+  }
+
+  private List<Rumor> voters() {
+    return beliefs.all().stream().filter(rumor -> rumor.isUp() || rumor.founding()).toList();
+  }
+
+  private boolean isSelf(Rumor rumor) {
+    return rumor.disk().equals(beliefs.self().disk());
+  }
+
+  private static Rumor lowestOf(List<Rumor> voters) {
+    return Collections.min(voters, Comparator.comparingLong(voter -> voter.disk().value()));
+  }
+
+  private static Failure notYet(String message) {
+    return Failure.refused(ErrorCode.UNAVAILABLE, message);
+  }
+
+  private static Failure alreadyFounded() {
+    return Failure.refused(ErrorCode.CONFLICT, "The cluster has already been initialized.");
+  }
+}

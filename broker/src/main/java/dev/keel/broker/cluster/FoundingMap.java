@@ -1,0 +1,50 @@
+package dev.keel.broker.cluster;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Lays out a new cluster: equal arcs, with replicas and leaders spread evenly over its brokers. */
+final class FoundingMap {
+  static final int REPLICAS = 3;
+  private static final int WIDE_ROOT_REPLICAS = 5;
+
+  private FoundingMap() {}
+
+  static ClusterMap of(ClusterId id, List<Broker> founders, int vnodes, int maxRecordBytes) {
+    check(founders.size() >= REPLICAS, "a cluster has enough brokers for a vnode's replicas");
+    List<Broker> roster =
+        founders.stream().sorted(Comparator.comparing(broker -> broker.id().value())).toList();
+    List<DiskId> disks = roster.stream().map(Broker::disk).toList();
+    long arc = Long.divideUnsigned(-1L, vnodes) + 1;
+    List<Vnode> ring =
+        IntStream.range(0, vnodes)
+            .mapToObj(i -> new Vnode(new VnodeId(i + 1), Long.MIN_VALUE + i * arc, deal(i, disks)))
+            .toList();
+    int rootSize = disks.size() >= WIDE_ROOT_REPLICAS ? WIDE_ROOT_REPLICAS : REPLICAS;
+    List<DiskId> root = disks.reversed().stream().limit(rootSize).toList();
+    return new ClusterMap(id, 1, maxRecordBytes, roster, root, new Ring(ring));
+  }
+
+  /**
+   * Deals replicas round the brokers like cards, three neighbours to a vnode, so that a broker has
+   * four partners at most. Where three divides the number of brokers, the same ones would come
+   * first in every lap, so each lap starts one further on.
+   */
+  private static List<DiskId> deal(int vnode, List<DiskId> disks) {
+    int dealt = vnode * REPLICAS;
+    int first = dealt + (disks.size() % REPLICAS == 0 ? dealt / disks.size() : 0);
+    return IntStream.range(first, first + REPLICAS)
+        .mapToObj(seat -> disks.get(seat % disks.size()))
+        .toList();
+  }
+}

@@ -1,0 +1,173 @@
+package dev.keel.broker.cluster;
+
+import dev.keel.broker.raft.RoleListener;
+import dev.keel.broker.raft.StateMachine;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.Boot;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Rumor;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.ClusterRequest.Canvass;
+import dev.keel.protocol.wire.ClusterRequest.DecideInit;
+import dev.keel.protocol.wire.ClusterRequest.Exchange;
+import dev.keel.protocol.wire.ClusterRequest.Init;
+import dev.keel.protocol.wire.ClusterRequest.Ping;
+import dev.keel.protocol.wire.ClusterRequest.Probe;
+import dev.keel.protocol.wire.ClusterRequest.PullMap;
+import dev.keel.protocol.wire.ClusterRequest.Register;
+import dev.keel.protocol.wire.ClusterRequest.View;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.rpc.Links;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This broker's part in a cluster. Make it and use it on the control loop only. */
+public final class Membership {
+  private static final Duration ROUND = Duration.ofMillis(200);
+
+  /**
+   * Where this broker is, and where it looks for others.
+   *
+   * @param address where other brokers and clients reach this one
+   * @param http where it serves HTTP, if it does
+   * @param seeds may include its own address
+   */
+  public record Addresses(Address address, @Nullable Address http, List<Address> seeds) {}
+
+  private final Beliefs beliefs;
+  private final SavedMap saved;
+  private final Views views;
+  private final Links links;
+  private final Gossiper gossiper;
+  private final Prober prober;
+  private final Outreach outreach;
+  private final Founder founder;
+  private final RootState rootState = new RootState();
+  private final Registrar registrar;
+  private final Registration registration;
+
+  /**
+   * Begins to gossip.
+   *
+   * @param diskLoop may block, to save the map to {@code disk}
+   * @param onWrongCluster hears, once, that the seeds are of another cluster than the data
+   */
+  public Membership(
+      Loop loop,
+      Network network,
+      Loop diskLoop,
+      Disk disk,
+      Identity identity,
+      Addresses addresses,
+      Consumer<Failure> onWrongCluster) {
+    beliefs = new Beliefs(firstRumor(identity, addresses));
+    saved = new SavedMap(identity, disk, loop, diskLoop);
+    views = new Views(loop, beliefs, saved);
+    links = new Links(loop, network, Plane.CONTROL, identity.disk(), this::addressOf);
+    var calls = new TimedCalls(loop, links);
+    gossiper = new Gossiper(beliefs, saved, calls);
+    prober = new Prober(loop, beliefs, gossiper, calls);
+    outreach = new Outreach(loop, beliefs, saved, gossiper, addresses.seeds(), onWrongCluster);
+    founder = new Founder(loop, beliefs, saved, gossiper, links);
+    registrar = new Registrar(rootState, beliefs, saved, gossiper);
+    registration = new Registration(beliefs, saved, links);
+
+    beliefs.onChange(new Spreader(loop, beliefs, gossiper)::wake);
+    saved.onChange(() -> beliefs.announce(false));
+    loop.defer(this::runRound);
+    loop.every(ROUND, this::runRound);
+  }
+
+  /** An immutable snapshot, which any loop may keep; or null until this broker has a cluster. */
+  public @Nullable ClusterView view() {
+    return views.current();
+  }
+
+  /**
+   * Adds a listener, in the turn that made this. It hears the first view and each later one, at the
+   * end of a turn.
+   */
+  public void onChange(Consumer<ClusterView> listener) {
+    views.onChange(listener);
+  }
+
+  /** The control plane's links, which find each disk wherever gossip last saw it. */
+  public Links links() {
+    return links;
+  }
+
+  /** Spreads what one of this broker's replicas knows of its leader. */
+  public void leaderIs(LeaderHint hint) {
+    beliefs.hear(hint);
+  }
+
+  /** For hosting the root group, if the map names this disk among its replicas. */
+  public StateMachine<RootCommand, ClusterMap> rootState() {
+    return rootState;
+  }
+
+  /** Goes with {@link #rootState}. It spreads the root's leader itself. */
+  public RoleListener<RootCommand, ClusterMap> rootListener() {
+    return registrar;
+  }
+
+  public <R> void handle(ClusterRequest<R> request, Callback<R> done) {
+    switch (request) {
+      case Init init -> founder.init(init, thenView(init.replyTo(done)));
+      case DecideInit decide -> founder.found(decide.init(), thenView(decide.replyTo(done)));
+      case Canvass canvass ->
+          canvass.replyTo(done).complete(founder.answerCanvass(canvass.gossip()));
+      case View view -> view.replyTo(done).complete(formedView());
+      case PullMap pull -> pull.replyTo(done).complete(formedView().map(ClusterView::map));
+      case Register register -> registrar.register(register.broker(), register.replyTo(done));
+      case Ping ping -> ping.replyTo(done).complete(gossiper.answerPing(ping.gossip()));
+      case Exchange exchange ->
+          exchange.replyTo(done).complete(gossiper.answerExchange(exchange.gossip()));
+      case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
+    }
+  }
+
+  private void runRound() {
+    beliefs.endRound();
+    prober.probeNext();
+    outreach.runRound();
+    registration.askIfNeeded();
+  }
+
+  private Callback<ClusterMap> thenView(Callback<ClusterView> done) {
+    return done.after(map -> done.complete(formedView()));
+  }
+
+  private Result<ClusterView> formedView() {
+    ClusterView view = view();
+    return view != null
+        ? Result.ok(view)
+        : Result.refused(
+            ErrorCode.NOT_INITIALIZED, "There is no cluster yet: run 'keel cluster init'.");
+  }
+
+  private Optional<Address> addressOf(DiskId disk) {
+    return Optional.ofNullable(view()).flatMap(view -> view.addressOf(disk));
+  }
+
+  /** A boot rises with each start, so as an incarnation it overrules all said of earlier ones. */
+  private static Rumor firstRumor(Identity identity, Addresses addresses) {
+    var broker = new Broker(identity.broker(), identity.disk(), addresses.address());
+    Boot boot = identity.boot();
+    return new Rumor(broker, boot, addresses.http(), boot.value(), Rumor.Health.ALIVE, false);
+  }
+}

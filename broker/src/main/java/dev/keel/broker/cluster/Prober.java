@@ -1,0 +1,88 @@
+package dev.keel.broker.cluster;
+
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Rumor;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * SWIM's failure detector (Das, Gupta and Motivala, 2002). Each round it pings one broker, taking
+ * them all in turn. If there is no answer it asks a few others to try, and only then suspects.
+ */
+final class Prober {
+  private static final Duration PATIENCE = Duration.ofMillis(200);
+  private static final int HELPERS = 3;
+
+  private final Loop loop;
+  private final Beliefs beliefs;
+  private final Gossiper gossiper;
+  private final TimedCalls calls;
+  private final List<DiskId> unprobed = new ArrayList<>();
+
+  Prober(Loop loop, Beliefs beliefs, Gossiper gossiper, TimedCalls calls) {
+    this.loop = loop;
+    this.beliefs = beliefs;
+    this.gossiper = gossiper;
+    this.calls = calls;
+  }
+
+  void probeNext() {
+    if (unprobed.isEmpty()) {
+      unprobed.addAll(beliefs.up());
+      Collections.shuffle(unprobed, loop.random());
+    }
+    Rumor target = unprobed.isEmpty() ? null : beliefs.of(unprobed.removeLast());
+    if (target != null && target.isUp()) {
+      probe(target);
+    }
+  }
+
+  void probeForAnother(Broker target, Callback<ClusterRequest.Probed> done) {
+    gossiper.ping(target, PATIENCE, reached -> done.ok(new ClusterRequest.Probed(reached)));
+  }
+
+  private void probe(Rumor target) {
+    gossiper.ping(
+        target.broker(),
+        beliefs.doubt().stretch(PATIENCE),
+        reached -> {
+          if (reached) {
+            beliefs.doubt().lower();
+          } else {
+            askOthers(target);
+          }
+        });
+  }
+
+  private void askOthers(Rumor target) {
+    List<Rumor> helpers =
+        beliefs.sample(HELPERS + 1, loop.random()).stream()
+            .filter(helper -> !helper.disk().equals(target.disk()))
+            .limit(HELPERS)
+            .toList();
+    Duration patience = beliefs.doubt().stretch(PATIENCE).plus(PATIENCE);
+    var request = new ClusterRequest.Probe(target.broker());
+    Poll.<Rumor, ClusterRequest.Probed>each(
+        helpers,
+        (helper, answer) -> calls.call(helper.address(), request, patience, answer),
+        answers -> judge(target, answers));
+  }
+
+  /** The suspicion is of the incarnation that was probed, so it cannot touch a later boot. */
+  private void judge(Rumor target, List<Result<ClusterRequest.Probed>> answers) {
+    if (answers.contains(Result.ok(new ClusterRequest.Probed(true)))) {
+      return;
+    }
+    if (!answers.contains(Result.ok(new ClusterRequest.Probed(false)))) {
+      beliefs.doubt().raise();
+    }
+    beliefs.hear(target.with(Rumor.Health.SUSPECT));
+  }
+}

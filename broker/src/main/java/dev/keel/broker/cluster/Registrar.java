@@ -1,0 +1,94 @@
+package dev.keel.broker.cluster;
+
+import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.raft.RoleListener;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The root's leader, where this broker is it: takes brokers onto the roster. */
+final class Registrar implements RoleListener<RootCommand, ClusterMap> {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private final RootState state;
+  private final Beliefs beliefs;
+  private final SavedMap saved;
+  private final Gossiper gossiper;
+  private @Nullable Leadership<RootCommand, ClusterMap> leadership;
+
+  Registrar(RootState state, Beliefs beliefs, SavedMap saved, Gossiper gossiper) {
+    this.state = state;
+    this.beliefs = beliefs;
+    this.saved = saved;
+    this.gossiper = gossiper;
+  }
+
+  /** The last leader may have committed a map and died before it could tell anyone. */
+  @Override
+  public void lead(Leadership<RootCommand, ClusterMap> won) {
+    leadership = won;
+    if (state.map() != null) {
+      saved.offer(state.map());
+    }
+  }
+
+  @Override
+  public void resign() {
+    leadership = null;
+  }
+
+  @Override
+  public void leaderIs(@Nullable LeaderHint leader) {
+    if (leader != null) {
+      beliefs.hear(leader);
+    }
+  }
+
+  /**
+   * A name passes to a new disk only if gossip does not hold the old one to be up, and it does not
+   * answer at its address either: a leader that has just started may not have heard of it yet.
+   */
+  void register(Broker broker, Callback<ClusterMap> done) {
+    ClusterMap map = saved.current();
+    if (map == null || leadership == null) {
+      done.fail(notLeader());
+      return;
+    }
+    Broker rival = RootState.rivalOf(broker, map).orElse(null);
+    if (rival == null) {
+      propose(map, new RootCommand.Enrol(broker, null), done);
+      return;
+    }
+    gossiper.ping(
+        rival,
+        PATIENCE,
+        reached -> {
+          if (reached || beliefs.isUp(rival.disk())) {
+            done.fail(RootState.nameTaken(broker));
+          } else {
+            propose(map, new RootCommand.Enrol(broker, rival.disk()), done);
+          }
+        });
+  }
+
+  private void propose(ClusterMap map, RootCommand command, Callback<ClusterMap> done) {
+    if (leadership == null) {
+      done.fail(notLeader());
+    } else if (state.map() == null) {
+      // Nothing has been committed, so the saved map is still the founding one.
+      leadership.propose(
+          new RootCommand.Begin(map), done.after(begun -> propose(begun, command, done)));
+    } else {
+      leadership.propose(command, done.after(next -> saved.offer(next, () -> done.ok(next))));
+    }
+  }
+
+  private Failure notLeader() {
+    return Failure.notLeader(beliefs.leaderOf(VnodeId.ROOT));
+  }
+}

@@ -1,0 +1,22 @@
+package dev.keel.broker.cluster;
+
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import org.jspecify.annotations.Nullable;
+
+/** A change to the root group's state. Each answers with the map as it then stands. */
+public sealed interface RootCommand {
+  /**
+   * Gives the root the map that the cluster was founded with; any later one changes nothing. It
+   * goes through the log because the replicas' own copies of the map may differ when they start.
+   */
+  record Begin(ClusterMap map) implements RootCommand {}
+
+  /**
+   * Adds a broker to the roster, or notes its new address.
+   *
+   * @param replaces the disk that held the broker's name, which the leader found to be gone
+   */
+  record Enrol(Broker broker, @Nullable DiskId replaces) implements RootCommand {}
+}

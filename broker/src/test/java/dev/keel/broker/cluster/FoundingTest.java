@@ -1,0 +1,157 @@
+package dev.keel.broker.cluster;
+
+import static dev.keel.broker.cluster.Fleet.INIT;
+import static dev.keel.broker.cluster.Fleet.MOMENT;
+import static dev.keel.broker.cluster.Fleet.WHILE;
+import static dev.keel.broker.cluster.Fleet.allSeeEachOther;
+import static dev.keel.broker.cluster.Fleet.failureOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.ClusterRequest.Init;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FoundingTest {
+  private static List<ClusterId> clustersOf(List<Node> nodes) {
+    return nodes.stream()
+        .filter(Node::isFormed)
+        .map(node -> node.view().map().id())
+        .distinct()
+        .toList();
+  }
+
+  private static List<Node> byDisk(List<Node> nodes) {
+    return nodes.stream().sorted(Comparator.comparingLong(node -> node.disk().value())).toList();
+  }
+
+  @Story
+  void threeBrokersFormOnceAndAllAdoptTheSameMap(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "a", 3);
+    world.runFor(MOMENT);
+
+    ClusterMap map = nodes.getFirst().view().map();
+    assertThat(map.roster()).isEqualTo(nodes.stream().map(Node::broker).toList());
+    for (Node node : nodes) {
+      assertThat(node.view().map()).isEqualTo(map);
+      assertThat(node.announced).last().isEqualTo(node.view());
+      assertThat(failureOf(node.ask(INIT)).code()).isEqualTo(ErrorCode.CONFLICT);
+    }
+  }
+
+  @Test
+  void brokersNeverFoundAClusterByThemselves() {
+    var world = new World(1);
+    List<Node> nodes = Fleet.start(world, "a", 3);
+    world.runFor(Duration.ofMinutes(1));
+
+    for (Node node : nodes) {
+      assertThat(failureOf(node.ask(new ClusterRequest.View())).code())
+          .isEqualTo(ErrorCode.NOT_INITIALIZED);
+    }
+  }
+
+  @Test
+  void tooFewBrokersIsATransientRefusalAndBadSettingsAFinalOne() {
+    var world = new World(1);
+    Node first = Fleet.start(world, "a", 2).getFirst();
+    world.runFor(MOMENT);
+
+    assertThat(failureOf(first.ask(INIT)))
+        .matches(Failure::isTransient)
+        .matches(failure -> failure.message().startsWith("Only 2 of the 3"));
+    assertThat(failureOf(first.ask(new Init(5, 64, 1))).message()).startsWith("Only 2 of the 5");
+    for (Init bad : List.of(new Init(3, 0, 1), new Init(3, 64, 9 << 20))) {
+      assertThat(failureOf(first.ask(bad)).code()).isEqualTo(ErrorCode.BAD_REQUEST);
+    }
+  }
+
+  @Test
+  void twoBrokersOfOneNameCannotBothBeFounders() {
+    var world = new World(1);
+    Node first = Fleet.start(world, "a", 3).getFirst();
+    new Node(world, "twin", "a1").start(first);
+    world.runFor(MOMENT);
+
+    assertThat(failureOf(first.ask(INIT)).message()).contains("Two brokers have the id a1");
+  }
+
+  @Story
+  void aBrokerThatDiedBeforehandIsLeftOut(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = byDisk(Fleet.start(world, "a", 4));
+    world.runFor(MOMENT);
+    nodes.getFirst().machine.kill();
+    world.runFor(WHILE);
+
+    assertThat(nodes.getLast().ask(INIT).map(view -> view.map().roster().size()))
+        .isEqualTo(Result.ok(3));
+  }
+
+  @Story
+  void initsThatRaceWhileBrokersAreStillMeetingMakeOneCluster(long seed) {
+    var world = new World(seed);
+    List<Node> nodes =
+        IntStream.range(0, 7).mapToObj(i -> new Node(world, "a" + i, "a" + i)).toList();
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.get(i).start(nodes.get(i < 4 ? 2 : 4), nodes.get(3));
+    }
+    List<List<Result<ClusterView>>> answers = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      answers.add(nodes.get(i % nodes.size()).send(INIT));
+      world.runFor(Duration.ofNanos(world.random().nextLong(i * 20_000 + 1)));
+    }
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+    assertThat(answers.stream().flatMap(List::stream).filter(Result.Ok.class::isInstance))
+        .hasSize(1);
+  }
+
+  @Story
+  void aFounderThatIsCutOffBeforeItCanTellAnyoneStillHasNoRival(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = byDisk(Fleet.start(world, "a", 4));
+    Node founder = nodes.getFirst();
+    List<Node> others = nodes.subList(1, 4);
+    world.runFor(MOMENT);
+    founder.send(INIT);
+    world.runUntil(founder::isFormed);
+    world.partition(List.of(founder.machine), Fleet.machines(others));
+    world.runFor(WHILE);
+
+    others.forEach(other -> assertThat(failureOf(other.ask(INIT)).isTransient()).isTrue());
+    world.heal();
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+    assertThat(clustersOf(nodes)).hasSize(1);
+  }
+
+  @Story
+  void aPowerCutAtTheFounderLeavesOneClusterOrNone(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = byDisk(Fleet.start(world, "a", 3));
+    Node founder = nodes.getFirst();
+    world.runFor(MOMENT);
+    founder.send(INIT);
+    world.runFor(Duration.ofNanos(world.random().nextLong(5_000_000)));
+    founder.machine.cutPower();
+    founder.start(nodes.getLast());
+    world.runFor(WHILE);
+    nodes.getLast().ask(INIT);
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.keel.broker.cluster;
+
+import static dev.keel.broker.cluster.Fleet.WHILE;
+import static dev.keel.broker.cluster.Fleet.allSeeEachOther;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.ClusterRequest.Register;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+class JoiningTest {
+  private static List<Node> formWithRoot(World world, String prefix) {
+    List<Node> nodes = new ArrayList<>(Fleet.form(world, prefix, 3));
+    nodes.getFirst().leadRoot();
+    return nodes;
+  }
+
+  private static boolean allRostersShow(List<Node> nodes) {
+    Set<Broker> brokers = nodes.stream().map(Node::broker).collect(Collectors.toSet());
+    return allSeeEachOther(nodes)
+        && nodes.stream().allMatch(node -> Set.copyOf(node.view().map().roster()).equals(brokers));
+  }
+
+  @Story
+  void aLateJoinerIsPutOnTheRosterAndTheRingStaysAsItWas(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = formWithRoot(world, "a");
+    Ring ring = nodes.getFirst().view().map().ring();
+
+    Node late = new Node(world, "late", "late").start(nodes.getLast());
+    nodes.add(late);
+    world.runUntil(() -> allRostersShow(nodes), Duration.ofSeconds(1));
+
+    assertThat(late.view().map().epoch()).isEqualTo(2);
+    assertThat(late.view().map().ring()).isEqualTo(ring);
+  }
+
+  @Story
+  void aBrokerThatMovedHasItsNewAddressNoted(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = formWithRoot(world, "a");
+
+    nodes.getLast().machine.kill();
+    nodes.getLast().moveToPort(9000);
+    nodes.getLast().start();
+
+    world.runUntil(() -> allRostersShow(nodes), Duration.ofSeconds(1));
+  }
+
+  @Story
+  void aWipedBrokerGetsItsNameBackButNoneOfItsOldDisksDuties(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = formWithRoot(world, "a");
+    Node wiped = nodes.getLast();
+    DiskId lost = wiped.disk();
+
+    wiped.machine.wipe();
+    wiped.start(nodes.getFirst());
+    world.runUntil(() -> allRostersShow(nodes), WHILE);
+
+    assertThat(nodes.getFirst().view().isUp(lost)).isFalse();
+    assertThat(wiped.view().map().root()).contains(lost).doesNotContain(wiped.disk());
+  }
+
+  @Story
+  void aNewDiskCannotTakeTheNameOfALiveBroker(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = formWithRoot(world, "a");
+
+    for (Node owner : nodes) {
+      String name = owner.broker().id().value();
+      Node impostor = new Node(world, "other-" + name, name).start(owner);
+      world.runFor(WHILE);
+      var refusal = Fleet.failureOf(nodes.getFirst().ask(new Register(impostor.broker())));
+      assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT);
+    }
+
+    assertThat(allRostersShow(nodes)).isTrue();
+  }
+
+  @Story
+  void aBrokerWhoseSeedsAreOfAnotherClusterSaysSoOnlyIfItFindsNoneOfItsOwn(long seed) {
+    var world = new World(seed);
+    List<Node> ours = formWithRoot(world, "a");
+    List<Node> theirs = formWithRoot(world, "b");
+    Node lost = ours.getLast();
+
+    lost.machine.kill();
+    lost.start(theirs.getFirst());
+    world.runFor(WHILE);
+    assertThat(lost.complaints).isEmpty();
+
+    ours.forEach(node -> node.machine.kill());
+    lost.start(theirs.getFirst());
+    world.runFor(WHILE);
+
+    assertThat(lost.complaints).extracting(Failure::code).containsExactly(ErrorCode.WRONG_CLUSTER);
+    assertThat(theirs).allMatch(node -> node.view().presence().size() == 3);
+  }
+
+  @Story
+  void aNewBrokerWithSeedsInTwoClustersJoinsOneAndMixesNothing(long seed) {
+    var world = new World(seed);
+    List<Node> left = formWithRoot(world, "a");
+    List<Node> right = formWithRoot(world, "b");
+
+    Node torn = new Node(world, "torn", "torn").start(left.getLast(), right.getLast());
+    world.runFor(WHILE);
+    (torn.sees(left.getFirst()) ? left : right).add(torn);
+
+    for (List<Node> cluster : List.of(left, right)) {
+      assertThat(allRostersShow(cluster)).isTrue();
+      assertThat(cluster).allMatch(node -> node.view().presence().size() == cluster.size());
+    }
+  }
+}
