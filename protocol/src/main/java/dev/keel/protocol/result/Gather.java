@@ -56,6 +56,13 @@ public final class Gather {
     }
   }
 
+  /** The values of those results that have one. */
+  public static <T> List<T> values(List<Result<T>> results) {
+    List<T> values = new ArrayList<>();
+    results.forEach(Callback.<T>of(values::add, failure -> {})::complete);
+    return values;
+  }
+
   /** Tries {@code operation} on one item after another until it succeeds. There must be an item. */
   public static <I, T> void first(
       List<I> items, BiConsumer<I, Callback<T>> operation, Callback<T> done) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +40,11 @@ public final class Links {
   private final Map<DiskId, Link> byDisk = new LinkedHashMap<>();
   private final Map<Address, Link> byAddress = new LinkedHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
-  private final Timer ticker;
+  private @Nullable Timer ticker;
+  private boolean closed;
 
   /**
-   * Call this on {@code loop}.
+   * Any thread may make links, but only {@code loop} may use them.
    *
    * @param self this broker's disk, or null in a client
    * @param directory says where a disk is now
@@ -56,7 +58,6 @@ public final class Links {
     Patience patience = self == null ? Patience.CLIENT : Patience.BROKER;
     this.shared = new Link.Shared(loop, network, plane, self, patience, listeners);
     this.directory = directory;
-    this.ticker = loop.every(patience.tick(), this::tick);
   }
 
   public void listen(Listener listener) {
@@ -75,7 +76,7 @@ public final class Links {
   /** The same, to whoever is at an address. */
   public <R> void call(Address address, Request<R> request, Callback<R> done) {
     byAddress
-        .computeIfAbsent(address, unused -> new Link(shared, null, () -> Optional.of(address)))
+        .computeIfAbsent(address, unused -> open(null, () -> Optional.of(address)))
         .call(request, done);
   }
 
@@ -100,9 +101,12 @@ public final class Links {
     link(peer).addWatchers(-1);
   }
 
-  /** Fails the calls in flight, and drops every connection. Nothing may be called afterwards. */
+  /** Drops every connection, and fails the calls in flight and all later ones. */
   public void close() {
-    ticker.cancel();
+    closed = true;
+    if (ticker != null) {
+      ticker.cancel();
+    }
     listeners.clear();
     all().forEach(Link::close);
   }
@@ -110,8 +114,18 @@ public final class Links {
   private Link link(DiskId peer) {
     Link link = byDisk.get(peer);
     if (link == null) {
-      link = new Link(shared, peer, () -> directory.apply(peer));
+      link = open(peer, () -> directory.apply(peer));
       byDisk.put(peer, link);
+    }
+    return link;
+  }
+
+  private Link open(@Nullable DiskId peer, Supplier<Optional<Address>> address) {
+    Link link = new Link(shared, peer, address);
+    if (closed) {
+      link.close();
+    } else if (ticker == null) {
+      ticker = shared.loop().every(shared.patience().tick(), this::tick);
     }
     return link;
   }

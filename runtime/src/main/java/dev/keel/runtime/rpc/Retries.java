@@ -16,20 +16,22 @@ public final class Retries {
 
   private final Loop loop;
 
-  /** The time by which the budget will have paid for every retry so far. */
-  private long paidUntil;
+  /** How long the budget needed, at the last retry, to pay for all of them so far. */
+  private long owedNanos;
+
+  private long lastRetryNanos;
 
   public Retries(Loop loop) {
     this.loop = loop;
-    this.paidUntil = loop.nanoTime();
   }
 
   /** Runs {@code retry} later; without backing off if {@code failures} in a row are at most one. */
   public void after(int failures, Runnable retry) {
     long now = loop.nanoTime();
-    long owed = Math.max(0, paidUntil - now) + COST_NANOS;
-    paidUntil = now + owed;
-    long delay = Math.max(owed - BURST_NANOS, failures <= 1 ? 0 : backoffNanos(failures));
+    owedNanos -= Math.clamp(now - lastRetryNanos, 0, owedNanos);
+    owedNanos += COST_NANOS;
+    lastRetryNanos = now;
+    long delay = Math.max(owedNanos - BURST_NANOS, failures <= 1 ? 0 : backoffNanos(failures));
     if (delay == 0) {
       loop.execute(retry);
     } else {

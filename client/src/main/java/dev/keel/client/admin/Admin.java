@@ -1,0 +1,229 @@
+package dev.keel.client.admin;
+
+import dev.keel.client.session.Session;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.VnodeStatus;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.GroupRequest.DeleteGroup;
+import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.protocol.wire.TopicRequest.AlterTopic;
+import dev.keel.protocol.wire.TopicRequest.CreateTopic;
+import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
+import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
+import dev.keel.protocol.wire.TopicRequest.MeasureLag;
+import dev.keel.protocol.wire.TopicRequest.Merge;
+import dev.keel.protocol.wire.TopicRequest.Split;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.protocol.wire.VnodeRequest.Inspect;
+import dev.keel.protocol.wire.VnodeRequest.ListGroups;
+import dev.keel.protocol.wire.VnodeRequest.ListTopics;
+import dev.keel.protocol.wire.VnodeRequest.Listing;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Forms the cluster, and makes, changes, describes and deletes its topics and groups. */
+public final class Admin {
+  private static final Duration INSPECT_LIMIT = Duration.ofSeconds(2);
+
+  private final Session session;
+
+  /** Applications call {@code KeelClient.admin}. */
+  public Admin(Session session) {
+    this.session = session;
+  }
+
+  /** Founds a cluster of the brokers that the client's seeds have found. */
+  public CompletableFuture<ClusterView> initCluster(
+      int expectedBrokers, int vnodes, int maxRecordBytes) {
+    return session.submit(
+        done ->
+            init(
+                session.seeds(),
+                new ClusterRequest.Init(expectedBrokers, vnodes, maxRecordBytes),
+                done));
+  }
+
+  /** The picture of the cluster that the client has. It asks a broker only the first time. */
+  public CompletableFuture<ClusterView> view() {
+    return session.submit(session::view);
+  }
+
+  public CompletableFuture<ClusterStatus> clusterStatus() {
+    return session.submit(
+        done ->
+            session.freshView(
+                done.after(
+                    view ->
+                        Gather.<Vnode, VnodeStatus>each(
+                            view.map().ring().vnodes(),
+                            (vnode, inspected) ->
+                                session.call(new Inspect(vnode.id()), INSPECT_LIMIT, inspected),
+                            results -> done.ok(new ClusterStatus(view, Gather.values(results)))))));
+  }
+
+  /** Succeeds too if the topic exists with these very settings. */
+  public CompletableFuture<TopicDescription> createTopic(String topic, TopicSettings settings) {
+    return session.submit(
+        done -> session.call(new CreateTopic(new TopicName(topic), settings), done));
+  }
+
+  public CompletableFuture<TopicDescription> describeTopic(String topic) {
+    return session.submit(done -> session.call(new DescribeTopic(new TopicName(topic)), done));
+  }
+
+  public CompletableFuture<TopicDescription> alterTopic(
+      String topic, UnaryOperator<TopicSettings> change) {
+    return onTopic(
+        topic, found -> new AlterTopic(found.name(), found.id(), change.apply(found.settings())));
+  }
+
+  public CompletableFuture<Done> deleteTopic(String topic) {
+    return onTopic(topic, found -> new DeleteTopic(found.name(), found.id()));
+  }
+
+  /** Halves the range that holds a key. */
+  public CompletableFuture<TopicDescription> split(String topic, Bytes key) {
+    return onTopic(topic, found -> new Split(found.name(), found.id(), found.rangeOf(key)));
+  }
+
+  /** Joins the range that holds a key with its buddy. */
+  public CompletableFuture<TopicDescription> merge(String topic, Bytes key) {
+    return onTopic(
+        topic,
+        found -> {
+          if (found.ranges().size() == 1) {
+            throw KeelException.refused(
+                ErrorCode.CONFLICT, "The topic has only one range, so there is nothing to merge.");
+          }
+          return new Merge(found.name(), found.id(), found.rangeOf(key).parent());
+        });
+  }
+
+  public CompletableFuture<List<String>> listTopics() {
+    return list(ListTopics::new);
+  }
+
+  public CompletableFuture<List<String>> listGroups() {
+    return list(ListGroups::new);
+  }
+
+  public CompletableFuture<GroupStatus> describeGroup(String group) {
+    return session.submit(
+        done ->
+            session.call(
+                new DescribeGroup(new GroupName(group)),
+                done.after(description -> status(description, done))));
+  }
+
+  /** Deletes a group, which must have no members, and with it its committed cursor. */
+  public CompletableFuture<Done> deleteGroup(String group) {
+    return session.submit(
+        done ->
+            session.call(
+                new DescribeGroup(new GroupName(group)),
+                done.after(
+                    found ->
+                        session.call(
+                            new DeleteGroup(found.name(), found.token().generation()), done))));
+  }
+
+  private void init(List<Address> seeds, ClusterRequest.Init request, Callback<ClusterView> done) {
+    session
+        .links()
+        .call(
+            seeds.getFirst(),
+            request,
+            Callback.of(
+                done::ok,
+                failure -> {
+                  if (failure.isTransient() && failure.isRefusal() && seeds.size() > 1) {
+                    init(seeds.subList(1, seeds.size()), request, done);
+                  } else {
+                    done.fail(failure);
+                  }
+                }));
+  }
+
+  /**
+   * Looks at a topic first, so that the request names exactly what it means and can be sent again.
+   */
+  private <R> CompletableFuture<R> onTopic(
+      String topic, Function<TopicDescription, TopicRequest<R>> request) {
+    return describeTopic(topic)
+        .thenApply(request)
+        .thenCompose(exact -> session.submit(done -> session.call(exact, done)));
+  }
+
+  private CompletableFuture<List<String>> list(Function<VnodeId, VnodeRequest<Listing>> request) {
+    return session.submit(
+        done ->
+            session.view(
+                done.after(
+                    view ->
+                        Gather.<Vnode, Listing>all(
+                            view.map().ring().vnodes(),
+                            (vnode, listed) -> session.call(request.apply(vnode.id()), listed),
+                            done.after(
+                                listings ->
+                                    done.ok(
+                                        listings.stream()
+                                            .flatMap(listing -> listing.names().stream())
+                                            .sorted()
+                                            .toList()))))));
+  }
+
+  private void status(GroupDescription group, Callback<GroupStatus> done) {
+    Map<TopicId, Steps> committed = new LinkedHashMap<>();
+    group.topics().forEach(topic -> committed.put(topic.id(), topic.positions()));
+    Gather.all(
+        group.topics(),
+        this::measureLag,
+        done.<List<Lag>>after(
+            lags ->
+                session.view(
+                    done.after(
+                        view ->
+                            done.ok(
+                                new GroupStatus(
+                                    group,
+                                    view.nameOf(group.coordinator()),
+                                    new Cursor(committed, null),
+                                    lags.stream().reduce(Lag.NONE, Lag::plus)))))));
+  }
+
+  /** A group is not behind in a topic that has been deleted. */
+  private void measureLag(GroupDescription.Committed topic, Callback<Lag> done) {
+    session.call(
+        new MeasureLag(topic.topic(), topic.id(), topic.positions()),
+        Callback.of(
+            done::ok,
+            failure ->
+                done.complete(
+                    failure.isTransient() ? Result.failed(failure) : Result.ok(Lag.NONE))));
+  }
+}

@@ -1,0 +1,14 @@
+package dev.keel.client.admin;
+
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.topic.Lag;
+
+/**
+ * A group, with how far it is behind.
+ *
+ * @param committed the committed cursor, from which a reader or another group may start
+ */
+public record GroupStatus(
+    GroupDescription description, BrokerId coordinator, Cursor committed, Lag lag) {}

@@ -1,0 +1,29 @@
+package dev.keel.client.group;
+
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One fetch by a member that keeps its own token.
+ *
+ * @param cursor its last fetch's; keys for which that does not speak come from the committed cursor
+ * @param skipExpired whether to carry on from the oldest records, if retention has overtaken it
+ */
+public record Fetch(
+    Seat seat,
+    Token token,
+    @Nullable Cursor cursor,
+    int max,
+    Duration maxWait,
+    boolean skipExpired) {
+  public Fetch {
+    if (max < 1) {
+      throw KeelException.refused(ErrorCode.BAD_REQUEST, "Ask for at least one record.");
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.keel.client.group;
+
+import dev.keel.client.read.Streams;
+import dev.keel.client.session.Session;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.GroupRequest.Leave;
+import dev.keel.protocol.wire.GroupRequest.Sync;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The group protocol one call at a time, for a member that lives elsewhere, such as behind the HTTP
+ * API. Nothing is kept between calls, and no token is ever refreshed for the caller.
+ */
+public final class GroupCalls {
+  private final Session session;
+  private final Streams streams;
+
+  /** Applications call {@code KeelClient.groupCalls}. */
+  public GroupCalls(Session session, Streams streams) {
+    this.session = session;
+    this.streams = streams;
+  }
+
+  public CompletableFuture<Assignment> join(String group, List<String> topics, Start start) {
+    List<String> names = List.copyOf(topics);
+    return session.submit(done -> session.call(joinRequest(session, group, names, start), done));
+  }
+
+  /** Keeps the member's place for another ten seconds, and gives its current token. */
+  public CompletableFuture<Assignment> heartbeat(Seat seat) {
+    return session.submit(done -> session.call(new Sync(seat.group(), seat.member(), false), done));
+  }
+
+  /** Reads the member's keys. It counts as a heartbeat for as long as it waits. */
+  public CompletableFuture<Delivery> fetch(Fetch fetch) {
+    return session.submit(done -> new Fetching(session, streams, fetch, done).start());
+  }
+
+  /** Commits a cursor, if there is one. With {@code release} it then gives up the revoked keys. */
+  public CompletableFuture<Done> commit(
+      Seat seat, Token token, @Nullable Cursor cursor, boolean release) {
+    Cursor given =
+        cursor != null
+            ? cursor
+            : new Cursor(Map.of(), new Cursor.Issuer(seat.group(), token.generation()));
+    return session.submit(
+        done -> session.call(new Commit(seat.group(), seat.member(), token, given, release), done));
+  }
+
+  public CompletableFuture<Done> leave(Seat seat) {
+    return session.submit(done -> session.call(new Leave(seat.group(), seat.member()), done));
+  }
+
+  static Join joinRequest(Session session, String group, List<String> topics, Start start) {
+    return new Join(
+        new GroupName(group),
+        session.loop().random().nextLong(),
+        topics.stream().map(TopicName::new).toList(),
+        start);
+  }
+}

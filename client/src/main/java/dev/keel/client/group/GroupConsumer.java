@@ -1,0 +1,91 @@
+package dev.keel.client.group;
+
+import dev.keel.client.read.Streams;
+import dev.keel.client.session.Session;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.result.Done;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One member of a group. Poll it, handle the records, and commit the cursor. It keeps its place
+ * alive, follows the coordinator through failovers, and hands keys to other members once their
+ * records are committed. It never commits by itself.
+ *
+ * <p>A record is covered by the successful commit of exactly one member. One that was delivered and
+ * not committed may be delivered again, to this member or another.
+ */
+public final class GroupConsumer implements AutoCloseable {
+  private final Session session;
+  private final Participant participant;
+
+  private GroupConsumer(Session session, Participant participant) {
+    this.session = session;
+    this.participant = participant;
+  }
+
+  /** Applications call {@code KeelClient.join}. */
+  public static CompletableFuture<GroupConsumer> join(
+      Session session,
+      Streams streams,
+      Heartbeats heartbeats,
+      String group,
+      List<String> topics,
+      Start start) {
+    List<String> names = List.copyOf(topics);
+    return session.submit(
+        done -> {
+          Participant participant =
+              new Participant(
+                  session,
+                  streams,
+                  heartbeats,
+                  GroupCalls.joinRequest(session, group, names, start));
+          participant.join(done.after(joined -> done.ok(new GroupConsumer(session, participant))));
+        });
+  }
+
+  /**
+   * Gives up to {@code max} records as soon as there are any, or none after {@code wait}. It also
+   * returns early when the member is asked to commit. One poll may be outstanding at a time.
+   */
+  public CompletableFuture<Delivery> poll(int max, Duration wait) {
+    return session.submit(done -> participant.poll(max, wait, done));
+  }
+
+  /**
+   * Commits a delivery's cursor. The group's cursor never moves back, so commits may overlap or be
+   * repeated. It fails with {@code UNKNOWN_MEMBER} if the member has lost its place since the
+   * delivery.
+   */
+  public CompletableFuture<Done> commit(Cursor cursor) {
+    return session.submit(done -> participant.commit(cursor, done));
+  }
+
+  /**
+   * Carries on from the oldest records that are kept, wherever retention has overtaken the group.
+   */
+  public CompletableFuture<Done> skipExpired() {
+    return session.submit(participant::skipExpired);
+  }
+
+  /** The member's id, token and keys as it last heard them; empty while it is joining again. */
+  public CompletableFuture<Optional<Assignment>> assignment() {
+    return session.submit(done -> done.ok(participant.assignment()));
+  }
+
+  /** Leaves the group, so that others get its keys at once. Commit first. */
+  public CompletableFuture<Done> leave() {
+    return session.submit(participant::finish);
+  }
+
+  /** Begins to {@link #leave}. Closing the client waits for that. */
+  @Override
+  public void close() {
+    var unused = leave();
+  }
+}

@@ -1,0 +1,161 @@
+package dev.keel.client.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.read.Inbox;
+import dev.keel.client.read.Streams;
+import dev.keel.client.session.Session;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.Notice;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer's side of the loop. It goes through one {@link Stay} in the group after another: when
+ * it loses its place, it drops all that it had not committed and joins as a new member.
+ */
+final class Participant implements Session.Part, Inbox.Owner {
+  private static final Duration PAUSE_AFTER_PROBLEM = Duration.ofSeconds(1);
+
+  private final Session session;
+  private final Heartbeats heartbeats;
+  private final Inbox inbox;
+  private Join join;
+  private @Nullable Stay stay;
+  private boolean restarted;
+  private boolean closed;
+
+  Participant(Session session, Streams streams, Heartbeats heartbeats, Join join) {
+    this.session = session;
+    this.heartbeats = heartbeats;
+    this.inbox = new Inbox(session, streams, this);
+    this.join = join;
+  }
+
+  void join(Callback<Done> done) {
+    session.call(
+        join,
+        done.after(
+            assignment -> {
+              stay =
+                  new Stay(session, heartbeats, inbox, join.group(), assignment, this::lostPlace);
+              session.add(this);
+              if (closed) {
+                finish(done);
+              } else {
+                stay.begin();
+                done.ok(Done.DONE);
+              }
+            }));
+  }
+
+  Optional<Assignment> assignment() {
+    return Optional.ofNullable(stay).map(Stay::assignment);
+  }
+
+  void poll(int max, Duration wait, Callback<Delivery> done) {
+    inbox.poll(
+        max,
+        wait,
+        done.after(
+            records -> {
+              Generation generation =
+                  stay == null ? Generation.NONE : stay.assignment().token().generation();
+              Cursor cursor =
+                  new Cursor(inbox.positions(), new Cursor.Issuer(join.group(), generation));
+              Delivery delivery =
+                  new Delivery(records, cursor, stay != null && stay.owesCommit(), restarted);
+              restarted = false;
+              done.ok(delivery);
+            }));
+  }
+
+  void commit(Cursor cursor, Callback<Done> done) {
+    if (stay == null) {
+      done.fail(closed ? Session.CLOSED : Stay.LOST);
+    } else {
+      stay.commit(cursor, done);
+    }
+  }
+
+  void skipExpired(Callback<Done> done) {
+    inbox.skipExpired(done);
+  }
+
+  @Override
+  public Notice.Subscribe.Pass pass() {
+    Stay current = requireNonNull(stay, "Only a member reads.");
+    return new Notice.Subscribe.Pass(current.seat(), current.assignment().token());
+  }
+
+  @Override
+  public void halted(Inbox from, Failure failure) {
+    Stay current = requireNonNull(stay, "Only a member reads.");
+    switch (failure.code()) {
+      case STALE_TERM, STALE_GENERATION, UNKNOWN_MEMBER -> current.sync();
+      case INVALID_CURSOR -> current.recheckTopics(); // The topic was made again.
+      default -> inbox.report(failure);
+    }
+  }
+
+  @Override
+  public void finish(Callback<Done> done) {
+    Stay last = stay;
+    stop();
+    if (last == null) {
+      done.ok(Done.DONE);
+      return;
+    }
+    last.leave(
+        result -> {
+          session.remove(this);
+          done.complete(result);
+        });
+  }
+
+  @Override
+  public void abort() {
+    stop();
+    session.remove(this);
+  }
+
+  private void stop() {
+    closed = true;
+    if (stay != null) {
+      stay.end();
+      stay = null;
+    }
+    inbox.close();
+  }
+
+  private void lostPlace() {
+    requireNonNull(stay).leave(Callback.ignore());
+    stay = null;
+    restarted = true;
+    inbox.clear();
+    inbox.interrupt();
+    join = new Join(join.group(), session.loop().random().nextLong(), join.topics(), join.start());
+    rejoin();
+  }
+
+  private void rejoin() {
+    if (!closed) {
+      join(
+          Callback.of(
+              joined -> {},
+              failure -> {
+                if (!failure.isTransient()) {
+                  inbox.report(failure);
+                }
+                session.loop().schedule(PAUSE_AFTER_PROBLEM, this::rejoin);
+              }));
+    }
+  }
+}

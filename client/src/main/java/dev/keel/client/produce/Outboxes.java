@@ -1,0 +1,147 @@
+package dev.keel.client.produce;
+
+import dev.keel.client.session.Session;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.topic.TopicName;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer's side of the loop: an outbox for each topic, and those who wait for them to empty.
+ */
+final class Outboxes implements Session.Part {
+  private static final Failure FULL =
+      Failure.refused(
+          ErrorCode.OVERLOADED,
+          "The producer's buffer is full: wait for room before sending more.");
+
+  /** Waits for the records up to a ticket, of which {@code remaining} have not settled. */
+  private static final class Flush {
+    final long lastTicket;
+    final Callback<Done> done;
+    long remaining;
+
+    Flush(long lastTicket, long remaining, Callback<Done> done) {
+      this.lastTicket = lastTicket;
+      this.remaining = remaining;
+      this.done = done;
+    }
+  }
+
+  private final Session session;
+  private final ProducerOptions options;
+  private final AtomicLong bufferedBytes;
+  private final Map<String, Outbox> byTopic = new LinkedHashMap<>();
+  private final Deque<Flush> flushes = new ArrayDeque<>();
+  private final Deque<Callback<Done>> wantRoom = new ArrayDeque<>();
+  private long tickets;
+  private long unsettled;
+  private @Nullable Failure refusal;
+
+  Outboxes(Session session, ProducerOptions options, AtomicLong bufferedBytes) {
+    this.session = session;
+    this.options = options;
+    this.bufferedBytes = bufferedBytes;
+  }
+
+  void add(String topic, Outgoing record, boolean fits) {
+    record.ticket = ++tickets;
+    record.deadlineNanos = session.loop().nanoTime() + options.timeout().toNanos();
+    if (unsettled++ == 0) {
+      session.add(this);
+    }
+    if (refusal != null || !fits) {
+      fail(record, refusal != null ? refusal : FULL);
+      return;
+    }
+    try {
+      byTopic.computeIfAbsent(topic, this::open).add(record);
+    } catch (KeelException badName) {
+      fail(record, badName.failure());
+    }
+  }
+
+  void succeed(Outgoing record) {
+    settle(record, Result.ok(Done.DONE));
+  }
+
+  void fail(Outgoing record, Failure failure) {
+    settle(
+        record,
+        Result.failed(failure.withOutcome(record.maybeStored ? Outcome.UNKNOWN : Outcome.REFUSED)));
+    if (options.name() != null) {
+      stop(failure);
+    }
+  }
+
+  void flush(Callback<Done> done) {
+    if (unsettled == 0) {
+      done.ok(Done.DONE);
+    } else {
+      flushes.add(new Flush(tickets, unsettled, done));
+    }
+  }
+
+  void awaitRoom(Callback<Done> done) {
+    wantRoom.add(done);
+    wakeWaiters();
+  }
+
+  @Override
+  public void finish(Callback<Done> done) {
+    refusal = Session.CLOSED;
+    flush(done);
+  }
+
+  @Override
+  public void abort() {
+    stop(Session.CLOSED);
+  }
+
+  private void stop(Failure why) {
+    refusal = why;
+    List<Outbox> stopping = List.copyOf(byTopic.values());
+    byTopic.clear();
+    stopping.forEach(outbox -> outbox.stop(why));
+  }
+
+  private Outbox open(String topic) {
+    String name = options.name();
+    ProducerId id =
+        name != null ? ProducerId.named(name) : new ProducerId(session.loop().random().nextLong());
+    return new Outbox(session, this, new TopicName(topic), id, options.firstSequence());
+  }
+
+  private void settle(Outgoing record, Result<Done> result) {
+    bufferedBytes.addAndGet(-record.weight());
+    if (--unsettled == 0) {
+      session.remove(this);
+    }
+    for (Flush flush : flushes) {
+      flush.remaining -= record.ticket <= flush.lastTicket ? 1 : 0;
+    }
+    Session.complete(record.future, result);
+    wakeWaiters();
+  }
+
+  private void wakeWaiters() {
+    while (!flushes.isEmpty() && flushes.getFirst().remaining == 0) {
+      flushes.removeFirst().done.ok(Done.DONE);
+    }
+    while (!wantRoom.isEmpty() && bufferedBytes.get() <= options.bufferBytes() / 2) {
+      wantRoom.removeFirst().ok(Done.DONE);
+    }
+  }
+}

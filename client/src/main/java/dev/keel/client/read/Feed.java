@@ -1,0 +1,167 @@
+package dev.keel.client.read;
+
+import dev.keel.client.session.Session;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest.Locate;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows some keys of one topic down their lineage. Each key is either on one stream or waiting to
+ * be located, and a stream's keys are located afresh only when it has ended. So a key's records
+ * arrive in order, whatever splits, merges or fails.
+ */
+final class Feed {
+  private static final int BUFFER_BYTES = 8 << 20;
+  private static final int SMALLEST_WINDOW_BYTES = 64 << 10;
+  private static final int LARGEST_WINDOW_BYTES = 1 << 20;
+
+  private final Session session;
+  private final Streams streams;
+  private final Inbox inbox;
+  private final TopicName topic;
+  private final TopicId id;
+  private final Map<SegmentId, Inflow> inflows = new LinkedHashMap<>();
+  private final List<SegmentId> suspects = new ArrayList<>();
+  private Steps unlocated;
+  private @Nullable DiskId lastFailedSource;
+  private long bufferedBytes;
+  private int failures;
+  private boolean locating;
+  private boolean halted;
+  private boolean closed;
+
+  Feed(Session session, Streams streams, Inbox inbox, TopicName topic, TopicId id, Steps from) {
+    this.session = session;
+    this.streams = streams;
+    this.inbox = inbox;
+    this.topic = topic;
+    this.id = id;
+    this.unlocated = from;
+  }
+
+  TopicName topic() {
+    return topic;
+  }
+
+  TopicId id() {
+    return id;
+  }
+
+  boolean isCaughtUp() {
+    return unlocated.isEmpty() && inflows.values().stream().allMatch(Inflow::isCaughtUp);
+  }
+
+  /** Starts, or goes on after a failure that the inbox's owner has dealt with. */
+  void resume() {
+    halted = false;
+    locateSoon();
+  }
+
+  void close() {
+    closed = true;
+    inflows.values().forEach(Inflow::cancel);
+    inflows.clear();
+  }
+
+  void received(Parcel parcel) {
+    failures = 0;
+    bufferedBytes += parcel.weight();
+    inbox.add(parcel);
+  }
+
+  void consumed(int bytes) {
+    bufferedBytes -= bytes;
+    locateSoon();
+  }
+
+  void ended(Inflow inflow, @Nullable Failure failure) {
+    inflows.remove(inflow.leg().segment());
+    unlocated = unlocated.max(inflow.reached());
+    if (inflow.leg().isActive()) {
+      suspects.add(inflow.leg().segment());
+    }
+    if (failure == null) {
+      locateSoon();
+    } else {
+      lastFailedSource = inflow.source();
+      failed(failure);
+    }
+  }
+
+  private void failed(Failure failure) {
+    failures++;
+    // NOT_OWNER passes: a range was merged, and the group has yet to give all of it to one member.
+    if (failure.isTransient() || failure.code() == ErrorCode.NOT_OWNER) {
+      locateSoon();
+    } else if (!halted) {
+      halted = true;
+      inbox.halted(failure);
+    }
+  }
+
+  private void locateSoon() {
+    if (!locating && !halted && !unlocated.isEmpty() && bufferedBytes < BUFFER_BYTES) {
+      locating = true;
+      session.retries().after(failures, this::locate);
+    }
+  }
+
+  private void locate() {
+    if (closed) {
+      return;
+    }
+    var request = new Locate(topic, id, unlocated, List.copyOf(suspects));
+    suspects.clear();
+    session.call(
+        request,
+        result -> {
+          if (!closed) {
+            locating = false;
+            Callback.of(this::located, this::failed).complete(result);
+          }
+        });
+  }
+
+  private void located(Locate.Legs found) {
+    int windowBytes =
+        Math.clamp(
+            BUFFER_BYTES / (inflows.size() + found.legs().size()),
+            SMALLEST_WINDOW_BYTES,
+            LARGEST_WINDOW_BYTES);
+    for (Leg leg : found.legs()) {
+      Steps from = leg.keys().select(unlocated);
+      unlocated = KeySet.ALL.minus(leg.keys()).select(unlocated);
+      // After a merge the halves arrive one by one. One stream for both lets their cursor be one
+      // step.
+      Inflow earlier = inflows.get(leg.segment());
+      if (earlier != null) {
+        earlier.cancel();
+        from = from.max(earlier.reached());
+      }
+      Inflow inflow = new Inflow(session, streams, this, leg, sourceOf(leg), from, windowBytes);
+      inflows.put(leg.segment(), inflow);
+      inflow.open(inbox.pass());
+    }
+    locateSoon();
+  }
+
+  private DiskId sourceOf(Leg leg) {
+    return leg.sources().stream()
+        .filter(source -> !source.equals(lastFailedSource) && !session.links().isDown(source))
+        .findFirst()
+        .orElseGet(() -> leg.sources().get(session.loop().random().nextInt(leg.sources().size())));
+  }
+}

@@ -1,0 +1,45 @@
+package dev.keel.client.read;
+
+import dev.keel.protocol.segment.TopicId;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record's identity, which is the same for every reader and never changes. A sink that stores it
+ * with what it does for the record can make sure of doing that only once.
+ */
+public final class RecordId {
+  private final long topic;
+  private final int keyHash;
+  private final long position;
+
+  RecordId(TopicId topic, long keyHash, long position) {
+    this.topic = topic.value();
+    this.keyHash = (int) keyHash;
+    this.position = position;
+  }
+
+  public byte[] toBytes() {
+    return ByteBuffer.allocate(20).putLong(topic).putInt(keyHash).putLong(position).array();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RecordId that
+        && topic == that.topic
+        && keyHash == that.keyHash
+        && position == that.position;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * keyHash + Long.hashCode(topic + position);
+  }
+
+  /** URL-safe text. */
+  @Override
+  public String toString() {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(toBytes());
+  }
+}

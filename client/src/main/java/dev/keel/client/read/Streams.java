@@ -1,0 +1,51 @@
+package dev.keel.client.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.session.Session;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.runtime.rpc.Links;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** All of a client's open streams of records, by the numbers that they go by on the wire. */
+public final class Streams implements Links.Listener {
+  private final Session session;
+  private final Map<Long, Inflow> open = new LinkedHashMap<>();
+  private long lastNumber;
+
+  public Streams(Session session) {
+    this.session = session;
+    session.links().listen(this);
+  }
+
+  long add(Inflow inflow) {
+    open.put(++lastNumber, inflow);
+    session.links().watch(inflow.source());
+    return lastNumber;
+  }
+
+  void remove(long number) {
+    session.links().unwatch(requireNonNull(open.remove(number)).source());
+  }
+
+  @Override
+  public void hear(DiskId peer, Notice notice) {
+    switch (notice) {
+      case Notice.Deliver delivery when open.get(delivery.stream()) instanceof Inflow inflow ->
+          inflow.receive(delivery);
+      case Notice.End end when open.get(end.stream()) instanceof Inflow inflow ->
+          inflow.end(end.failure());
+      default -> {}
+    }
+  }
+
+  @Override
+  public void down(DiskId peer) {
+    List<Inflow> cut =
+        open.values().stream().filter(inflow -> inflow.source().equals(peer)).toList();
+    cut.forEach(inflow -> inflow.end(Inflow.CUT_OFF));
+  }
+}

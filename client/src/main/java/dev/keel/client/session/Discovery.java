@@ -1,0 +1,143 @@
+package dev.keel.client.session;
+
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Presence;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.runtime.rpc.Links;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a client's picture of the cluster, and asks for a new one only when a broker is missing.
+ */
+final class Discovery implements Links.Listener {
+  private static final Duration SHORTEST_GAP = Duration.ofSeconds(1);
+  private static final Duration LONGEST_GAP = Duration.ofSeconds(16);
+
+  private final Session session;
+  private final List<Address> seeds;
+  private final List<Callback<ClusterView>> waiting = new ArrayList<>();
+  private final Set<DiskId> down = new HashSet<>();
+  private @Nullable ClusterView view;
+  private Duration gap = SHORTEST_GAP;
+  private boolean refreshDue;
+
+  Discovery(Session session, List<Address> seeds) {
+    this.session = session;
+    this.seeds = seeds;
+  }
+
+  void view(Callback<ClusterView> done) {
+    if (view != null) {
+      done.ok(view);
+    } else {
+      refresh(done);
+    }
+  }
+
+  void refresh(Callback<ClusterView> done) {
+    waiting.add(done);
+    if (waiting.size() == 1) {
+      askInTurn(
+          candidates(),
+          nobodyAnswers(),
+          result -> {
+            List<Callback<ClusterView>> answered = List.copyOf(waiting);
+            waiting.clear();
+            answered.forEach(callback -> callback.complete(result));
+          });
+    }
+  }
+
+  /** Links ask this each time they dial, so a broker that stays away is looked for again. */
+  Optional<Address> addressOf(DiskId disk) {
+    Optional<Address> address = view == null ? Optional.empty() : view.addressOf(disk);
+    if ((address.isEmpty() || down.contains(disk)) && !refreshDue) {
+      refreshDue = true;
+      session
+          .loop()
+          .schedule(
+              address.isEmpty() ? Duration.ZERO : gap, () -> refresh(result -> refreshDue = false));
+      gap = Collections.min(List.of(gap.multipliedBy(2), LONGEST_GAP));
+    }
+    return address;
+  }
+
+  @Override
+  public void up(DiskId peer) {
+    if (down.remove(peer)) {
+      gap = SHORTEST_GAP;
+    }
+  }
+
+  @Override
+  public void down(DiskId peer) {
+    down.add(peer);
+  }
+
+  /** The seeds, and then a few brokers that were up, in case the seeds have gone. */
+  private List<Address> candidates() {
+    Stream<Presence> known = view == null ? Stream.empty() : view.presence().values().stream();
+    Stream<Address> others =
+        known
+            .filter(seen -> seen.up() && !down.contains(seen.disk()))
+            .map(Presence::address)
+            .limit(3);
+    return Stream.concat(seeds.stream(), others).distinct().toList();
+  }
+
+  /** If none answers, the reason given is one that a broker gave, rather than mere silence. */
+  private void askInTurn(List<Address> brokers, Failure reason, Callback<ClusterView> done) {
+    if (brokers.isEmpty()) {
+      done.fail(reason);
+      return;
+    }
+    List<Address> rest = brokers.subList(1, brokers.size());
+    ask(
+        brokers.getFirst(),
+        Callback.of(
+            done::ok, failure -> askInTurn(rest, failure.isTransient() ? reason : failure, done)));
+  }
+
+  private void ask(Address address, Callback<ClusterView> done) {
+    session
+        .links()
+        .call(
+            address,
+            new ClusterRequest.View(),
+            done.after(
+                fresh -> {
+                  if (view != null && !view.map().id().equals(fresh.map().id())) {
+                    done.refuse(
+                        ErrorCode.WRONG_CLUSTER,
+                        "The broker at "
+                            + address
+                            + " now belongs to another cluster: connect afresh.");
+                    return;
+                  }
+                  view = fresh;
+                  session.router().update(fresh);
+                  done.ok(fresh);
+                }));
+  }
+
+  private Failure nobodyAnswers() {
+    String where = seeds.stream().map(Address::toString).collect(Collectors.joining(", "));
+    return Failure.refused(
+        ErrorCode.UNAVAILABLE,
+        "No broker answers at " + where + ": check the address, and that the cluster is running.");
+  }
+}

@@ -1,0 +1,188 @@
+package dev.keel.client.session;
+
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.Timer;
+import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.Retries;
+import dev.keel.runtime.rpc.Router;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One client's hold on the cluster. Applications never see it. Other threads may use only {@link
+ * #submit}, {@link #execute} and {@link #shutDown}; everything else belongs to the loop.
+ */
+public final class Session {
+  /** How long one request may take, retries included. */
+  public static final Duration REQUEST_LIMIT = Duration.ofSeconds(9);
+
+  public static final Failure CLOSED = Failure.refused(ErrorCode.CLOSED, "It has been closed.");
+
+  /** A producer, reader or member, which has work to finish before the client goes. */
+  public interface Part {
+    void finish(Callback<Done> done);
+
+    /** Stops at once, failing whatever is outstanding. */
+    void abort();
+  }
+
+  private final Loop loop;
+  private final List<Address> seeds;
+  private final Discovery discovery;
+  private final Links links;
+  private final Retries retries;
+  private final Router router;
+  private final Set<Part> parts = new LinkedHashSet<>();
+  private final Set<Callback<?>> outstanding = new LinkedHashSet<>();
+  private final CompletableFuture<Done> closed = new CompletableFuture<>();
+
+  public Session(Loop loop, Network network, List<Address> seeds) {
+    this.loop = loop;
+    this.seeds = List.copyOf(seeds);
+    this.discovery = new Discovery(this, this.seeds);
+    this.links = new Links(loop, network, Plane.DATA, null, discovery::addressOf);
+    this.retries = new Retries(loop);
+    this.router = new Router(loop, links, retries);
+    links.listen(discovery);
+  }
+
+  /** Runs an operation on the loop. A {@link KeelException} that it throws fails the future. */
+  public <T> CompletableFuture<T> submit(Consumer<Callback<T>> operation) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    Callback<T> done =
+        new Callback<>() {
+          @Override
+          public void complete(Result<T> result) {
+            outstanding.remove(this);
+            Session.complete(future, result);
+          }
+        };
+    execute(
+        future,
+        () -> {
+          outstanding.add(done);
+          try {
+            operation.accept(done);
+          } catch (KeelException e) {
+            done.fail(e.failure());
+          }
+        });
+    return future;
+  }
+
+  /**
+   * Runs a task on the loop; or, if the client is closed, fails the future that it would complete.
+   */
+  public void execute(CompletableFuture<?> future, Runnable task) {
+    if (isOpenFor(future)) {
+      loop.execute(
+          () -> {
+            if (isOpenFor(future)) {
+              task.run();
+            }
+          });
+    }
+  }
+
+  public static <T> void complete(CompletableFuture<T> future, Result<T> result) {
+    switch (result) {
+      case Result.Ok<T>(var value) -> future.complete(value);
+      case Result.Failed<T>(var failure) ->
+          future.completeExceptionally(new KeelException(failure));
+    }
+  }
+
+  /** Takes a request to its vnode's leader. */
+  public <R> void call(VnodeRequest<R> request, Callback<R> done) {
+    call(request, REQUEST_LIMIT, done);
+  }
+
+  public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
+    view(done.after(view -> router.call(request, limit, done)));
+  }
+
+  /** The picture of the cluster that the client has, or its first. */
+  public void view(Callback<ClusterView> done) {
+    discovery.view(done);
+  }
+
+  public void freshView(Callback<ClusterView> done) {
+    discovery.refresh(done);
+  }
+
+  public void add(Part part) {
+    parts.add(part);
+  }
+
+  public void remove(Part part) {
+    parts.remove(part);
+  }
+
+  public CompletableFuture<Done> shutDown() {
+    execute(
+        new CompletableFuture<>(),
+        () -> {
+          Timer limit = loop.schedule(REQUEST_LIMIT, this::abort);
+          Gather.each(
+              List.copyOf(parts),
+              Part::finish,
+              results -> {
+                limit.cancel();
+                abort();
+              });
+        });
+    return closed.copy();
+  }
+
+  public void abort() {
+    List.copyOf(parts).forEach(Part::abort);
+    links.close();
+    List.copyOf(outstanding).forEach(done -> done.fail(CLOSED.withOutcome(Outcome.UNKNOWN)));
+    closed.complete(Done.DONE);
+  }
+
+  private boolean isOpenFor(CompletableFuture<?> future) {
+    if (closed.isDone()) {
+      future.completeExceptionally(new KeelException(CLOSED));
+      return false;
+    }
+    return true;
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public List<Address> seeds() {
+    return seeds;
+  }
+
+  public Links links() {
+    return links;
+  }
+
+  public Retries retries() {
+    return retries;
+  }
+
+  public Router router() {
+    return router;
+  }
+}
