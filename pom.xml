@@ -19,6 +19,7 @@
     <module>runtime</module>
     <module>simulator</module>
     <module>storage</module>
+    <module>microraft</module>
     <module>broker</module>
     <module>client</module>
     <module>gateway</module>
@@ -53,6 +54,11 @@
       <dependency>
         <groupId>dev.keel</groupId>
         <artifactId>keel-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.keel</groupId>
+        <artifactId>keel-microraft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
