@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>dev.keel</groupId>
+      <artifactId>keel-microraft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.keel</groupId>
       <artifactId>keel-simulator</artifactId>
       <scope>test</scope>
     </dependency>

@@ -17,8 +17,8 @@ public interface Leadership<C, R> {
   /**
    * Replicates a command and answers with the state machine's result, after the whole of its entry
    * has been applied. Commands keep their order, and many share an entry. Fails with a refusal
-   * ({@code NOT_LEADER} or {@code OVERLOADED}) only if the command never entered the log, and
-   * otherwise with an unknown {@code NOT_LEADER}.
+   * ({@code NOT_LEADER}, {@code OVERLOADED}, or {@code TOO_LARGE} beyond 4 MiB) only if the command
+   * never entered the log, and otherwise with an unknown {@code NOT_LEADER}.
    */
   void propose(C command, Callback<R> done);
 

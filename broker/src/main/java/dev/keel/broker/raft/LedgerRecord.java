@@ -1,0 +1,71 @@
+package dev.keel.broker.raft;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.codec.Codec;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.SnapshotChunk;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica keeps in its ledger. Entries and pieces travel between brokers in this form too.
+ */
+sealed interface LedgerRecord {
+  Codec<LedgerRecord> CODEC = Codec.of(LedgerRecord.class);
+
+  /** Always the first record. */
+  record Founded(List<DiskId> replicas) implements LedgerRecord {}
+
+  record Ballot(int term, @Nullable DiskId votedFor) implements LedgerRecord {}
+
+  /** One piece of the snapshot that was taken at {@code index}. */
+  record Piece(long index, int term, int number, int count, Bytes state) implements LedgerRecord {
+    static Piece of(SnapshotChunk chunk) {
+      return new Piece(
+          chunk.getIndex(),
+          chunk.getTerm(),
+          chunk.getSnapshotChunkIndex(),
+          chunk.getSnapshotChunkCount(),
+          (Bytes) chunk.getOperation());
+    }
+
+    SnapshotChunk toChunk(Roster roster) {
+      return Node.MODELS
+          .createSnapshotChunkBuilder()
+          .setIndex(index)
+          .setTerm(term)
+          .setSnapshotChunkIndex(number)
+          .setSnapshotChunkCount(count)
+          .setOperation(Bytes.wrap(state.toArray()))
+          .setGroupMembersView(roster.view())
+          .build();
+    }
+  }
+
+  record Entry(long index, int term, Commands commands) implements LedgerRecord {
+    public Entry {
+      check(
+          commands.encoded().isEmpty() || commands.term().value() == term,
+          "a command enters the log in the term that proposed it");
+    }
+
+    static Entry of(LogEntry entry) {
+      return new Entry(entry.getIndex(), entry.getTerm(), (Commands) entry.getOperation());
+    }
+
+    LogEntry toLogEntry() {
+      return Node.MODELS
+          .createLogEntryBuilder()
+          .setIndex(index)
+          .setTerm(term)
+          .setOperation(commands.detached())
+          .build();
+    }
+  }
+
+  /** The entries from {@code firstIndex} on never committed, and are gone. */
+  record Truncated(long firstIndex) implements LedgerRecord {}
+}

@@ -1,0 +1,113 @@
+package dev.keel.broker.raft;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.broker.raft.LedgerRecord.Ballot;
+import dev.keel.broker.raft.LedgerRecord.Entry;
+import dev.keel.broker.raft.LedgerRecord.Founded;
+import dev.keel.broker.raft.LedgerRecord.Piece;
+import dev.keel.broker.raft.LedgerRecord.Truncated;
+import dev.keel.storage.Ledgers;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft's store, on a ledger. It never waits for the disk: MicroRaft believes that every write
+ * is durable at once, and {@link Mailroom} keeps anyone else from finding out too early.
+ *
+ * <p>A snapshot is stored whole or not at all, by rewriting the ledger after the task that took or
+ * installed it. So single chunks need not be written or deleted.
+ */
+final class LedgerStore implements RaftStore {
+  private final Ledgers ledgers;
+  private final Roster roster;
+  private final Unflushed unflushed;
+  private boolean hasNewSnapshot;
+
+  LedgerStore(Ledgers ledgers, Roster roster, Unflushed unflushed) {
+    this.ledgers = ledgers;
+    this.roster = roster;
+    this.unflushed = unflushed;
+  }
+
+  void storeNewSnapshot(RaftState state) {
+    if (hasNewSnapshot) {
+      hasNewSnapshot = false;
+      rewrite(state);
+      unflushed.wrote(Unflushed.WHOLE_LOG);
+    }
+  }
+
+  /** Replaces the ledger with the fewest records that say the same. */
+  void rewrite(RaftState state) {
+    RaftLog log = state.log();
+    List<LedgerRecord> records = new ArrayList<>();
+    records.add(new Founded(roster.replicas()));
+    records.add(ballot(state.term(), state.votedEndpoint()));
+    if (log.snapshotIndex() > 0) {
+      for (Object chunk : (List<?>) log.snapshotEntry().getOperation()) {
+        records.add(Piece.of((SnapshotChunk) chunk));
+      }
+    }
+    for (long index = log.snapshotIndex() + 1; index <= log.lastLogOrSnapshotIndex(); index++) {
+      records.add(Entry.of(log.getLogEntry(index)));
+    }
+    ledgers.replace(roster.group(), records.stream().map(LedgerRecord.CODEC::encode).toList());
+  }
+
+  @Override
+  public void persistAndFlushTerm(RaftTermPersistentState term) {
+    append(ballot(term.getTerm(), term.getVotedFor()), Unflushed.WHOLE_LOG);
+  }
+
+  @Override
+  public void persistLogEntries(List<LogEntry> entries) {
+    entries.forEach(entry -> append(Entry.of(entry), entry.getIndex()));
+  }
+
+  @Override
+  public void truncateLogEntriesFrom(long index) {
+    append(new Truncated(index), index);
+  }
+
+  @Override
+  public void truncateLogEntriesUntil(long index) {
+    hasNewSnapshot = true;
+  }
+
+  @Override
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {
+    check(endpoint.isVoting(), "every replica votes");
+  }
+
+  @Override
+  public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk chunk) {}
+
+  @Override
+  public void deleteSnapshotChunks(long index, int count) {}
+
+  @Override
+  public void flush() {}
+
+  private void append(LedgerRecord record, long firstIndex) {
+    ledgers.append(roster.group(), LedgerRecord.CODEC.encode(record));
+    unflushed.wrote(firstIndex);
+  }
+
+  private static Ballot ballot(int term, @Nullable RaftEndpoint votedFor) {
+    return new Ballot(term, votedFor == null ? null : Endpoint.diskOf(votedFor));
+  }
+}

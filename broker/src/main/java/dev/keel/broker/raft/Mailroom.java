@@ -1,0 +1,93 @@
+package dev.keel.broker.raft;
+
+import dev.keel.broker.raft.Message.Append;
+import dev.keel.broker.raft.Message.Appended;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VnodeId;
+
+/**
+ * Makes up for a store that does not wait for the disk, by holding messages back in two places.
+ *
+ * <ol>
+ *   <li>Nothing leaves until the group's writes are flushed, except a leader's appends. They
+ *       promise nothing, and let the followers flush while the leader does.
+ *   <li>A follower's acknowledgement reaches the leader only once the leader's own copy of those
+ *       entries is flushed, since MicroRaft counts that copy toward the majority.
+ * </ol>
+ *
+ * <p>A held acknowledgement also says "I know of no later term", which rests on no write. That part
+ * goes ahead as a receipt, so neither a confirming round nor the leader's patience waits on a disk.
+ */
+final class Mailroom {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Surroundings host;
+  private final VnodeId group;
+  private final Unflushed unflushed;
+  private final Node node;
+  private long lastRoundAnswered;
+  private long laggingSinceMillis = NEVER;
+
+  Mailroom(Surroundings host, VnodeId group, Unflushed unflushed, Node node) {
+    this.host = host;
+    this.group = group;
+    this.unflushed = unflushed;
+    this.node = node;
+  }
+
+  void send(DiskId to, Message message) {
+    if (message instanceof Append || unflushed.isEmpty()) {
+      transmit(to, message);
+    } else if (message instanceof Appended ack) {
+      holdAck(to, ack);
+    } else {
+      holdUntilFlushed(to, message);
+    }
+    if (message instanceof Appended ack) {
+      lastRoundAnswered = ack.round();
+    }
+  }
+
+  private void holdAck(DiskId leader, Appended ack) {
+    if (ack.round() != lastRoundAnswered || unflushed.ageMillis() > 0) {
+      transmit(leader, receipt(ack));
+    }
+    // The leader waits for no answer to a heartbeat, and a receipt has said all that it would.
+    if (ack.flow() != 0) {
+      holdUntilFlushed(leader, ack);
+    }
+  }
+
+  private void holdUntilFlushed(DiskId to, Message message) {
+    unflushed.hold(Long.MAX_VALUE, () -> transmit(to, message));
+  }
+
+  private void transmit(DiskId to, Message message) {
+    host.transport().send(to, group, Message.CODEC.encode(message));
+  }
+
+  void deliver(DiskId from, Message message) {
+    if (message instanceof Appended ack
+        && ack.lastIndex() > 0
+        && unflushed.hold(ack.lastIndex(), () -> release(from, ack))) {
+      laggingSinceMillis = Math.min(laggingSinceMillis, host.clock().millis());
+      node.handle(from, receipt(ack));
+    } else {
+      node.handle(from, message);
+    }
+    // Receipts would keep in office a leader that can commit nothing, though its followers could.
+    if (host.clock().millis() - laggingSinceMillis >= Node.SILENCE_MILLIS
+        && node.leads(node.term())) {
+      node.stepDown();
+    }
+  }
+
+  private void release(DiskId from, Appended ack) {
+    laggingSinceMillis = NEVER;
+    node.handle(from, ack);
+  }
+
+  private static Appended receipt(Appended ack) {
+    return new Appended(ack.term(), ack.round(), 0, 0);
+  }
+}

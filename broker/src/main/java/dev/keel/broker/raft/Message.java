@@ -1,0 +1,56 @@
+package dev.keel.broker.raft;
+
+import dev.keel.broker.raft.LedgerRecord.Entry;
+import dev.keel.broker.raft.LedgerRecord.Piece;
+import dev.keel.protocol.codec.Codec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft's messages as they travel. The transport names the group and the sender.
+ *
+ * <p>A {@code round} numbers the leader's confirming rounds within its term. A {@code flow} numbers
+ * the requests to one follower whose answer the leader waits for, and is zero on the others.
+ */
+sealed interface Message {
+  Codec<Message> CODEC = Codec.of(Message.class);
+
+  record Append(
+      int term,
+      long round,
+      long flow,
+      long previousIndex,
+      int previousTerm,
+      long commitIndex,
+      List<Entry> entries)
+      implements Message {}
+
+  record Appended(int term, long round, long flow, long lastIndex) implements Message {}
+
+  record Mismatch(int term, long round, long flow, long nextIndex) implements Message {}
+
+  /** Offers a snapshot, or with a {@code piece}, delivers part of it. */
+  record Snapshot(
+      int term,
+      long round,
+      long flow,
+      long lastIndex,
+      int lastTerm,
+      int pieceCount,
+      @Nullable Piece piece)
+      implements Message {}
+
+  record PieceWanted(int term, long round, long flow, long lastIndex, int number)
+      implements Message {}
+
+  record AskPreVote(int term, long lastIndex, int lastTerm) implements Message {}
+
+  record PreVote(int term, boolean granted) implements Message {}
+
+  /** A voter that has a live leader refuses it if it is {@code sticky}. */
+  record AskVote(int term, long lastIndex, int lastTerm, boolean sticky) implements Message {}
+
+  record Vote(int term, boolean granted) implements Message {}
+
+  record TakeOver(int term, long lastIndex, int lastTerm) implements Message {}
+}

@@ -1,0 +1,97 @@
+package dev.keel.broker.raft;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.broker.raft.LedgerRecord.Entry;
+import dev.keel.broker.raft.LedgerRecord.Piece;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns what MicroRaft sends into a {@link Message}. */
+final class Outbound {
+  /** No entry is added to a message that has this much. The follower's answer fetches the rest. */
+  private static final int FULL_MESSAGE_BYTES = 1 << 20;
+
+  private Outbound() {}
+
+  static Message translate(RaftMessage message) {
+    int term = message.getTerm();
+    return switch (message) {
+      case AppendEntriesRequest m ->
+          new Message.Append(
+              term,
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              m.getPreviousLogIndex(),
+              m.getPreviousLogTerm(),
+              m.getCommitIndex(),
+              prefixThatFits(m.getLogEntries()));
+      case AppendEntriesSuccessResponse m ->
+          new Message.Appended(
+              term,
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              m.getLastLogIndex());
+      case AppendEntriesFailureResponse m ->
+          new Message.Mismatch(
+              term,
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              m.getExpectedNextIndex());
+      case InstallSnapshotRequest m -> snapshot(m);
+      case InstallSnapshotResponse m ->
+          new Message.PieceWanted(
+              term,
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              m.getSnapshotIndex(),
+              m.getRequestedSnapshotChunkIndex());
+      case PreVoteRequest m ->
+          new Message.AskPreVote(term, m.getLastLogIndex(), m.getLastLogTerm());
+      case PreVoteResponse m -> new Message.PreVote(term, m.isGranted());
+      case VoteRequest m ->
+          new Message.AskVote(term, m.getLastLogIndex(), m.getLastLogTerm(), m.isSticky());
+      case VoteResponse m -> new Message.Vote(term, m.isGranted());
+      case TriggerLeaderElectionRequest m ->
+          new Message.TakeOver(term, m.getLastLogIndex(), m.getLastLogTerm());
+      default -> throw new IllegalArgumentException("Not a Raft message: " + message);
+    };
+  }
+
+  private static Message snapshot(InstallSnapshotRequest request) {
+    check(request.isSenderLeader(), "only a leader sends snapshots");
+    SnapshotChunk chunk = request.getSnapshotChunk();
+    return new Message.Snapshot(
+        request.getTerm(),
+        request.getQuerySequenceNumber(),
+        request.getFlowControlSequenceNumber(),
+        request.getSnapshotIndex(),
+        request.getSnapshotTerm(),
+        request.getTotalSnapshotChunkCount(),
+        chunk == null ? null : Piece.of(chunk));
+  }
+
+  private static List<Entry> prefixThatFits(List<LogEntry> entries) {
+    List<Entry> prefix = new ArrayList<>(entries.size());
+    long bytes = 0;
+    while (prefix.size() < entries.size() && bytes < FULL_MESSAGE_BYTES) {
+      Entry entry = Entry.of(entries.get(prefix.size()));
+      bytes += entry.commands().bytes();
+      prefix.add(entry);
+    }
+    return prefix;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.keel.broker.raft;
+
+import dev.keel.broker.raft.Message.AskPreVote;
+import dev.keel.broker.raft.Message.PreVote;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
+import io.microraft.model.log.BaseLogEntry;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Decides who goes first when several replicas look for a leader at the same moment, as they do
+ * when its connections close. The longer log goes first, and then the earlier replica.
+ *
+ * <p>It works only by dropping pre-vote messages, so it cannot make an election unsafe. It has its
+ * say once for each rival and vacancy, and then leaves things to Raft's random timeouts, so a
+ * favourite that cannot win holds nobody up for long.
+ */
+final class Precedence {
+  private static final long GIVE_WAY_MILLIS = 200;
+  private static final long HEAD_START_MILLIS = 1_000;
+
+  private final Roster roster;
+  private final AwakeClock clock;
+  private final Node node;
+  private final Set<DiskId> rivalsMet = new HashSet<>();
+  private final Set<DiskId> awaitedSinceStart = new HashSet<>();
+  private Term termOfRivals = Term.NONE;
+  private long givingWayUntilMillis;
+  private long headStartUntilMillis;
+
+  Precedence(Roster roster, AwakeClock clock, Node node) {
+    this.roster = roster;
+    this.clock = clock;
+    this.node = node;
+    if (!roster.isPreferred()) {
+      awaitedSinceStart.addAll(roster.replicas());
+      headStartUntilMillis = clock.millis() + HEAD_START_MILLIS;
+    }
+  }
+
+  /** The preferred replica's head start counts from when an election first became possible. */
+  void reachable(DiskId peer) {
+    rivalsMet.remove(peer);
+    if (awaitedSinceStart.remove(peer)) {
+      headStartUntilMillis = clock.millis() + HEAD_START_MILLIS;
+    }
+  }
+
+  void leaderFound() {
+    rivalsMet.clear();
+    givingWayUntilMillis = 0;
+    endHeadStart();
+  }
+
+  boolean letsOut(Message message) {
+    return !(message instanceof AskPreVote) || mayCampaign();
+  }
+
+  boolean letsIn(DiskId from, Message message) {
+    return switch (message) {
+      case AskPreVote request -> meet(from, request);
+      case PreVote answer -> !answer.granted() || mayCampaign();
+      default -> true;
+    };
+  }
+
+  private boolean meet(DiskId rival, AskPreVote request) {
+    if (request.term() > node.term().value()) {
+      // If this is the leader, it has restarted or stepped down.
+      node.suspect(rival);
+    }
+    if (!node.term().equals(termOfRivals)) {
+      termOfRivals = node.term();
+      rivalsMet.clear();
+    }
+    if (!node.isLeaderlessFollower() || !rivalsMet.add(rival)) {
+      return true;
+    }
+    if (!goesBefore(rival, request)) {
+      givingWayUntilMillis = clock.millis() + GIVE_WAY_MILLIS;
+      return true;
+    }
+    // The rival may have refused us while it still trusted the old leader, so ask again.
+    endHeadStart();
+    node.reachable(rival);
+    return false;
+  }
+
+  private boolean goesBefore(DiskId rival, AskPreVote request) {
+    BaseLogEntry last = node.lastEntry();
+    if (last.getTerm() != request.lastTerm()) {
+      return last.getTerm() > request.lastTerm();
+    }
+    if (last.getIndex() != request.lastIndex()) {
+      return last.getIndex() > request.lastIndex();
+    }
+    return roster.ranksAbove(rival);
+  }
+
+  private boolean mayCampaign() {
+    return clock.millis() >= Math.max(givingWayUntilMillis, headStartUntilMillis);
+  }
+
+  private void endHeadStart() {
+    awaitedSinceStart.clear();
+    headStartUntilMillis = 0;
+  }
+}

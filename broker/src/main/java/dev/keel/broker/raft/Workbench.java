@@ -1,0 +1,76 @@
+package dev.keel.broker.raft;
+
+import dev.keel.protocol.cluster.DiskId;
+import io.microraft.RaftEndpoint;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * MicroRaft's executor and transport. Both only collect, because MicroRaft catches whatever they
+ * throw. The tasks are run, and the messages sent, from outside it.
+ */
+final class Workbench implements RaftNodeExecutor, Transport {
+  private record Letter(RaftEndpoint to, RaftMessage message) {}
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Letter> outbox = new ArrayDeque<>();
+  private final AwakeClock clock;
+  private final Runnable onTimer;
+
+  /** Calls {@code onTimer} when a task is due that no call to MicroRaft has just added. */
+  Workbench(AwakeClock clock, Runnable onTimer) {
+    this.clock = clock;
+    this.onTimer = onTimer;
+  }
+
+  /** Runs one task, or says that there is none. */
+  boolean runNext() {
+    Runnable task = tasks.poll();
+    if (task != null) {
+      task.run();
+    }
+    return task != null;
+  }
+
+  void emptyOutbox(BiConsumer<DiskId, Message> post) {
+    while (!outbox.isEmpty()) {
+      Letter letter = outbox.remove();
+      post.accept(Endpoint.diskOf(letter.to()), Outbound.translate(letter.message()));
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    clock.schedule(
+        unit.toMillis(delay),
+        () -> {
+          tasks.add(task);
+          onTimer.run();
+        });
+  }
+
+  @Override
+  public void send(RaftEndpoint to, RaftMessage message) {
+    outbox.add(new Letter(to, message));
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+}
