@@ -43,7 +43,7 @@ public final class Journal {
   /**
    * Carries on from where a replay ended.
    *
-   * @param onFlushed hears of every unit, in order, on {@code loop}
+   * @param onFlushed hears of every unit, in order, on {@code loop}, before its writer does
    */
   public Journal(
       Disk disk,
@@ -102,9 +102,9 @@ public final class Journal {
     }
     file.flush();
     flushedUnits += group.size();
+    group.forEach(onFlushed);
     waiting.forEach(submission -> submission.flushed().run());
     waiting.clear();
-    group.forEach(onFlushed);
     arrangeWitness(group);
     rollIfFull(file);
   }

@@ -1,0 +1,161 @@
+package dev.keel.storage;
+
+import static dev.keel.storage.Rig.segment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.storage.format.FileKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SortingTest {
+  private static final SegmentId FIRST = segment(1, 0);
+  private static final List<SegmentId> TEN =
+      LongStream.range(0, 10).mapToObj(number -> segment(1, number)).toList();
+
+  private final Rig rig = new Rig(1).start();
+
+  @Test
+  void onlyTheNewestBatchesStayInMemory() {
+    List<Batch> batches = rig.fill(List.of(FIRST), 200, 1_000);
+    rig.idle();
+    List<Result<List<Batch>>> answers = new ArrayList<>();
+
+    rig.segments().read(FIRST, 0, 1, 1_000, answers::add);
+    rig.segments().read(FIRST, 199, 200, 1_000, answers::add);
+
+    assertThat(answers).containsExactly(Result.ok(List.of(batches.getLast())));
+    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+  }
+
+  @Test
+  void aCachedBatchDoesNotKeepItsNetworkFrameAlive() {
+    rig.append(FIRST, 100);
+
+    assertThat(rig.readOn(FIRST, 0).getFirst().records().array()).hasSize(100);
+  }
+
+  @Test
+  void filesOfManySmallRunsAreMerged() {
+    List<Batch> batches = rig.fill(TEN, 150, 100);
+    rig.idle();
+
+    // 1,500 batches of this size are sorted about 25 times.
+    assertThat(rig.files(FileKind.SORTED)).hasSizeBetween(2, 7);
+    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+  }
+
+  @Test
+  void aFirehoseIsNotMergedAndKeepsFewFilesOpen() {
+    List<Batch> batches = rig.fill(List.of(FIRST), 40, 20_000);
+    rig.idle();
+
+    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+    assertThat(rig.files(FileKind.SORTED)).hasSize(40);
+    StorageSettings settings = StorageSettings.TINY;
+    int journalAndSpare = 2;
+    assertThat(rig.machine.openFiles())
+        .isLessThanOrEqualTo(settings.readers() * settings.sorted().openFiles() + journalAndSpare);
+  }
+
+  @Test
+  void theLargestRecordGoesThroughTheJournalAndASortedFile() {
+    List<Batch> batches = rig.fill(List.of(FIRST), 1, 8 << 20);
+    rig.cutPowerAndRestart();
+    rig.idle();
+    rig.cutPowerAndRestart();
+
+    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+  }
+
+  @Test
+  void storageIsOverloadedUntilTheSorterCatchesUp() {
+    rig.append(FIRST, 100_000);
+    assertThat(rig.segments().isOverloaded()).isFalse();
+    rig.append(FIRST, 200_000);
+    assertThat(rig.segments().isOverloaded()).isTrue();
+
+    rig.idle();
+
+    assertThat(rig.segments().isOverloaded()).isFalse();
+  }
+
+  @Test
+  void deletingMostSegmentsFreesMostOfTheSpace() {
+    List<Batch> kept = rig.fill(TEN.reversed(), 150, 300);
+    rig.idle();
+    long before = rig.diskBytes();
+
+    rig.segments().deleteBelow(TEN.getLast());
+    rig.idle();
+
+    assertThat(rig.diskBytes()).isLessThan(before / 7);
+    rig.cutPowerAndRestart();
+    assertThat(rig.readOn(TEN.getLast(), 0)).isEqualTo(kept);
+    assertThat(rig.segments().isFenced(FIRST)).isTrue();
+  }
+
+  @Test
+  void anIdleBrokerFreesDeadRecordsThatAreStillInItsJournal() {
+    Bytes entry = Bytes.utf8("entry");
+    rig.ledgers().onReplaceWanted(ledger -> rig.ledgers().replace(ledger, List.of(entry)));
+    rig.ledgers().append(VnodeId.ROOT, entry);
+    rig.fill(List.of(FIRST), 10, 1_000);
+
+    rig.segments().delete(FIRST);
+    rig.idle();
+
+    assertThat(rig.diskBytes()).isLessThan(1_000);
+  }
+
+  @Test
+  void aFlippedBitFailsOnlyTheReadsThatNeedItsBlock() {
+    List<Batch> batches = rig.fill(List.of(FIRST), 100, 1_000);
+    rig.idle();
+    rig.flipBitOf(batches.get(5).records(), FileKind.SORTED);
+
+    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches.subList(0, 5));
+    assertThat(rig.read(FIRST, 5))
+        .isEqualTo(
+            Result.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged."));
+    assertThat(rig.readOn(FIRST, 6)).isEqualTo(batches.subList(6, 100));
+  }
+
+  @Test
+  void noFlippedBitInASortedFileIsEverServed() {
+    List<Batch> batches = rig.fill(List.of(FIRST), 12, 200);
+    rig.idle();
+    String file = rig.files(FileKind.SORTED).getFirst();
+
+    for (int offset = 0; offset < rig.contents(file).length(); offset += 7) {
+      rig.flipBit(file, offset);
+      rig.cutPowerAndRestart();
+      List<Batch> served = rig.readOn(FIRST, 0);
+      assertThat(served).hasSizeLessThan(12).isEqualTo(batches.subList(0, served.size()));
+      rig.flipBit(file, offset);
+    }
+  }
+
+  @Test
+  void aDamagedFileIsNotMergedAndGoesOnceAllOfItIsDead() {
+    Batch first = rig.fill(TEN, 1, 100).getFirst();
+    rig.idle();
+    String damaged = rig.flipBitOf(first.records(), FileKind.SORTED);
+
+    rig.fill(TEN, 100, 100);
+    rig.idle();
+    assertThat(rig.files(FileKind.SORTED)).contains(damaged).hasSizeLessThan(8);
+    assertThat(rig.readOn(TEN.getLast(), 0)).hasSize(101);
+
+    TEN.forEach(rig.segments()::delete);
+    rig.idle();
+    assertThat(rig.files(FileKind.SORTED)).isEmpty();
+  }
+}
