@@ -3,9 +3,9 @@ package dev.keel.storage;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.catalog.Catalog;
+import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.Chunks;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.FrameWriter;
-import dev.keel.storage.format.Frames;
 import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.sorted.Shelf;
 import java.nio.ByteBuffer;
@@ -31,7 +31,7 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
     try (DiskFile file = disk.open(NAME)) {
       long sortedUnits = FileKind.CHECKPOINT.readHeader(file, NAME);
       int length = Math.toIntExact(file.size() - FileKind.HEADER_BYTES);
-      ByteBuffer in = Frames.read(file, NAME, FileKind.HEADER_BYTES, length);
+      ByteBuffer in = Chunks.read(file, NAME, FileKind.HEADER_BYTES, length);
       FileStart keepFrom = new FileStart(in.getLong(), in.getLong());
       return new Checkpoint(keepFrom, sortedUnits, Shelf.get(in), Catalog.get(in));
     }
@@ -41,13 +41,13 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
   void write(Disk disk, int bufferBytes) {
     String draft = FileKind.CHECKPOINT.draftName(0);
     try (DiskFile file = disk.open(draft)) {
-      FrameWriter out = new FrameWriter(file, 0, bufferBytes);
+      ChunkWriter out = new ChunkWriter(file, 0, bufferBytes);
       FileKind.CHECKPOINT.writeHeader(out, sortedUnits);
       out.putLong(keepFrom.number());
       out.putLong(keepFrom.unit());
       shelf.put(out);
       catalog.put(out);
-      out.endFrame();
+      out.endChunk();
       out.flush();
     }
     disk.rename(draft, NAME);

@@ -3,7 +3,7 @@ package dev.keel.storage.catalog;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.storage.format.FrameWriter;
+import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.Stage;
 import java.nio.ByteBuffer;
@@ -112,7 +112,7 @@ public final class Catalog {
     return copy;
   }
 
-  public void put(FrameWriter out) {
+  public void put(ChunkWriter out) {
     out.putLong(appends);
     out.putInt(topics.size());
     topics.forEach(

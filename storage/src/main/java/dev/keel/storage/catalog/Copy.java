@@ -5,7 +5,7 @@ import static dev.keel.protocol.Invariant.check;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Tally;
-import dev.keel.storage.format.FrameWriter;
+import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.SegmentFormat;
 import dev.keel.storage.journal.Stage;
 import java.nio.ByteBuffer;
@@ -71,7 +71,7 @@ public final class Copy {
     }
     end = batch.end();
     recordBytes += batch.records().length();
-    storedBytes += SegmentFormat.sizeOf(batch) + FrameWriter.CHECKSUM_BYTES;
+    storedBytes += SegmentFormat.sizeOf(batch) + ChunkWriter.CHECKSUM_BYTES;
     lastTimestampMillis = batch.timestampMillis();
     lastAppend = appendNumber;
     if (!stage.hasReached(Stage.SETTLED)) {
@@ -86,7 +86,7 @@ public final class Copy {
     }
   }
 
-  void put(FrameWriter out) {
+  void put(ChunkWriter out) {
     out.putByte(stage.code());
     out.putLong(start);
     out.putLong(end);

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** The kinds of file. Each begins with a frame that holds its kind, its version and one number. */
+/** The kinds of file. Each begins with a chunk that holds its kind, its version and one number. */
 public enum FileKind {
   JOURNAL("journal", 0x4b4a4e4c, 1),
   SORTED("sorted", 0x4b535254, 1),
@@ -47,16 +47,16 @@ public enum FileKind {
         .toList();
   }
 
-  public void writeHeader(FrameWriter out, long value) {
+  public void writeHeader(ChunkWriter out, long value) {
     out.putInt(magic);
     out.putInt(version);
     out.putLong(value);
-    out.endFrame();
+    out.endChunk();
   }
 
   /** Checks a file's header, and returns the number in it. */
   public long readHeader(DiskFile file, String name) {
-    ByteBuffer header = Frames.read(file, name, 0, HEADER_BYTES);
+    ByteBuffer header = Chunks.read(file, name, 0, HEADER_BYTES);
     if (header.getInt() != magic || header.getInt() != version) {
       throw new DamageException(name, "has a format that this version of Keel cannot read");
     }

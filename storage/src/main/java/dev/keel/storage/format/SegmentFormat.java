@@ -13,7 +13,7 @@ public final class SegmentFormat {
 
   private SegmentFormat() {}
 
-  public static void putId(FrameWriter out, SegmentId segment) {
+  public static void putId(ChunkWriter out, SegmentId segment) {
     out.putLong(segment.topic().value());
     out.putLong(segment.number());
   }
@@ -26,7 +26,7 @@ public final class SegmentFormat {
     return BATCH_HEADER_BYTES + batch.records().length();
   }
 
-  public static void putBatch(FrameWriter out, Batch batch) {
+  public static void putBatch(ChunkWriter out, Batch batch) {
     out.putLong(batch.position());
     out.putInt(batch.count());
     out.putLong(batch.timestampMillis());
@@ -42,6 +42,6 @@ public final class SegmentFormat {
         in.getLong(),
         new ProducerId(in.getLong()),
         in.getLong(),
-        Frames.getBytes(in));
+        Chunks.getBytes(in));
   }
 }

@@ -1,6 +1,6 @@
 /**
- * What all of storage's files are made of: frames, each of which ends in a checksum, and a first
- * frame that names the format.
+ * What all of storage's files are made of: chunks, each of which ends in a checksum, and a first
+ * chunk that names the format.
  */
 @NullMarked
 package dev.keel.storage.format;

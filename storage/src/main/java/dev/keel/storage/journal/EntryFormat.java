@@ -2,8 +2,8 @@ package dev.keel.storage.journal;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.storage.format.FrameWriter;
-import dev.keel.storage.format.Frames;
+import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.Chunks;
 import dev.keel.storage.format.SegmentFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class EntryFormat {
     return size;
   }
 
-  static void put(FrameWriter out, Entry entry) {
+  static void put(ChunkWriter out, Entry entry) {
     switch (entry) {
       case LedgerWrite(var ledger, var replaces, var records) -> {
         out.putByte(LEDGER_WRITE);
@@ -77,7 +77,7 @@ final class EntryFormat {
   private static List<Bytes> getRecords(ByteBuffer in) {
     List<Bytes> records = new ArrayList<>();
     for (int left = in.getInt(); left > 0; left--) {
-      records.add(Frames.getBytes(in));
+      records.add(Chunks.getBytes(in));
     }
     return records;
   }

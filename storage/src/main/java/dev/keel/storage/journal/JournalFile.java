@@ -2,21 +2,21 @@ package dev.keel.storage.journal;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.FrameWriter;
 
 /** One of the journal's files, open for writing. */
 final class JournalFile {
   private final long number;
   private final long salt;
   private final DiskFile file;
-  private final FrameWriter out;
+  private final ChunkWriter out;
 
   private JournalFile(long number, long salt, DiskFile file, int bufferBytes) {
     this.number = number;
     this.salt = salt;
     this.file = file;
-    this.out = new FrameWriter(file, 0, bufferBytes);
+    this.out = new ChunkWriter(file, 0, bufferBytes);
   }
 
   /**
@@ -41,7 +41,7 @@ final class JournalFile {
   }
 
   void write(Unit unit, long flushedUnits) {
-    int bodyBytes = Long.BYTES + FrameWriter.CHECKSUM_BYTES;
+    int bodyBytes = Long.BYTES + ChunkWriter.CHECKSUM_BYTES;
     for (Entry entry : unit.entries()) {
       bodyBytes = Math.addExact(bodyBytes, EntryFormat.sizeOf(entry));
     }
@@ -50,7 +50,7 @@ final class JournalFile {
     for (Entry entry : unit.entries()) {
       EntryFormat.put(out, entry);
     }
-    out.endFrame();
+    out.endChunk();
   }
 
   void flush() {

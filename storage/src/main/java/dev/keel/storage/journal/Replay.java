@@ -4,9 +4,9 @@ import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.storage.format.Chunks;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.Frames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +80,7 @@ public final class Replay {
       }
       requireUnits(header.number());
       ByteBuffer body =
-          Frames.find(bytes, offset + UnitHeader.BYTES, header.bodyBytes()).orElse(null);
+          Chunks.find(bytes, offset + UnitHeader.BYTES, header.bodyBytes()).orElse(null);
       if (body == null || body.getLong() != salt) {
         return offset;
       }

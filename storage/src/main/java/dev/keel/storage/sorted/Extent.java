@@ -1,7 +1,7 @@
 package dev.keel.storage.sorted;
 
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.storage.format.FrameWriter;
+import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.SegmentFormat;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -21,7 +21,7 @@ record Extent(SegmentId segment, long end, long lastTimestampMillis, long offset
     return new Extent(segment, end, lastTimestampMillis, pageOffset, pageLength);
   }
 
-  void put(FrameWriter out) {
+  void put(ChunkWriter out) {
     SegmentFormat.putId(out, segment);
     out.putLong(end);
     out.putLong(lastTimestampMillis);

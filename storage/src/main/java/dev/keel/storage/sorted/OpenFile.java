@@ -5,9 +5,9 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.format.Bisection;
+import dev.keel.storage.format.Chunks;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.Frames;
 import dev.keel.storage.format.SegmentFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -52,10 +52,10 @@ final class OpenFile implements AutoCloseable {
   }
 
   private <T> List<T> read(long offset, int length, Function<ByteBuffer, T> getItem) {
-    ByteBuffer frame = Frames.read(file, name, offset, length);
+    ByteBuffer chunk = Chunks.read(file, name, offset, length);
     List<T> items = new ArrayList<>();
-    while (frame.hasRemaining()) {
-      items.add(getItem.apply(frame));
+    while (chunk.hasRemaining()) {
+      items.add(getItem.apply(chunk));
     }
     return items;
   }

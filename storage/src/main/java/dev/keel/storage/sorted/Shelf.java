@@ -2,7 +2,7 @@ package dev.keel.storage.sorted;
 
 import dev.keel.storage.catalog.Span;
 import dev.keel.storage.format.Bisection;
-import dev.keel.storage.format.FrameWriter;
+import dev.keel.storage.format.ChunkWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ public record Shelf(List<SortedFile> files) {
     return Bisection.first(files, file -> file.span().first() >= span.end());
   }
 
-  public void put(FrameWriter out) {
+  public void put(ChunkWriter out) {
     out.putInt(files.size());
     files.forEach(file -> file.put(out));
   }

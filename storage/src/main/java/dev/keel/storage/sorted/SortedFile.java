@@ -1,8 +1,8 @@
 package dev.keel.storage.sorted;
 
 import dev.keel.storage.catalog.Span;
+import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.FrameWriter;
 import java.nio.ByteBuffer;
 
 /**
@@ -32,7 +32,7 @@ public record SortedFile(
         number, tier, span, bytes, segments, rootOffset, rootLength, Math.min(bound, bytes));
   }
 
-  void put(FrameWriter out) {
+  void put(ChunkWriter out) {
     out.putLong(number);
     out.putInt(tier);
     out.putLong(span.first());

@@ -7,8 +7,8 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.catalog.Span;
+import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.FrameWriter;
 import dev.keel.storage.format.SegmentFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ final class SortedFileWriter {
   private final SortedSettings settings;
   private final long number;
   private final DiskFile file;
-  private final FrameWriter out;
+  private final ChunkWriter out;
   private final List<Extent> page = new ArrayList<>();
   private final List<Extent> root = new ArrayList<>();
   private @Nullable SegmentId lastSegment;
@@ -39,7 +39,7 @@ final class SortedFileWriter {
     this.settings = settings;
     this.number = number;
     this.file = disk.open(FileKind.SORTED.fileName(number));
-    this.out = new FrameWriter(file, 0, settings.stepBytes() / 4);
+    this.out = new ChunkWriter(file, 0, settings.stepBytes() / 4);
     FileKind.SORTED.writeHeader(out, number);
   }
 
@@ -86,7 +86,7 @@ final class SortedFileWriter {
     if (lastBatch == null) {
       return;
     }
-    out.endFrame();
+    out.endChunk();
     int length = Math.toIntExact(out.offset() - blockOffset);
     SegmentId segment = requireNonNull(lastSegment);
     page.add(
@@ -113,7 +113,7 @@ final class SortedFileWriter {
   private Extent writeIndex(List<Extent> extents) {
     long offset = out.offset();
     extents.forEach(extent -> extent.put(out));
-    out.endFrame();
+    out.endChunk();
     return extents.getLast().forPage(offset, Math.toIntExact(out.offset() - offset));
   }
 }

@@ -5,8 +5,8 @@ import dev.keel.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** Writes frames of any length, one after another, through a buffer of fixed size. */
-public final class FrameWriter {
+/** Writes chunks of any length, one after another, through a buffer of fixed size. */
+public final class ChunkWriter {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
 
   private final DiskFile file;
@@ -14,10 +14,10 @@ public final class FrameWriter {
   private final CRC32C checksum = new CRC32C();
   private long written;
 
-  /** How much of the buffer the checksum has taken in, or belongs to earlier frames. */
+  /** How much of the buffer the checksum has taken in, or belongs to earlier chunks. */
   private int summed;
 
-  public FrameWriter(DiskFile file, long offset, int bufferBytes) {
+  public ChunkWriter(DiskFile file, long offset, int bufferBytes) {
     this.file = file;
     this.written = offset;
     this.buffer = ByteBuffer.allocate(bufferBytes);
@@ -51,7 +51,7 @@ public final class FrameWriter {
     }
   }
 
-  public void endFrame() {
+  public void endChunk() {
     sum();
     putInt((int) checksum.getValue());
     checksum.reset();

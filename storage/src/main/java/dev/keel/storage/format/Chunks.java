@@ -1,0 +1,49 @@
+package dev.keel.storage.format;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.runtime.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** Reads what a {@link ChunkWriter} wrote. Nothing is given out before its checksum is verified. */
+public final class Chunks {
+  private Chunks() {}
+
+  /** The contents of the chunk at that place in {@code bytes}, if a whole one is there. */
+  public static Optional<ByteBuffer> find(ByteBuffer bytes, int offset, int chunkBytes) {
+    int length = chunkBytes - ChunkWriter.CHECKSUM_BYTES;
+    if (length < 0 || chunkBytes > bytes.limit() - offset) {
+      return Optional.empty();
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.slice(offset, length));
+    return (int) checksum.getValue() == bytes.getInt(offset + length)
+        ? Optional.of(bytes.slice(offset, length))
+        : Optional.empty();
+  }
+
+  /** The contents of a chunk that is known to have been flushed. */
+  public static ByteBuffer read(DiskFile file, String name, long offset, int chunkBytes) {
+    ByteBuffer bytes = ByteBuffer.allocate(chunkBytes);
+    try {
+      file.read(offset, bytes);
+    } catch (UncheckedIOException e) {
+      throw new DamageException(
+          name, "cannot be read at byte " + offset, requireNonNull(e.getCause()));
+    }
+    return find(bytes.flip(), 0, chunkBytes)
+        .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
+  }
+
+  /** Takes what {@link ChunkWriter#putBytes} wrote, without copying it. */
+  public static Bytes getBytes(ByteBuffer chunk) {
+    int length = chunk.getInt();
+    Bytes bytes = Bytes.wrap(chunk.array(), chunk.arrayOffset() + chunk.position(), length);
+    chunk.position(chunk.position() + length);
+    return bytes;
+  }
+}
