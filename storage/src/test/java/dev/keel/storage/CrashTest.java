@@ -1,6 +1,14 @@
 package dev.keel.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.Disk;
+import dev.keel.storage.format.FileKind;
 import java.time.Duration;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +64,30 @@ class CrashTest {
     ledgers.checkRecovered();
     rig.idle();
     segments.checkAllRecords();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRecoveryDeletesNothingOnTheWordOfACheckpointThatMayYetBeLost(long seed) {
+    var rig = new Rig(seed).start();
+    Disk disk = rig.machine.disk();
+    SegmentId segment = Rig.segment(1, 1);
+    List<Batch> batches = rig.fill(List.of(segment), 3, 100);
+    rig.cutPowerAndRestart();
+    String journal = rig.files(FileKind.JOURNAL).getFirst();
+    Bytes contents = rig.contents(journal);
+    rig.idle();
+    rig.machine.kill();
+    // Go back to just after the checkpoint took its name, and before that was flushed.
+    disk.rename(FileKind.CHECKPOINT.fileName(0), FileKind.CHECKPOINT.draftName(0));
+    disk.replace(journal, contents);
+    disk.rename(FileKind.CHECKPOINT.draftName(0), FileKind.CHECKPOINT.fileName(0));
+
+    rig.boot();
+    runAWhile(rig, 5_000);
+    rig.cutPowerAndRestart();
+
+    assertThat(rig.readOn(segment, 0)).isEqualTo(batches);
   }
 
   private static void runAWhile(Rig rig, long mostMicros) {

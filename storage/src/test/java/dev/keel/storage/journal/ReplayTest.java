@@ -1,0 +1,45 @@
+package dev.keel.storage.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.simulator.World;
+import dev.keel.storage.format.FileKind;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplayTest {
+  private final Disk disk = new World(1).addMachine("broker").disk();
+
+  @Test
+  void aNewHeaderDoesNotReviveTheOldEntriesThatAReusedFileHasBehindIt() {
+    writeOneUnit("draft", 0, "old");
+    String oldName = FileKind.JOURNAL.fileName(0);
+    ByteBuffer oldContents = disk.readAll(oldName).orElseThrow().buffer();
+    writeOneUnit(oldName, 1, "new");
+    int bodyOffset = FileKind.HEADER_BYTES + UnitHeader.BYTES;
+    try (DiskFile file = disk.open(FileKind.JOURNAL.fileName(1))) {
+      // A power cut kept the sector with the unit's header, and lost those after it.
+      file.write(bodyOffset, oldContents.position(bodyOffset));
+    }
+
+    List<Unit> replayed = new ArrayList<>();
+    FileStart next = Replay.run(disk, new FileStart(1, 0), 0, replayed::add);
+
+    assertThat(replayed).isEmpty();
+    assertThat(next).isEqualTo(new FileStart(2, 0));
+  }
+
+  private void writeOneUnit(String draft, long number, String record) {
+    JournalFile file = JournalFile.create(disk, draft, number, 100 + number, 1_000);
+    Entry entry = new LedgerWrite(VnodeId.ROOT, false, List.of(Bytes.utf8(record)));
+    file.write(new Unit(new FileStart(number, 0), 0, List.of(entry)), 0);
+    file.flush();
+    file.close();
+  }
+}
