@@ -1,0 +1,120 @@
+package dev.keel.broker.raft;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.storage.StorageSettings;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random faults under constant use. {@link History} and {@link Seat} judge every step. */
+class RaftHostRandomTest {
+  private static final int FAULTS = 40;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("raft.host.seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyPromiseHoldsAndLeadersReturnHome(long seed) {
+    RaftCluster cluster = suffer(seed);
+
+    heal(cluster);
+
+    for (VnodeId group : cluster.groups) {
+      cluster.commit(group, 1, 0);
+      cluster.converge(group);
+    }
+  }
+
+  @Test
+  void aSeedAlwaysGivesTheSameTrace() {
+    assertThat(suffer(1).world.traceHash())
+        .isEqualTo(suffer(1).world.traceHash())
+        .isNotEqualTo(suffer(3).world.traceHash());
+  }
+
+  private static RaftCluster suffer(long seed) {
+    RaftCluster cluster =
+        new RaftCluster(seed, seed % 4 == 0 ? 5 : 3, 3, StorageSettings.TINY).startAll();
+    RandomGenerator random = cluster.world.random();
+    for (int fault = 0; fault < FAULTS; fault++) {
+      strike(cluster, random);
+      for (int step = random.nextInt(random.nextInt(10) == 0 ? 800 : 100); step > 0; step--) {
+        use(cluster, random);
+        cluster.world.runFor(ofMillis(random.nextInt(12)));
+      }
+    }
+    return cluster;
+  }
+
+  private static void use(RaftCluster cluster, RandomGenerator random) {
+    VnodeId group = pick(cluster.groups, random);
+    for (Site site : cluster.sites) {
+      if (site.leads(group)) {
+        if (random.nextBoolean()) {
+          site.seat(group).confirm();
+        } else {
+          site.seat(group).proposeOfSize(random.nextInt(20) == 0 ? 200_000 : 10);
+        }
+      }
+    }
+  }
+
+  private static void strike(RaftCluster cluster, RandomGenerator random) {
+    Site site = pick(cluster.sites, random);
+    Site other = pick(cluster.others(site), random);
+    Wires wires = cluster.wires;
+    switch (random.nextInt(16)) {
+      case 0 -> cluster.kill(site);
+      case 1 -> site.machine().cutPower();
+      case 2 -> {
+        cluster.sites.forEach(each -> each.machine().cutPower());
+        reviveAll(cluster);
+      }
+      case 3 -> site.machine().pause();
+      case 4 -> wires.isolate(site);
+      case 5 ->
+          wires.hold(
+              parcel -> parcel.from().equals(site.disk()) && parcel.to().equals(other.disk()));
+      case 6 -> wires.setTrouble(random.nextInt(30));
+      case 7 -> other.tell(raft -> raft.suspect(site.disk()));
+      case 8 -> cluster.others(site).forEach(peer -> peer.tell(raft -> raft.suspect(site.disk())));
+      case 9 -> site.ledgers().stick();
+      case 10, 11 -> {
+        wires.heal();
+        wires.takeHeld().stream().filter(parcel -> random.nextBoolean()).forEach(wires::deliver);
+      }
+      default -> reviveAll(cluster);
+    }
+  }
+
+  private static void reviveAll(RaftCluster cluster) {
+    for (Site site : cluster.sites) {
+      if (!site.machine().isRunning()) {
+        cluster.start(site);
+      }
+      site.machine().resume();
+      site.ledgers().free();
+    }
+  }
+
+  private static void heal(RaftCluster cluster) {
+    cluster.wires.heal();
+    cluster.wires.setTrouble(0);
+    reviveAll(cluster);
+    cluster.world.runFor(ofSeconds(10));
+    assertThat(cluster.allAreLedByPreferred()).isTrue();
+  }
+
+  private static <T> T pick(List<T> choices, RandomGenerator random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

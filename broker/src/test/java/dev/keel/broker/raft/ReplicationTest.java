@@ -1,0 +1,138 @@
+package dev.keel.broker.raft;
+
+import static java.time.Duration.ofMillis;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ReplicationTest {
+  private static final VnodeId GROUP = new VnodeId(0);
+
+  private final RaftCluster cluster = new RaftCluster(1, 3, 1, StorageSettings.DEFAULT).startAll();
+  private final World world = cluster.world;
+  private final Site leader = cluster.preferred(GROUP);
+  private final Site follower = cluster.sites.get(1);
+  private final Seat seat = leader.seat(GROUP);
+
+  @Test
+  void manyCommandsShareAnEntryAndKeepTheirOrder() {
+    long before = cluster.wires.messages();
+
+    List<Answer<Integer>> notes = Stream.generate(seat::propose).limit(5_000).toList();
+    cluster.await(notes.getLast());
+
+    assertThat(notes).allMatch(Answer::isOk);
+    assertThat(seat.notebook().ids()).hasSize(5_000).isSorted();
+    assertThat(cluster.wires.messages() - before).isLessThan(30);
+  }
+
+  @Test
+  void nothingIsAnsweredBeforeTheLeaderHasFlushed() {
+    leader.ledgers().stick();
+    Answer<Integer> note = seat.propose();
+    world.runFor(ofMillis(300));
+    assertThat(note.isGiven()).isFalse();
+
+    leader.ledgers().free();
+
+    assertThat(cluster.await(note).isOk()).isTrue();
+  }
+
+  @Test
+  void nothingIsAnsweredBeforeAFollowerHasFlushed() {
+    cluster.others(leader).forEach(site -> site.ledgers().stick());
+    Answer<Integer> note = seat.propose();
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(note.isGiven()).isFalse();
+
+    follower.ledgers().free();
+
+    assertThat(cluster.await(note).isOk()).isTrue();
+  }
+
+  @Test
+  void aVoteLeavesOnlyOnceItIsFlushed() {
+    cluster.sites.get(2).ledgers().stick();
+    cluster.wires.hold(parcel -> parcel.message() instanceof Message.Vote);
+
+    cluster.kill(leader);
+    world.runFor(ofMillis(200));
+    assertThat(cluster.wires.takeHeld()).isEmpty();
+
+    cluster.sites.get(2).ledgers().free();
+    world.runUntil(() -> !cluster.wires.takeHeld().isEmpty(), ofMillis(10));
+  }
+
+  @Test
+  void aFullQueueRefusesAndMessagesStaySmall() {
+    List<Answer<Integer>> notes =
+        Stream.generate(() -> seat.proposeOfSize(100_000)).limit(200).toList();
+    world.runUntil(() -> notes.stream().allMatch(Answer::isGiven));
+
+    assertThat(notes.subList(0, 160)).allMatch(Answer::isOk);
+    assertThat(notes.getLast().failure().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(cluster.wires.longestBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void anOversizedCommandIsRefused() {
+    assertThat(cluster.await(seat.proposeOfSize(5 << 20)).failure().code())
+        .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void aDeposedLeaderTellsWhatEnteredItsLogFromWhatDidNot() {
+    cluster.wires.isolate(leader);
+    List<Answer<Integer>> notes = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      notes.add(seat.propose());
+      world.runFor(ofMillis(1));
+    }
+
+    cluster.await(notes.getLast());
+
+    assertThat(notes.getFirst().failure().outcome()).isEqualTo(Outcome.UNKNOWN);
+    assertThat(notes.getLast().failure().outcome()).isEqualTo(Outcome.REFUSED);
+  }
+
+  @Test
+  void aBrokenStateMachineStopsTheProcess() {
+    seat.propose(Notebook.POISON, 0);
+
+    assertThatThrownBy(() -> world.runFor(ofMillis(200)))
+        .hasRootCauseMessage("Broken invariant: no note is poisoned");
+  }
+
+  @Test
+  void strayMessagesAreIgnored() {
+    Bytes deposing = Message.CODEC.encode(new Message.AskVote(99, 99, 99, false));
+    leader.tell(raft -> raft.receive(follower.disk(), GROUP, Bytes.utf8("not a message")));
+    leader.tell(raft -> raft.receive(follower.disk(), new VnodeId(7), deposing));
+    leader.tell(raft -> raft.receive(new DiskId(7), GROUP, deposing));
+
+    cluster.commit(GROUP, 1, 0);
+
+    assertThat(requireNonNull(seat.hint()).term()).isEqualTo(new Term(1));
+  }
+
+  @Test
+  void aGroupOfOneIsRefused() {
+    leader.join(new VnodeId(7), List.of(leader.disk()), new History());
+
+    assertThatThrownBy(() -> world.runFor(ofMillis(1))).hasMessageContaining("more than one voter");
+  }
+}

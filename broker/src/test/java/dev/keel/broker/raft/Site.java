@@ -1,0 +1,89 @@
+package dev.keel.broker.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.simulator.Machine;
+import dev.keel.storage.Storage;
+import dev.keel.storage.StorageSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated machine that runs a {@link RaftHost} on real storage. */
+final class Site {
+  private record Running(
+      Loop loop, StallingLedgers ledgers, RaftHost raft, Map<VnodeId, Seat> seats) {}
+
+  private final Machine machine;
+  private final DiskId disk;
+  private final Wires wires;
+  private final StorageSettings settings;
+  private @Nullable Running process;
+
+  Site(Machine machine, DiskId disk, Wires wires, StorageSettings settings) {
+    this.machine = machine;
+    this.disk = disk;
+    this.wires = wires;
+    this.settings = settings;
+  }
+
+  void boot() {
+    Host host = machine.start();
+    Loop loop = host.newLoop("control");
+    Storage storage = Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings);
+    var ledgers = new StallingLedgers(storage.ledgers(), loop);
+    var raft =
+        new RaftHost(loop, disk, ledgers, (to, group, bytes) -> wires.send(disk, to, group, bytes));
+    process = new Running(loop, ledgers, raft, new HashMap<>());
+  }
+
+  void join(VnodeId group, List<DiskId> replicas, History history) {
+    Seat seat = new Seat(disk, process().loop(), history);
+    process().seats().put(group, seat);
+    tell(raft -> raft.start(group, replicas, Codec.of(Note.class), seat.notebook(), seat));
+  }
+
+  /** Calls the host on its loop, unless the machine is down. */
+  void tell(Consumer<RaftHost> call) {
+    if (machine.isRunning()) {
+      RaftHost raft = process().raft();
+      process().loop().execute(() -> call.accept(raft));
+    }
+  }
+
+  boolean leads(VnodeId group) {
+    return machine.isRunning() && process().seats().containsKey(group) && seat(group).isLeading();
+  }
+
+  Seat seat(VnodeId group) {
+    return requireNonNull(process().seats().get(group));
+  }
+
+  StallingLedgers ledgers() {
+    return process().ledgers();
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  DiskId disk() {
+    return disk;
+  }
+
+  private Running process() {
+    return requireNonNull(process);
+  }
+
+  @Override
+  public String toString() {
+    return machine.name();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.keel.broker.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Carries Raft messages as badly as {@link RaftTransport} allows, or as a story wants. */
+final class Wires {
+  record Parcel(DiskId from, DiskId to, VnodeId group, Bytes bytes) {
+    Message message() {
+      return Message.CODEC.decode(bytes);
+    }
+  }
+
+  private final World world;
+  private final Map<DiskId, Site> sites = new HashMap<>();
+  private final List<Parcel> held = new ArrayList<>();
+  private Predicate<Parcel> holding = parcel -> false;
+  private Duration latency = Duration.ofMillis(1);
+  private int troublePercent;
+  private long messages;
+  private int longestBytes;
+
+  Wires(World world) {
+    this.world = world;
+  }
+
+  void attach(Site site) {
+    sites.put(site.disk(), site);
+  }
+
+  void setLatency(Duration oneWay) {
+    latency = oneWay;
+  }
+
+  /** This share of messages is lost, and as many again are repeated late. */
+  void setTrouble(int percent) {
+    troublePercent = percent;
+  }
+
+  /** Keeps back the messages that match, from now on, in place of those that were kept back. */
+  void hold(Predicate<Parcel> which) {
+    holding = which;
+  }
+
+  void isolate(Site site) {
+    hold(parcel -> parcel.from().equals(site.disk()) || parcel.to().equals(site.disk()));
+  }
+
+  void heal() {
+    hold(parcel -> false);
+  }
+
+  List<Parcel> takeHeld() {
+    List<Parcel> taken = List.copyOf(held);
+    held.clear();
+    return taken;
+  }
+
+  long messages() {
+    return messages;
+  }
+
+  int longestBytes() {
+    return longestBytes;
+  }
+
+  void send(DiskId from, DiskId to, VnodeId group, Bytes bytes) {
+    Parcel parcel = new Parcel(from, to, group, bytes);
+    messages++;
+    longestBytes = Math.max(longestBytes, bytes.length());
+    if (holding.test(parcel)) {
+      held.add(parcel);
+      return;
+    }
+    if (world.random().nextInt(100) >= troublePercent) {
+      world.after(latency, () -> deliver(parcel));
+    }
+    if (world.random().nextInt(100) < troublePercent) {
+      world.after(Duration.ofMillis(world.random().nextInt(1_000)), () -> deliver(parcel));
+    }
+  }
+
+  void deliver(Parcel parcel) {
+    requireNonNull(sites.get(parcel.to()))
+        .tell(raft -> raft.receive(parcel.from(), parcel.group(), parcel.bytes()));
+  }
+}
