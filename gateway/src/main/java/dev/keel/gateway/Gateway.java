@@ -1,0 +1,44 @@
+package dev.keel.gateway;
+
+import dev.keel.client.KeelClient;
+import dev.keel.gateway.api.Api;
+import dev.keel.gateway.http.HttpServer;
+import dev.keel.gateway.http.Limits;
+import dev.keel.protocol.cluster.Address;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
+
+/** Serves the HTTP API on one thread of its own, which never blocks. */
+public final class Gateway implements AutoCloseable {
+  private final EventLoopGroup thread =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("keel-http", true), NioIoHandler.newFactory());
+
+  private Gateway() {}
+
+  /**
+   * Listens at once, whether or not the cluster has formed. The caller still owns the client.
+   *
+   * @throws UncheckedIOException if it cannot listen at that address
+   */
+  public static Gateway start(Address listen, KeelClient client) {
+    Gateway gateway = new Gateway();
+    try {
+      new HttpServer(Api.routes(client), Limits.DEFAULT).listen(gateway.thread, listen);
+      return gateway;
+    } catch (UncheckedIOException e) {
+      gateway.close();
+      throw e;
+    }
+  }
+
+  /** Drops every connection, and returns once the port is free. */
+  @Override
+  public void close() {
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.keel.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection. Its requests are served one at a time, so that pipelined ones take effect in
+ * their order too. It goes on reading during a request, to notice if the caller leaves, and stops
+ * once another is waiting. Whatever it is doing, one timer is running.
+ */
+final class Conversation extends SimpleChannelInboundHandler<Arrival> {
+  private static final Failure LATE =
+      Failure.unknown(
+          ErrorCode.UNAVAILABLE,
+          "The cluster did not answer in time: check that a majority of brokers is up.");
+
+  private final SocketChannel channel;
+  private final Routes routes;
+  private final Limits limits;
+  private final Allowance.Share answerShare;
+  private final Deque<Arrival> waiting = new ArrayDeque<>();
+  private @Nullable Future<?> timer;
+  private @Nullable Exchange current;
+  private boolean busy;
+  private boolean over;
+
+  private record Exchange(Work work, Allowance.Share share, boolean keepAlive) {}
+
+  Conversation(SocketChannel channel, Routes routes, Limits limits, Allowance allowance) {
+    this.channel = channel;
+    this.routes = routes;
+    this.limits = limits;
+    this.answerShare = allowance.share();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    within(limits.transfer(), channel::close);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Arrival arrival) {
+    waiting.add(arrival);
+    proceed();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    over = true;
+    endExchange();
+    proceed();
+    stopTimer();
+  }
+
+  /** The connection has broken, which is the caller's affair. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var unused = channel.close();
+  }
+
+  private void proceed() {
+    while ((over || !busy) && !waiting.isEmpty()) {
+      switch (waiting.removeFirst()) {
+        case Arrival.Whole request when over -> request.share().release();
+        case Arrival any when over -> {}
+        case Arrival.Begun begun -> awaitBody(begun);
+        case Arrival.Whole request -> serve(request);
+        case Arrival.Refused refused -> send(Responses.of(Problem.of(refused.failure())), false);
+      }
+    }
+    channel.config().setAutoRead(waiting.isEmpty());
+  }
+
+  private void awaitBody(Arrival.Begun begun) {
+    within(limits.transfer(), channel::close);
+    if (begun.wantsGoAhead()) {
+      var unused = channel.writeAndFlush(Responses.goAhead());
+    }
+  }
+
+  private void serve(Arrival.Whole request) {
+    boolean keepAlive = HttpUtil.isKeepAlive(request.head());
+    Work work;
+    try {
+      work = routes.start(request.head(), request.body());
+    } catch (RuntimeException refusal) {
+      request.share().release();
+      send(Responses.of(Problem.of(refusal)), keepAlive);
+      return;
+    }
+    busy = true;
+    Exchange exchange = new Exchange(work, request.share(), keepAlive);
+    current = exchange;
+    within(
+        work.patience().plus(limits.grace()),
+        () -> answer(exchange, null, new KeelException(LATE)));
+    var unused =
+        work.answer()
+            .whenCompleteAsync(
+                (shape, thrown) -> answer(exchange, shape, thrown), channel.eventLoop());
+  }
+
+  private void answer(Exchange exchange, @Nullable Object shape, @Nullable Throwable thrown) {
+    if (!exchange.equals(current)) {
+      return; // Its time ran out, or its caller left.
+    }
+    endExchange();
+    Work work = exchange.work();
+    FullHttpResponse response =
+        thrown == null
+            ? Responses.ok(requireNonNull(shape))
+            : Responses.of(work.failedWith(thrown));
+    // Only a read can still be refused, and only a read's answer can be very large.
+    boolean fits = work.changesState() || answerShare.resize(response.content().readableBytes());
+    send(fits ? response : Responses.of(Problem.of(Allowance.SPENT)), exchange.keepAlive());
+  }
+
+  private void endExchange() {
+    if (current != null) {
+      current.share().release();
+      current.work().cleanUp().run();
+      current = null;
+    }
+  }
+
+  private void send(FullHttpResponse response, boolean keepAlive) {
+    busy = true;
+    response
+        .headers()
+        .set(
+            HttpHeaderNames.CONNECTION,
+            keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    within(limits.transfer(), channel::close);
+    // A task of its own, or a long pipeline of refusals would make a deep stack.
+    channel
+        .writeAndFlush(response)
+        .addListener(
+            written -> channel.eventLoop().execute(() -> sent(keepAlive && written.isSuccess())));
+  }
+
+  /** Closing at once could lose the last answer to a reset, if the caller is still sending. */
+  private void sent(boolean keepAlive) {
+    answerShare.release();
+    busy = false;
+    if (!keepAlive) {
+      over = true;
+      var unused = channel.shutdownOutput();
+    } else if (!over) {
+      within(limits.idle(), channel::close);
+    }
+    proceed();
+  }
+
+  private void within(Duration limit, Runnable otherwise) {
+    stopTimer();
+    timer = channel.eventLoop().schedule(otherwise, limit.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void stopTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.keel.gateway.http;
+
+import dev.keel.protocol.cluster.Address;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Locale;
+
+/** Takes connections, as many as the limits allow, and starts a conversation on each. */
+public final class HttpServer {
+  /** Room for the cursor of a topic with thousands of ranges. */
+  private static final int MAX_URL_BYTES = 128 << 10;
+
+  private static final int MAX_HEADER_BYTES = 32 << 10;
+
+  private final Routes routes;
+  private final Limits limits;
+  private final Allowance allowance;
+  private int connections;
+
+  public HttpServer(List<Route> routes, Limits limits) {
+    this.routes = new Routes(routes);
+    this.limits = limits;
+    this.allowance = new Allowance(limits.bytesInFlight());
+  }
+
+  /** Serves on {@code thread}, which must be a single one, until that is shut down. */
+  public void listen(EventLoopGroup thread, Address address) {
+    InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
+    if (local.isUnresolved()) {
+      throw cannotListen(address, new UnknownHostException("no host has that name"));
+    }
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(thread)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    accept(channel);
+                  }
+                })
+            .bind(local)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw cannotListen(address, binding.cause());
+    }
+  }
+
+  private void accept(SocketChannel channel) {
+    if (connections == limits.connections()) {
+      var unused = channel.close();
+      return;
+    }
+    connections++;
+    channel.closeFuture().addListener(closed -> connections--);
+    var decoding =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_URL_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES);
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(decoding),
+            new Assembler(limits.bodyBytes(), allowance),
+            new Conversation(channel, routes, limits, allowance));
+  }
+
+  private static UncheckedIOException cannotListen(Address address, Throwable cause) {
+    String reason = String.valueOf(cause.getMessage()).toLowerCase(Locale.ROOT);
+    return new UncheckedIOException(
+        "Cannot serve HTTP at " + address + ": " + reason + ".", new IOException(cause));
+  }
+}

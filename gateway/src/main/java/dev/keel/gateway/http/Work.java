@@ -1,0 +1,32 @@
+package dev.keel.gateway.http;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a request has set going.
+ *
+ * @param answer completes with the shape to print, on any thread
+ * @param patience how long the caller asked to wait
+ * @param cleanUp runs once the request is answered or its caller has gone
+ */
+public record Work(
+    CompletableFuture<?> answer, boolean changesState, Duration patience, Runnable cleanUp) {
+  public static Work reading(CompletableFuture<?> answer) {
+    return waiting(answer, Duration.ZERO, () -> {});
+  }
+
+  public static Work waiting(CompletableFuture<?> answer, Duration patience, Runnable cleanUp) {
+    return new Work(answer, false, patience, cleanUp);
+  }
+
+  public static Work changing(CompletableFuture<?> answer) {
+    return new Work(answer, true, Duration.ZERO, () -> {});
+  }
+
+  /** A read has no effect, so however it fails, it is refused. */
+  Problem failedWith(Throwable thrown) {
+    Problem problem = Problem.of(thrown);
+    return changesState ? problem : problem.refused();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keel.gateway.json;
+
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Presence;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.VnodeStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster.
+ *
+ * @param serving whether every vnode has a leader
+ * @param underReplicated how many segments and vnodes lack a replica
+ */
+public record ClusterJson(
+    String id,
+    boolean serving,
+    int maxRecordBytes,
+    int underReplicated,
+    List<BrokerJson> brokers,
+    List<VnodeJson> vnodes) {
+
+  /** A broker, and how many vnodes it {@code leads}. */
+  public record BrokerJson(
+      String id, String address, @Nullable String http, boolean up, long leads) {
+    static BrokerJson of(Broker broker, ClusterStatus status) {
+      ClusterView view = status.view();
+      DiskId disk = broker.disk();
+      return new BrokerJson(
+          broker.id().value(),
+          view.addressOf(disk).orElse(broker.address()).toString(),
+          Optional.ofNullable(view.presence().get(disk))
+              .map(Presence::http)
+              .map(Address::toString)
+              .orElse(null),
+          view.isUp(disk),
+          status.vnodes().stream().filter(vnode -> vnode.leader().leader().equals(disk)).count());
+    }
+  }
+
+  /** A vnode. All that follows its {@code replicas} is left out if no leader answered. */
+  public record VnodeJson(
+      int id,
+      List<String> replicas,
+      @Nullable String leader,
+      @Nullable Long term,
+      @Nullable Integer topics,
+      @Nullable Integer groups) {
+    static VnodeJson of(Vnode vnode, @Nullable VnodeStatus status, ClusterView view) {
+      List<String> replicas = namesOf(vnode.replicas(), view);
+      if (status == null) {
+        return new VnodeJson(vnode.id().value(), replicas, null, null, null, null);
+      }
+      return new VnodeJson(
+          vnode.id().value(),
+          replicas,
+          view.nameOf(status.leader().leader()).value(),
+          status.leader().term().value(),
+          status.topics(),
+          status.groups());
+    }
+  }
+
+  public static ClusterJson of(ClusterStatus status) {
+    ClusterMap map = status.view().map();
+    Map<VnodeId, VnodeStatus> answered = new HashMap<>();
+    status.vnodes().forEach(vnode -> answered.put(vnode.leader().vnode(), vnode));
+    return new ClusterJson(
+        map.id().toString(),
+        status.isServing(),
+        map.maxRecordBytes(),
+        status.underReplicated(),
+        map.roster().stream().map(broker -> BrokerJson.of(broker, status)).toList(),
+        map.ring().vnodes().stream()
+            .map(vnode -> VnodeJson.of(vnode, answered.get(vnode.id()), status.view()))
+            .toList());
+  }
+
+  static List<String> namesOf(List<DiskId> disks, ClusterView view) {
+    return disks.stream().map(disk -> view.nameOf(disk).value()).toList();
+  }
+}

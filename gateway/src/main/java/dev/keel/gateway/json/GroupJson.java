@@ -1,0 +1,50 @@
+package dev.keel.gateway.json;
+
+import dev.keel.client.admin.GroupStatus;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.Member;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A group.
+ *
+ * @param coordinator a broker's id
+ * @param cursor the committed one
+ */
+public record GroupJson(
+    String name,
+    String coordinator,
+    long term,
+    long generation,
+    List<String> topics,
+    List<MemberJson> members,
+    String cursor,
+    LagJson lag) {
+
+  /** A member, and for each of its topics the part of the keys that it holds, from 0 to 1. */
+  public record MemberJson(String id, Map<String, Double> shares, boolean revoking) {
+    static MemberJson of(Member member) {
+      Map<String, Double> shares = new LinkedHashMap<>();
+      member.holdings().forEach(held -> shares.put(held.topic().value(), held.keys().share()));
+      return new MemberJson(member.id().toString(), shares, member.isRevoking());
+    }
+  }
+
+  /** How many records lie ahead of the committed cursor, and the age of the oldest. */
+  public record LagJson(long records, double seconds) {}
+
+  public static GroupJson of(GroupStatus status) {
+    GroupDescription group = status.description();
+    return new GroupJson(
+        group.name().value(),
+        status.coordinator().value(),
+        group.token().term().value(),
+        group.token().generation().value(),
+        group.topics().stream().map(committed -> committed.topic().value()).toList(),
+        group.members().stream().map(MemberJson::of).toList(),
+        status.committed().toString(),
+        new LagJson(status.lag().records(), status.lag().millis() / 1000.0));
+  }
+}

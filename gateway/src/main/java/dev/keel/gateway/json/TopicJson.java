@@ -1,0 +1,56 @@
+package dev.keel.gateway.json;
+
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.List;
+
+/** A topic: its settings, in which a retention of 0 is no limit, and its active ranges. */
+public record TopicJson(
+    String name,
+    String id,
+    int minRanges,
+    long retentionMs,
+    long retentionBytes,
+    long segmentBytes,
+    long segmentMs,
+    List<Range> ranges,
+    int sealedSegments,
+    long sealedBytes) {
+
+  /**
+   * A range and its active segment.
+   *
+   * @param keys its first and last key hash, in hexadecimal
+   * @param writer a broker's id, as are the {@code followers}
+   */
+  public record Range(
+      String keys, long segment, long start, String writer, List<String> followers) {
+    static Range of(Segment segment, ClusterView view) {
+      Placement placement = segment.placement();
+      return new Range(
+          segment.keys().toString(),
+          segment.id().number(),
+          segment.start(),
+          view.nameOf(placement.writer()).value(),
+          ClusterJson.namesOf(placement.followers(), view));
+    }
+  }
+
+  public static TopicJson of(TopicDescription topic, ClusterView view) {
+    TopicSettings settings = topic.settings();
+    return new TopicJson(
+        topic.name().value(),
+        topic.id().toString(),
+        settings.minRanges(),
+        settings.retentionMillis(),
+        settings.retentionBytes(),
+        settings.segmentBytes(),
+        settings.segmentMillis(),
+        topic.ranges().stream().map(segment -> Range.of(segment, view)).toList(),
+        topic.sealedSegments(),
+        topic.sealedBytes());
+  }
+}
