@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProducerOptions(
     Duration timeout, long bufferBytes, @Nullable String name, long firstSequence) {
-  public static final ProducerOptions DEFAULT =
-      new ProducerOptions(Duration.ofMinutes(1), 64 << 20, null, 0);
-
   /** Brokers remember a producer for a day, which must be far longer than it retries. */
   private static final Duration LONGEST_TIMEOUT = Duration.ofHours(1);
+
+  public static final ProducerOptions DEFAULT =
+      new ProducerOptions(Duration.ofMinutes(1), 64 << 20, null, 0);
 
   public ProducerOptions {
     if (!timeout.isPositive() || timeout.compareTo(LONGEST_TIMEOUT) > 0 || bufferBytes < 1) {
