@@ -66,6 +66,10 @@ final class Fetching implements Inbox.Owner {
         });
   }
 
+  void abandon() {
+    done.fail(Session.CLOSED);
+  }
+
   @Override
   public Notice.Subscribe.Pass pass() {
     return new Notice.Subscribe.Pass(fetch.seat(), fetch.token());

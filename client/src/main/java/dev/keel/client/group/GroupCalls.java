@@ -43,9 +43,27 @@ public final class GroupCalls {
     return session.submit(done -> session.call(new Sync(seat.group(), seat.member(), false), done));
   }
 
-  /** Reads the member's keys. It counts as a heartbeat for as long as it waits. */
+  /**
+   * Reads the member's keys. It counts as a heartbeat for as long as it waits, so cancel the future
+   * once the member has gone.
+   */
   public CompletableFuture<Delivery> fetch(Fetch fetch) {
-    return session.submit(done -> new Fetching(session, streams, fetch, done).start());
+    CompletableFuture<Done> unwanted = new CompletableFuture<>();
+    CompletableFuture<Delivery> delivery =
+        session.submit(
+            done -> {
+              Fetching fetching = new Fetching(session, streams, fetch, done);
+              var unused = unwanted.thenRun(fetching::abandon);
+              fetching.start();
+            });
+    var unused =
+        delivery.whenComplete(
+            (records, thrown) -> {
+              if (delivery.isCancelled()) {
+                session.execute(unwanted, () -> unwanted.complete(Done.DONE));
+              }
+            });
+    return delivery;
   }
 
   /** Commits a cursor, if there is one. With {@code release} it then gives up the revoked keys. */

@@ -39,6 +39,9 @@ public final class Inbox {
   /** How long the first records wait for those of other ranges, so that a one-off read gets all. */
   private static final Duration GATHERING = Duration.ofMillis(250);
 
+  /** A poll takes no further delivery once it has this much, so its answer has a bounded size. */
+  private static final int POLL_BYTES = 4 << 20;
+
   /** A reader, or a member of a group. */
   public interface Owner {
     Owner NONE = new Owner() {};
@@ -164,7 +167,8 @@ public final class Inbox {
             origins -> {
               for (Origin oldest : origins) {
                 Layout layout = oldest.layout();
-                if (bookmarks.get(layout.id()) instanceof Bookmark now) {
+                Bookmark now = bookmarks.get(layout.id());
+                if (now != null) {
                   read(
                       layout.topic(),
                       layout.id(),
@@ -242,7 +246,10 @@ public final class Inbox {
   /** Takes up to {@code max} records, and passes over the deliveries that hold none. */
   private List<ReadRecord> take(int max) {
     List<ReadRecord> records = new ArrayList<>();
-    while (!parcels.isEmpty() && (records.size() < max || parcels.getFirst().remaining() == 0)) {
+    long bytes = 0;
+    while (!parcels.isEmpty()
+        && bytes < POLL_BYTES
+        && (records.size() < max || parcels.getFirst().remaining() == 0)) {
       Parcel parcel = parcels.getFirst();
       int count = Math.min(parcel.remaining(), max - records.size());
       for (int i = 0; i < count; i++) {
@@ -252,6 +259,7 @@ public final class Inbox {
       Bookmark bookmark = requireNonNull(bookmarks.get(parcel.feed().id()));
       bookmark.positions = bookmark.positions.max(reached);
       if (count > 0) {
+        bytes += parcel.weight();
         handedOut.merge(parcel.feed().id(), reached, Steps::max);
       }
       if (parcel.remaining() == 0) {

@@ -9,6 +9,7 @@ import dev.keel.runtime.rpc.Links;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** All of a client's open streams of records, by the numbers that they go by on the wire. */
 public final class Streams implements Links.Listener {
@@ -34,11 +35,16 @@ public final class Streams implements Links.Listener {
   @Override
   public void hear(DiskId peer, Notice notice) {
     switch (notice) {
-      case Notice.Deliver delivery when open.get(delivery.stream()) instanceof Inflow inflow ->
-          inflow.receive(delivery);
-      case Notice.End end when open.get(end.stream()) instanceof Inflow inflow ->
-          inflow.end(end.failure());
+      case Notice.Deliver delivery -> ifOpen(delivery.stream(), inflow -> inflow.receive(delivery));
+      case Notice.End end -> ifOpen(end.stream(), inflow -> inflow.end(end.failure()));
       default -> {}
+    }
+  }
+
+  private void ifOpen(long number, Consumer<Inflow> action) {
+    Inflow inflow = open.get(number);
+    if (inflow != null) {
+      action.accept(inflow);
     }
   }
 
