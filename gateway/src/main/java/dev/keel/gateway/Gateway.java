@@ -28,7 +28,8 @@ public final class Gateway implements AutoCloseable {
   public static Gateway start(Address listen, KeelClient client) {
     Gateway gateway = new Gateway();
     try {
-      new HttpServer(Api.routes(client), Limits.DEFAULT).listen(gateway.thread, listen);
+      new HttpServer(Api.routes(client, gateway.thread), Limits.DEFAULT)
+          .listen(gateway.thread, listen);
       return gateway;
     } catch (UncheckedIOException e) {
       gateway.close();

@@ -51,7 +51,7 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    within(limits.transfer(), channel::close);
+    within(limits.transfer(), this::hangUp);
   }
 
   @Override
@@ -71,7 +71,7 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
   /** The connection has broken, which is the caller's affair. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    var unused = channel.close();
+    hangUp();
   }
 
   private void proceed() {
@@ -88,7 +88,7 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
   }
 
   private void awaitBody(Arrival.Begun begun) {
-    within(limits.transfer(), channel::close);
+    within(limits.transfer(), this::hangUp);
     if (begun.wantsGoAhead()) {
       var unused = channel.writeAndFlush(Responses.goAhead());
     }
@@ -146,7 +146,7 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
         .set(
             HttpHeaderNames.CONNECTION,
             keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-    within(limits.transfer(), channel::close);
+    within(limits.transfer(), this::hangUp);
     // A task of its own, or a long pipeline of refusals would make a deep stack.
     channel
         .writeAndFlush(response)
@@ -162,9 +162,13 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
       over = true;
       var unused = channel.shutdownOutput();
     } else if (!over) {
-      within(limits.idle(), channel::close);
+      within(limits.idle(), this::hangUp);
     }
     proceed();
+  }
+
+  private void hangUp() {
+    var unused = channel.close();
   }
 
   private void within(Duration limit, Runnable otherwise) {

@@ -24,6 +24,9 @@ public final class HttpServer {
 
   private static final int MAX_HEADER_BYTES = 32 << 10;
 
+  /** More than one read from a socket can bring; a conversation reads no more while any wait. */
+  private static final int MAX_PIPELINED = 8192;
+
   private final Routes routes;
   private final Limits limits;
   private final Allowance allowance;
@@ -74,7 +77,7 @@ public final class HttpServer {
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(decoding),
+            new HttpServerCodec(decoding, MAX_PIPELINED),
             new Assembler(limits.bodyBytes(), allowance),
             new Conversation(channel, routes, limits, allowance));
   }

@@ -1,0 +1,91 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.admin.Admin;
+import dev.keel.gateway.http.Request;
+import dev.keel.gateway.http.Work;
+import dev.keel.gateway.json.TopicJson;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes, changes, describes and deletes topics. */
+record TopicCalls(Admin admin) {
+  Work list() {
+    return Work.reading(admin.listTopics().thenApply(names -> Map.of("topics", names)));
+  }
+
+  /** Creates the topic, or changes just the settings that are given. */
+  Work put(Request request) {
+    String topic = nameIn(request);
+    Fields given =
+        Fields.ofBody(
+            request, "minRanges", "retentionMs", "retentionBytes", "segmentBytes", "segmentMs");
+    CompletableFuture<TopicDescription> created =
+        admin.createTopic(topic, changed(TopicSettings.DEFAULT, given));
+    return Work.changing(
+        shown(
+            created.exceptionallyCompose(
+                thrown ->
+                    thrown instanceof KeelException e && e.code() == ErrorCode.CONFLICT
+                        ? alter(topic, given)
+                        : created)));
+  }
+
+  Work describe(Request request) {
+    return Work.reading(shown(admin.describeTopic(nameIn(request))));
+  }
+
+  Work delete(Request request) {
+    return Work.changing(admin.deleteTopic(nameIn(request)).thenApply(done -> Map.of()));
+  }
+
+  Work split(Request request) {
+    return Work.changing(shown(admin.split(nameIn(request), keyIn(request))));
+  }
+
+  Work merge(Request request) {
+    return Work.changing(shown(admin.merge(nameIn(request), keyIn(request))));
+  }
+
+  static String nameIn(Request request) {
+    return new TopicName(request.name("topic")).value();
+  }
+
+  private static Bytes keyIn(Request request) {
+    return Fields.ofBody(request, "key", "keyBase64").bytes("key");
+  }
+
+  /** Writes nothing if nothing would change, so as not to undo another caller's change. */
+  private CompletableFuture<TopicDescription> alter(String topic, Fields given) {
+    return admin
+        .describeTopic(topic)
+        .thenCompose(
+            found ->
+                changed(found.settings(), given).equals(found.settings())
+                    ? CompletableFuture.completedFuture(found)
+                    : admin.alterTopic(topic, settings -> changed(settings, given)));
+  }
+
+  private static TopicSettings changed(TopicSettings old, Fields given) {
+    return new TopicSettings(
+        given
+            .number("minRanges")
+            .map(count -> Math.clamp(count, 0, Integer.MAX_VALUE))
+            .orElse(old.minRanges()),
+        given.number("retentionMs").orElse(old.retentionMillis()),
+        given.number("retentionBytes").orElse(old.retentionBytes()),
+        given.number("segmentBytes").orElse(old.segmentBytes()),
+        given.number("segmentMs").orElse(old.segmentMillis()));
+  }
+
+  /** The view is at hand once any call has succeeded, so asking for it afterwards costs nothing. */
+  private CompletableFuture<TopicJson> shown(CompletableFuture<TopicDescription> described) {
+    return described.thenCompose(
+        topic -> admin.view().thenApply(view -> TopicJson.of(topic, view)));
+  }
+}

@@ -1,0 +1,40 @@
+package dev.keel.gateway.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class VerdictTest {
+  private final CompletableFuture<Done> stored = completedFuture(Done.DONE);
+  private final CompletableFuture<Done> refused = failed(Outcome.REFUSED);
+
+  @Test
+  void aRequestIsRefusedOnlyIfAllItsRecordsAre() {
+    assertThat(Verdict.on(List.of(stored, stored))).isCompletedWithValue(Done.DONE);
+    assertThat(outcomeOf(List.of(refused, refused))).isEqualTo(Outcome.REFUSED);
+    assertThat(outcomeOf(List.of(refused, stored))).isEqualTo(Outcome.UNKNOWN);
+    assertThat(outcomeOf(List.of(refused, failed(Outcome.UNKNOWN)))).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
+  void thereIsNoVerdictWhileARecordIsOnItsWay() {
+    assertThat(Verdict.on(List.of(refused, new CompletableFuture<>()))).isNotDone();
+  }
+
+  private static Outcome outcomeOf(List<CompletableFuture<Done>> sends) {
+    return ((KeelException) Verdict.on(sends).exceptionNow()).outcome();
+  }
+
+  private static CompletableFuture<Done> failed(Outcome outcome) {
+    return CompletableFuture.failedFuture(
+        new KeelException(new Failure(ErrorCode.UNAVAILABLE, outcome, "No.", null)));
+  }
+}

@@ -1,0 +1,191 @@
+package dev.keel.gateway.http;
+
+import static dev.keel.gateway.http.Dialler.request;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class HttpServerTest {
+  private static final Duration NEVER = Duration.ofHours(1);
+  private static final Duration SOON = Duration.ofMillis(50);
+  private static final int BODY_BYTES = 100_000;
+  private static final Limits PATIENT =
+      new Limits(100, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER);
+  private static final String LARGE = "x".repeat(BODY_BYTES);
+
+  private final EventLoopGroup thread =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final Address address = Dialler.freeAddress();
+  private final CompletableFuture<String> slowAnswer = new CompletableFuture<>();
+  private final CompletableFuture<Done> slowBegun = new CompletableFuture<>();
+  private final CompletableFuture<Done> slowCleanedUp = new CompletableFuture<>();
+
+  @AfterEach
+  void stop() {
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+    Dialler caller = serve(PATIENT);
+    caller.send(
+        request("POST /slow", "") + request("GET /nowhere", "") + request("POST /echo/a%20b", "c"));
+    slowBegun.join();
+    slowAnswer.complete("first");
+
+    assertThat(caller.answer().body().asText()).isEqualTo("first");
+    assertThat(caller.answer().problem()).isEqualTo("404 BAD_REQUEST refused");
+    assertThat(caller.answer().body().asText()).isEqualTo("a b:c");
+  }
+
+  @Test
+  void aLongPipelineOfRefusalsIsAnsweredInFull() throws IOException {
+    Dialler caller = serve(PATIENT).send(request("GET /x", "").repeat(1000));
+
+    for (int i = 0; i < 1000; i++) {
+      assertThat(caller.answer().status()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void aWrongMethodIsToldTheRightOnes() throws IOException {
+    Dialler.Answer answer = serve(PATIENT).ask("PUT /slow", "");
+
+    assertThat(answer.problem()).isEqualTo("405 BAD_REQUEST refused");
+    assertThat(answer.headers())
+        .containsEntry("allow", "POST")
+        .containsEntry("content-type", "application/problem+json");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "nonsense\r\n\r\n",
+        "POST /echo/a HTTP/1.1\r\nContent-Length: many\r\n\r\n",
+        "POST /echo/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
+      })
+  void malformedHttpEndsOnlyItsOwnConnection(String text) throws IOException {
+    Dialler bystander = serve(PATIENT);
+    Dialler caller = new Dialler(address).send(text);
+
+    assertThat(caller.answer().problem()).isEqualTo("400 BAD_REQUEST refused");
+    assertThat(caller.isHungUpOn()).isTrue();
+    assertThat(bystander.ask("POST /echo/a", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aBodyTooLargeIsRefusedWhetherDeclaredOrChunked() throws IOException {
+    String chunk = Integer.toHexString(BODY_BYTES) + "\r\n" + LARGE + "\r\n";
+    Dialler declared = serve(PATIENT).send(request("POST /echo/a", LARGE.repeat(100)));
+    Dialler chunked =
+        new Dialler(address)
+            .send("POST /echo/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk + chunk);
+
+    assertThat(declared.answer().problem()).isEqualTo("413 TOO_LARGE refused");
+    assertThat(chunked.answer().problem()).isEqualTo("413 TOO_LARGE refused");
+    assertThat(new Dialler(address).ask("POST /echo/a", LARGE).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aCallerThatAsksIsGivenTheGoAhead() throws IOException {
+    Dialler caller =
+        serve(PATIENT)
+            .send("POST /echo/a HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
+
+    assertThat(caller.answer().status()).isEqualTo(100);
+    assertThat(caller.send("b").answer().body().asText()).isEqualTo("a:b");
+  }
+
+  @Test
+  void largeRequestsAndAnswersShareOneAllowanceAndStarveNoSmallOne() throws IOException {
+    Dialler hog = serve(PATIENT).send(request("POST /slow", LARGE));
+    slowBegun.join();
+
+    assertThat(new Dialler(address).ask("POST /echo/a", LARGE).problem())
+        .isEqualTo("429 OVERLOADED refused");
+    assertThat(new Dialler(address).ask("GET /large", "").problem())
+        .isEqualTo("429 OVERLOADED refused");
+    assertThat(new Dialler(address).ask("POST /echo/a", "small").status()).isEqualTo(200);
+
+    hog.close();
+    slowCleanedUp.join();
+    assertThat(new Dialler(address).ask("GET /large", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aLateReadIsRefusedAndALateChangeIsUnknown() throws IOException {
+    Dialler caller = serve(new Limits(100, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
+
+    assertThat(caller.ask("POST /slow", "").problem()).isEqualTo("503 UNAVAILABLE refused");
+    assertThat(slowCleanedUp).isDone();
+    slowAnswer.complete("too late to be sent");
+    assertThat(caller.ask("POST /stuck", "").problem()).isEqualTo("503 UNAVAILABLE unknown");
+  }
+
+  @Test
+  void codesMeantForLibrariesAreShownAsUnavailable() throws IOException {
+    assertThat(serve(PATIENT).ask("POST /moved", "").problem())
+        .isEqualTo("503 UNAVAILABLE unknown");
+  }
+
+  @Test
+  void aRequestThatNeverEndsIsHungUpOn() throws IOException {
+    Dialler caller = serve(new Limits(100, BODY_BYTES, BODY_BYTES, NEVER, SOON, NEVER));
+
+    assertThat(caller.send("POST /echo/a HTTP/1.1\r\nContent-Length: 2\r\n\r\nb").isHungUpOn())
+        .isTrue();
+  }
+
+  @Test
+  void connectionsBeyondTheLimitAreTurnedAway() throws IOException {
+    Dialler first = serve(new Limits(1, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER));
+
+    assertThat(new Dialler(address).isHungUpOn()).isTrue();
+    assertThat(first.ask("POST /echo/a", "").status()).isEqualTo(200);
+  }
+
+  private Dialler serve(Limits limits) throws IOException {
+    var moved = new KeelException(Failure.unknown(ErrorCode.MOVED, "It has moved."));
+    List<Route> routes =
+        List.of(
+            new Route(
+                "POST",
+                "/echo/{word}",
+                request ->
+                    Work.changing(
+                        completedFuture(request.name("word") + ":" + request.body().toUtf8()))),
+            new Route("GET", "/large", request -> Work.reading(completedFuture(LARGE))),
+            new Route("POST", "/moved", request -> Work.changing(failedFuture(moved))),
+            new Route("POST", "/stuck", request -> Work.changing(new CompletableFuture<>())),
+            new Route(
+                "POST",
+                "/slow",
+                request -> {
+                  slowBegun.complete(Done.DONE);
+                  return Work.waiting(
+                      slowAnswer, Duration.ZERO, () -> slowCleanedUp.complete(Done.DONE));
+                }));
+    new HttpServer(routes, limits).listen(thread, address);
+    return new Dialler(address);
+  }
+}
