@@ -143,6 +143,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Each node's builder leaves a thread group, and the JDK scans them all until a collection. -->
+          <argLine>-Xmx256m -XX:+UseParallelGC</argLine>
           <systemPropertyVariables>
             <microraft.released>${published}/microraft-${microraft.version}.jar</microraft.released>
           </systemPropertyVariables>

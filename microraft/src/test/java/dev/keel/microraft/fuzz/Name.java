@@ -1,0 +1,11 @@
+package dev.keel.microraft.fuzz;
+
+import io.microraft.RaftEndpoint;
+
+/** A member's identity, which is never used twice. */
+record Name(int number) implements RaftEndpoint {
+  @Override
+  public Object getId() {
+    return number;
+  }
+}

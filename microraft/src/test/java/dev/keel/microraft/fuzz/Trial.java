@@ -1,0 +1,143 @@
+package dev.keel.microraft.fuzz;
+
+import dev.keel.microraft.Breach;
+import dev.keel.microraft.Finding;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
+
+/** One seed: a long spell of faults under load, then healing, after which the group must work. */
+final class Trial {
+  private static final int STEPS = 600;
+  private static final int STEP_MILLIS = 400;
+  private static final int SETTLING_MILLIS = 10_000;
+  private static final int STEPS_TO_RECOVER = 150;
+
+  private final Group group;
+  private final Operator operator;
+  private final Random random;
+
+  Trial(long seed) {
+    group = new Group(seed);
+    operator = new Operator(group);
+    random = group.random;
+  }
+
+  Optional<Finding> run() {
+    int calm = 2 + random.nextInt(8);
+    for (int step = 0; step < STEPS && !group.referee.hasFound(); step++) {
+      if (random.nextInt(calm) == 0) {
+        strike();
+      }
+      group.leaders().forEach(this::meddle);
+      pass(random.nextInt(STEP_MILLIS));
+    }
+    group.links.heal();
+    group.links.setTrouble(0);
+    recoverWithoutOne();
+    group.members().forEach(Member::start);
+    demandProgress();
+    return group.referee.finding();
+  }
+
+  private void meddle(RaftNode leader) {
+    switch (random.nextInt(20)) {
+      case 0, 1, 2 -> operator.changeMembership(leader);
+      case 3 -> operator.transferLeadership(leader);
+      case 4, 5, 6, 7, 8 -> operator.read(leader);
+      default -> operator.write(leader);
+    }
+  }
+
+  private void strike() {
+    Member victim = group.pick(group.members());
+    switch (random.nextInt(12)) {
+      case 0 -> victim.crash();
+      case 1 -> {
+        victim.crash();
+        victim.start();
+      }
+      case 2 -> group.leaders().forEach(leader -> group.member(leader.getLocalEndpoint()).crash());
+      case 3, 4, 5 -> group.members().forEach(Member::start);
+      case 6, 7 -> partition();
+      case 8 -> group.links.cut(victim.name(), group.pick(group.members()).name());
+      case 9 -> group.links.heal();
+      case 10 -> group.links.setTrouble(random.nextInt(25));
+      default -> {
+        victim.stall(random.nextInt(6_000));
+        victim.node().ifPresent(operator::snapshot);
+      }
+    }
+  }
+
+  private void partition() {
+    group.links.heal();
+    var sides =
+        group.members().stream()
+            .map(Member::name)
+            .collect(Collectors.partitioningBy(name -> random.nextBoolean()));
+    for (Name one : sides.getOrDefault(true, List.of())) {
+      for (Name other : sides.getOrDefault(false, List.of())) {
+        group.links.cut(one, other);
+        group.links.cut(other, one);
+      }
+    }
+  }
+
+  /** A bare majority must do, and it has nobody to break a deadlock between two of its members. */
+  private void recoverWithoutOne() {
+    List<RaftNode> leaders = group.leaders();
+    Member absent =
+        leaders.isEmpty()
+            ? group.pick(group.members())
+            : group.member(group.pick(leaders).getLocalEndpoint());
+    group.members().forEach(Member::start);
+    absent.crash();
+    pass(SETTLING_MILLIS);
+    if (group.members().stream()
+        .flatMap(member -> member.node().stream())
+        .allMatch(this::canSpareOne)) {
+      demandProgress();
+    }
+  }
+
+  /**
+   * Raft promises nothing here during a promotion that its subject has not heard of. If a later
+   * leader dropped it, the learner may hold the longest log: it must refuse its vote, and cannot
+   * stand.
+   */
+  private boolean canSpareOne(RaftNode node) {
+    Collection<RaftEndpoint> voters = node.getEffectiveMembers().getVotingMembers();
+    return voters.size() > 2
+        && voters.stream()
+            .filter(voter -> !node.getCommittedMembers().getVotingMembers().contains(voter))
+            .flatMap(promoted -> group.member(promoted).node().stream())
+            .allMatch(
+                promoted ->
+                    promoted
+                        .getEffectiveMembers()
+                        .getVotingMembers()
+                        .contains(promoted.getLocalEndpoint()));
+  }
+
+  private void demandProgress() {
+    pass(SETTLING_MILLIS);
+    Operator.Progress before = operator.progress();
+    for (int step = 0; step < STEPS_TO_RECOVER && !operator.progress().isAfter(before); step++) {
+      group.leaders().forEach(operator::write);
+      group.leaders().forEach(operator::read);
+      pass(STEP_MILLIS);
+    }
+    if (!operator.progress().isAfter(before)) {
+      group.referee.found(Breach.NO_PROGRESS_AFTER_HEALING, group.leaders().size() + " leaders");
+    }
+  }
+
+  private void pass(long millis) {
+    group.agenda.run(millis, group.referee::hasFound);
+  }
+}
