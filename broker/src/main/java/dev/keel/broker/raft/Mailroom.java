@@ -76,10 +76,14 @@ final class Mailroom {
       node.handle(from, message);
     }
     // Receipts would keep in office a leader that can commit nothing, though its followers could.
-    if (host.clock().millis() - laggingSinceMillis >= Node.SILENCE_MILLIS
-        && node.leads(node.term())) {
+    if (ownDiskLags() && node.leads(node.term())) {
       node.stepDown();
     }
+  }
+
+  private boolean ownDiskLags() {
+    return unflushed.ageMillis() >= Node.SILENCE_MILLIS
+        && host.clock().millis() - laggingSinceMillis >= Node.SILENCE_MILLIS;
   }
 
   private void release(DiskId from, Appended ack) {

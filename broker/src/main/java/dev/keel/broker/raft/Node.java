@@ -86,7 +86,7 @@ final class Node {
   }
 
   void handle(DiskId from, Message message) {
-    // MicroRaft lets any replica serve a snapshot, but its receiver fails if it knows no leader.
+    // MicroRaft would go on serving a snapshot after stepping down. Here only a leader sends one.
     if (raft.state().role() == RaftRole.LEADER || !(message instanceof Message.PieceWanted)) {
       raft.handle(Inbound.translate(roster, from, message));
       work();

@@ -94,6 +94,7 @@ class CatchingUpTest {
     assertThat(bytesOn(laggard.machine().disk())).isLessThan(2_000 * 4_000 / 3);
 
     cluster.sites.forEach(site -> site.machine().cutPower());
+    // With the other copies gone or down, the notes can come only from the ledger that was kept.
     leader.machine().wipe();
     cluster.start(leader);
     cluster.start(laggard);
