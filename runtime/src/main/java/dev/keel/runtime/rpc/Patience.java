@@ -14,6 +14,7 @@ public record Patience(Duration tick, int ticksToPing, int ticksToGiveUp) {
   public static final Patience CLIENT = new Patience(Duration.ofMillis(100), 4, 9);
 
   long ticksIn(Duration duration) {
-    return duration.dividedBy(tick);
+    // Every link asks at every tick, and Duration.dividedBy goes through BigDecimal.
+    return duration.toNanos() / tick.toNanos();
   }
 }
