@@ -48,15 +48,17 @@ final class Prober {
     gossiper.ping(target, PATIENCE, reached -> done.ok(new ClusterRequest.Probed(reached)));
   }
 
+  /** Only a prompt answer eases doubt, or a slow broker would keep talking itself out of it. */
   private void probe(Rumor target) {
+    long sentNanos = loop.nanoTime();
     gossiper.ping(
         target.broker(),
         beliefs.doubt().stretch(PATIENCE),
         reached -> {
-          if (reached) {
-            beliefs.doubt().lower();
-          } else {
+          if (!reached) {
             askOthers(target);
+          } else if (loop.nanoTime() - sentNanos < PATIENCE.toNanos()) {
+            beliefs.doubt().lower();
           }
         });
   }

@@ -96,9 +96,30 @@ class GossipTest {
     List<Node> nodes = Fleet.form(world, "a", 3);
 
     world.partition(List.of(nodes.get(0).machine), List.of(nodes.get(1).machine));
+    List<Long> before = incarnationsOf(nodes);
     world.runFor(Duration.ofSeconds(30));
 
     assertThat(nodes).allMatch(GossipTest::neverGaveUpOnAnyone);
+    assertThat(incarnationsOf(nodes)).isEqualTo(before);
+  }
+
+  @Story
+  void aSlowBrokerLearnsToDoubtItselfAndStopsSuspectingOthers(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "a", 5);
+    List<Node> healthy = nodes.subList(0, 4);
+    var lag = Duration.ofMillis(220);
+    healthy.forEach(node -> world.setLatency(node.machine, nodes.getLast().machine, lag, lag));
+    world.runFor(WHILE);
+
+    List<Long> before = incarnationsOf(healthy);
+    world.runFor(WHILE);
+
+    assertThat(incarnationsOf(healthy)).isEqualTo(before);
+  }
+
+  private static List<Long> incarnationsOf(List<Node> nodes) {
+    return nodes.stream().map(Node::incarnation).toList();
   }
 
   @Story

@@ -10,8 +10,10 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Gossip;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Presence;
+import dev.keel.protocol.cluster.Rumor;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
@@ -123,6 +125,13 @@ final class Node {
     return isFormed()
         && new Presence(other.disk(), boot, other.address, true, other.http())
             .equals(view().presence().get(other.disk()));
+  }
+
+  /** It rises whenever this broker has had to refute a suspicion. */
+  long incarnation() {
+    var stranger = new Rumor(broker(), new Boot(0), null, 0, Rumor.Health.ALIVE, false);
+    var hello = new ClusterRequest.Exchange(new Gossip(null, 0, stranger, List.of(), List.of()));
+    return ((Result.Ok<Gossip>) ask(hello)).value().sender().incarnation();
   }
 
   /** Begins a request. The list gets its result. */
