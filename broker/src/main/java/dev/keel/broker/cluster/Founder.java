@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.Rumor;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
@@ -125,7 +126,7 @@ final class Founder {
 
   private void canvass(List<Rumor> voters, Callback<?> refused, Runnable allAgree) {
     beliefs.announce(true);
-    Poll.<Rumor, Gossip>each(
+    Gather.<Rumor, Gossip>each(
         voters,
         (voter, answer) ->
             gossiper.canvass(

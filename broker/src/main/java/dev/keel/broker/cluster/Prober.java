@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Rumor;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.runtime.Loop;
@@ -71,7 +72,7 @@ final class Prober {
             .toList();
     Duration patience = beliefs.doubt().stretch(PATIENCE).plus(PATIENCE);
     var request = new ClusterRequest.Probe(target.broker());
-    Poll.<Rumor, ClusterRequest.Probed>each(
+    Gather.<Rumor, ClusterRequest.Probed>each(
         helpers,
         (helper, answer) -> calls.call(helper.address(), request, patience, answer),
         answers -> judge(target, answers));
