@@ -19,6 +19,11 @@
       <groupId>dev.keel</groupId>
       <artifactId>keel-gateway</artifactId>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+      <version>4.7.7</version>
+    </dependency>
     <!-- Optional, so that modules which use this one choose their own log. -->
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -1,0 +1,60 @@
+package dev.keel.cli;
+
+import dev.keel.cli.admin.ClusterCommands;
+import dev.keel.cli.admin.GroupCommands;
+import dev.keel.cli.admin.TopicCommands;
+import dev.keel.cli.records.ConsumeCommand;
+import dev.keel.cli.records.ProduceCommand;
+import dev.keel.cli.terminal.Errors;
+import dev.keel.cli.terminal.Interrupt;
+import dev.keel.cli.terminal.Server;
+import dev.keel.cli.terminal.Values;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point, and the list of commands. */
+@Command(
+    name = "keel",
+    description = "A durable, ordered log broker with no partitions to choose.",
+    footer = {"  keel dev", "  keel topic create arrivals"},
+    footerHeading = "%nExample:%n",
+    commandListHeading = "%nCommands:%n",
+    abbreviateSynopsis = true,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      ClusterCommands.class,
+      TopicCommands.class,
+      ProduceCommand.class,
+      ConsumeCommand.class,
+      GroupCommands.class
+    })
+public final class Keel {
+  @Option(names = Server.FLAG, paramLabel = "ADDRS", description = Server.HELP)
+  @Nullable String server;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      order = Integer.MAX_VALUE,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  private Keel() {}
+
+  public static void main(String[] arguments) {
+    Interrupt.exit(commandLine().execute(arguments));
+  }
+
+  private static CommandLine commandLine() {
+    CommandLine keel = new CommandLine(new Keel()).setExpandAtFiles(false);
+    Values.teach(keel);
+    return keel.setParameterExceptionHandler((e, arguments) -> Errors.badUsage(e))
+        .setExecutionExceptionHandler((e, command, parsed) -> Errors.failed(e, command));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.keel.cli.admin;
+
+import dev.keel.cli.terminal.Deadline;
+import dev.keel.cli.terminal.Output;
+import dev.keel.cli.terminal.Problem;
+import dev.keel.cli.terminal.Server;
+import dev.keel.cli.terminal.Size;
+import dev.keel.cli.terminal.Values;
+import dev.keel.client.KeelClient;
+import dev.keel.client.admin.Admin;
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.gateway.json.ClusterJson;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code keel cluster}. */
+@Command(
+    name = "cluster",
+    description = "Form the cluster, and see how it is.",
+    footer = "  keel cluster status")
+public final class ClusterCommands {
+  @Mixin Server server;
+  @Mixin Output output;
+
+  @Command(
+      description = "Form a cluster, once, of the brokers that have found each other.",
+      footer = "  keel cluster init --server alpha:7400 --brokers 5")
+  void init(
+      @Option(
+              names = "--brokers",
+              paramLabel = "N",
+              defaultValue = "" + Founding.FEWEST_BROKERS,
+              description = "How many brokers to wait for. Default: ${DEFAULT-VALUE}.")
+          int brokers,
+      @Option(
+              names = "--vnodes",
+              paramLabel = "N",
+              defaultValue = "" + Founding.DEFAULT_VNODES,
+              description = "How many Raft groups share the metadata. Default: ${DEFAULT-VALUE}.")
+          int vnodes,
+      @Option(
+              names = "--max-record-size",
+              paramLabel = "SIZE",
+              defaultValue = "1MiB",
+              description = "The most that one record may hold. Default: ${DEFAULT-VALUE}.")
+          Size maxRecord,
+      @Option(
+              names = "--wait",
+              paramLabel = "DURATION",
+              defaultValue = "10s",
+              description = "How long to wait for the brokers. Default: ${DEFAULT-VALUE}.")
+          Duration wait) {
+    Values.require(brokers >= Founding.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
+    int maxRecordBytes = Math.clamp(maxRecord.bytes(), 0, Integer.MAX_VALUE);
+    try (KeelClient client = server.connect()) {
+      Admin admin = client.admin();
+      new Founding(brokers, vnodes, maxRecordBytes).complete(admin, Deadline.after(wait));
+      if (!Deadline.after(wait).await(() -> Founding.serving(admin).isPresent())) {
+        throw new Problem("The cluster is formed but not yet serving: watch keel cluster status.");
+      }
+      show(admin.clusterStatus().join());
+    }
+  }
+
+  @Command(
+      description = "Show the brokers, and whether every vnode has a leader.",
+      footer = "  keel cluster status --json")
+  void status() {
+    show(server.ask(Admin::clusterStatus));
+  }
+
+  private void show(ClusterStatus status) {
+    output.print(ClusterJson.of(status), Reports.cluster(status));
+  }
+}

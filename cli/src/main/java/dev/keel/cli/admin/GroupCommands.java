@@ -1,0 +1,45 @@
+package dev.keel.cli.admin;
+
+import dev.keel.cli.terminal.Output;
+import dev.keel.cli.terminal.Server;
+import dev.keel.client.admin.Admin;
+import dev.keel.client.admin.GroupStatus;
+import dev.keel.gateway.json.GroupJson;
+import dev.keel.protocol.group.GroupName;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code keel group}. */
+@Command(
+    name = "group",
+    description = "List, describe and delete consumer groups.",
+    footer = "  keel group describe billing")
+public final class GroupCommands {
+  @Mixin Server server;
+  @Mixin Output output;
+
+  @Command(description = "List the groups.", footer = "  keel group list")
+  void list() {
+    List<String> names = server.ask(Admin::listGroups);
+    output.print(Map.of("groups", names), String.join("\n", names));
+  }
+
+  @Command(
+      description = "Show a group's members, its committed cursor and how far it is behind.",
+      footer = "  keel group describe billing")
+  void describe(@Parameters(paramLabel = "GROUP") GroupName group) {
+    GroupStatus status = server.ask(admin -> admin.describeGroup(group.value()));
+    output.print(GroupJson.of(status), Reports.group(status));
+  }
+
+  @Command(
+      description = "Delete a group that has no members, and its committed cursor.",
+      footer = "  keel group delete billing")
+  void delete(@Parameters(paramLabel = "GROUP") GroupName group) {
+    server.ask(admin -> admin.deleteGroup(group.value()));
+    output.print(Map.of(), "Deleted group " + group + ".");
+  }
+}

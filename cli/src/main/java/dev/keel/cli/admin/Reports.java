@@ -1,0 +1,108 @@
+package dev.keel.cli.admin;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.keel.cli.terminal.Output;
+import dev.keel.cli.terminal.Table;
+import dev.keel.cli.terminal.Unit;
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.admin.GroupStatus;
+import dev.keel.gateway.json.ClusterJson;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.VnodeStatus;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The cluster, a topic and a group, as a person reads them: some facts, and then a table. */
+final class Reports {
+  private Reports() {}
+
+  static String cluster(ClusterStatus status) {
+    ClusterView view = status.view();
+    int vnodes = view.map().ring().vnodes().size();
+    Table facts =
+        new Table()
+            .row("Cluster", view.map().id())
+            .row("Serving", status.isServing() ? "yes" : "no")
+            .row("Vnodes with a leader", status.vnodes().size() + " of " + vnodes)
+            .row("Under-replicated", status.underReplicated())
+            .row("Topics", status.vnodes().stream().mapToInt(VnodeStatus::topics).sum())
+            .row("Groups", status.vnodes().stream().mapToInt(VnodeStatus::groups).sum());
+    Table brokers = new Table().row("BROKER", "STATE", "ADDRESS", "HTTP", "VNODES LED");
+    for (ClusterJson.BrokerJson broker : ClusterJson.of(status).brokers()) {
+      String http = Objects.toString(broker.http(), "-");
+      brokers.row(broker.id(), broker.up() ? "up" : "down", broker.address(), http, broker.leads());
+    }
+    return facts + "\n" + brokers;
+  }
+
+  static String topic(TopicDescription topic, ClusterView view) {
+    TopicSettings settings = topic.settings();
+    Table facts =
+        new Table()
+            .row("Topic", topic.name())
+            .row("Min ranges", settings.minRanges())
+            .row("Retention", limit(Unit.MILLIS, settings.retentionMillis()))
+            .row("Retention size", limit(Unit.BYTES, settings.retentionBytes()))
+            .row("Segment size", Unit.BYTES.format(settings.segmentBytes()))
+            .row("Segment age", Unit.MILLIS.format(settings.segmentMillis()))
+            .row("Sealed segments", topic.sealedSegments())
+            .row("Sealed size", Unit.BYTES.format(topic.sealedBytes()));
+    Table ranges = new Table().row("RANGE", "KEYS", "WRITER", "FOLLOWERS");
+    for (Segment segment : topic.ranges()) {
+      Placement placement = segment.placement();
+      ranges.row(
+          segment.keys(),
+          percent(KeySet.of(segment.keys())),
+          view.nameOf(placement.writer()),
+          commas(placement.followers().stream().map(view::nameOf)));
+    }
+    return facts + "\n" + ranges;
+  }
+
+  static String group(GroupStatus status) {
+    GroupDescription group = status.description();
+    Lag lag = status.lag();
+    Table facts =
+        new Table()
+            .row("Group", group.name())
+            .row("Topics", commas(group.topics().stream().map(GroupDescription.Committed::topic)))
+            .row("Coordinator", status.coordinator())
+            .row("Term", group.token().term().value())
+            .row("Generation", group.token().generation().value())
+            .row("Members", group.members().size())
+            .row(
+                "Lag",
+                Output.count(lag.records(), "record") + ", " + Unit.MILLIS.format(lag.millis()))
+            .row("Committed", status.committed());
+    Table members = new Table().row("MEMBER", "TOPIC", "KEYS", "HANDING OVER");
+    for (Member member : group.members()) {
+      for (Holding held : member.holdings()) {
+        members.row(member.id(), held.topic(), percent(held.keys()), percent(held.revoking()));
+      }
+    }
+    return facts + (group.members().isEmpty() ? "" : "\n" + members);
+  }
+
+  private static String limit(Unit unit, long amount) {
+    return amount == TopicSettings.UNLIMITED ? "unlimited" : unit.format(amount);
+  }
+
+  private static String percent(KeySet keys) {
+    return String.format(Locale.ROOT, "%.1f%%", 100 * keys.share());
+  }
+
+  private static String commas(Stream<?> items) {
+    return items.map(String::valueOf).collect(joining(", "));
+  }
+}

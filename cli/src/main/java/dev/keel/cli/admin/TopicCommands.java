@@ -1,0 +1,98 @@
+package dev.keel.cli.admin;
+
+import dev.keel.cli.terminal.Output;
+import dev.keel.cli.terminal.Server;
+import dev.keel.cli.terminal.Values;
+import dev.keel.client.KeelClient;
+import dev.keel.client.admin.Admin;
+import dev.keel.gateway.json.TopicJson;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code keel topic}. */
+@Command(
+    name = "topic",
+    description = "Make, change, describe and delete topics.",
+    footer = "  keel topic create arrivals")
+public final class TopicCommands {
+  private static final String KEY_HELP = "Any key in the range.";
+
+  @Mixin Server server;
+  @Mixin Output output;
+
+  @Command(
+      description = "Make a topic. It is no error if it exists with the same settings.",
+      footer = "  keel topic create arrivals --retention 7d")
+  void create(@Parameters(paramLabel = "TOPIC") TopicName topic, @Mixin SettingsFlags flags) {
+    TopicSettings settings = flags.applyTo(TopicSettings.DEFAULT);
+    show(admin -> admin.createTopic(topic.value(), settings));
+  }
+
+  @Command(description = "List the topics.", footer = "  keel topic list")
+  void list() {
+    List<String> names = server.ask(Admin::listTopics);
+    output.print(Map.of("topics", names), String.join("\n", names));
+  }
+
+  @Command(
+      description = "Show a topic's settings and ranges.",
+      footer = "  keel topic describe arrivals")
+  void describe(@Parameters(paramLabel = "TOPIC") TopicName topic) {
+    show(admin -> admin.describeTopic(topic.value()));
+  }
+
+  @Command(
+      description = "Change some of a topic's settings.",
+      footer = "  keel topic alter arrivals --retention-size 10GiB")
+  void alter(@Parameters(paramLabel = "TOPIC") TopicName topic, @Mixin SettingsFlags flags) {
+    Values.require(!flags.isEmpty(), "Name a setting to change, such as --retention 7d.");
+    show(admin -> admin.alterTopic(topic.value(), flags::applyTo));
+  }
+
+  @Command(
+      description = "Delete a topic and all its records.",
+      footer = "  keel topic delete arrivals")
+  void delete(@Parameters(paramLabel = "TOPIC") TopicName topic) {
+    server.ask(admin -> admin.deleteTopic(topic.value()));
+    output.print(Map.of(), "Deleted topic " + topic + ".");
+  }
+
+  @Command(
+      description = "Halve the range that holds a key.",
+      footer = "  keel topic split arrivals --key ship-7")
+  void split(
+      @Parameters(paramLabel = "TOPIC") TopicName topic,
+      @Option(names = "--key", paramLabel = "K", required = true, description = KEY_HELP)
+          String key) {
+    show(admin -> admin.split(topic.value(), Bytes.utf8(key)));
+  }
+
+  @Command(
+      description = "Join the range that holds a key with its buddy.",
+      footer = "  keel topic merge arrivals --key ship-7")
+  void merge(
+      @Parameters(paramLabel = "TOPIC") TopicName topic,
+      @Option(names = "--key", paramLabel = "K", required = true, description = KEY_HELP)
+          String key) {
+    show(admin -> admin.merge(topic.value(), Bytes.utf8(key)));
+  }
+
+  private void show(Function<Admin, CompletableFuture<TopicDescription>> request) {
+    try (KeelClient client = server.connect()) {
+      TopicDescription topic = request.apply(client.admin()).join();
+      ClusterView view = client.admin().view().join();
+      output.print(TopicJson.of(topic, view), Reports.topic(topic, view));
+    }
+  }
+}

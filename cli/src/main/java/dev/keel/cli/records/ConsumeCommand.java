@@ -1,0 +1,122 @@
+package dev.keel.cli.records;
+
+import dev.keel.cli.terminal.Deadline;
+import dev.keel.cli.terminal.Errors;
+import dev.keel.cli.terminal.Interrupt;
+import dev.keel.cli.terminal.Output;
+import dev.keel.cli.terminal.Problem;
+import dev.keel.cli.terminal.Server;
+import dev.keel.cli.terminal.Values;
+import dev.keel.client.KeelClient;
+import dev.keel.client.read.Page;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.topic.TopicName;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code keel consume}. */
+@Command(
+    name = "consume",
+    description = {
+      "Print a topic's records as lines of KEY<tab>VALUE, and follow it until interrupted.",
+      "A group commits what has been written. Without one, the cursor to resume from is told on standard error."
+    },
+    footer = "  keel consume arrivals --group billing --max 10")
+public final class ConsumeCommand implements Runnable {
+  private static final int PAGE_RECORDS = 2_000;
+  private static final Duration POLL_WAIT = Duration.ofMillis(100);
+
+  @Parameters(paramLabel = "TOPIC")
+  TopicName topic;
+
+  @Option(names = "--group", paramLabel = "G", description = "Read as a member of this group.")
+  @Nullable GroupName group;
+
+  @Option(
+      names = "--from",
+      paramLabel = "START",
+      defaultValue = "earliest",
+      description =
+          "Where a reader or a new group begins: earliest (the default), latest, a time such as 2027-01-04T15:00:00Z, or a cursor.")
+  Start from;
+
+  @Option(names = "--max", paramLabel = "N", description = "Stop after this many records.")
+  long max = Long.MAX_VALUE;
+
+  @Option(
+      names = "--idle",
+      paramLabel = "DURATION",
+      description = "Stop once no record has come for this long.")
+  Duration idle = Duration.ofNanos(Long.MAX_VALUE);
+
+  @Option(
+      names = "--skip-expired",
+      description = "Carry on from the oldest record if retention has overtaken the cursor.")
+  boolean skipExpired;
+
+  @Mixin Server server;
+  @Mixin Output output;
+
+  @Override
+  public void run() {
+    Values.require(max > 0, "Give --max a number above 0.");
+    try (KeelClient client = server.connect()) {
+      var interrupt = Interrupt.watch();
+      Source source =
+          group == null
+              ? new Source.Alone(client.read(topic.value(), from).join())
+              : new Source.InGroup(client.join(group.value(), List.of(topic.value()), from).join());
+      try {
+        copy(source, interrupt);
+      } finally {
+        source.finish();
+      }
+    }
+  }
+
+  private void copy(Source source, CompletableFuture<Done> interrupt) {
+    Printer printer = new Printer(output.isJson(), interrupt);
+    Deadline quiet = Deadline.after(idle);
+    for (long left = max; left > 0 && !interrupt.isDone(); ) {
+      Page page = poll(source, (int) Math.min(left, PAGE_RECORDS));
+      if (!printer.print(page.records())) {
+        return;
+      }
+      source.written(page);
+      left -= page.records().size();
+      if (!page.records().isEmpty()) {
+        quiet = Deadline.after(idle);
+      } else if (quiet.hasPassed()) {
+        return;
+      }
+    }
+  }
+
+  /** Retention may overtake a slow reader again and again, but each skip moves it forward. */
+  private Page poll(Source source, int count) {
+    while (true) {
+      try {
+        return source.poll(count, POLL_WAIT).join();
+      } catch (CompletionException e) {
+        if (!Errors.is(e, ErrorCode.CURSOR_EXPIRED)) {
+          throw e;
+        }
+        if (!skipExpired) {
+          throw new Problem(
+              "Retention has deleted records ahead of the cursor: add --skip-expired to carry on from the oldest.");
+        }
+        source.skipExpired().join();
+      }
+    }
+  }
+}
