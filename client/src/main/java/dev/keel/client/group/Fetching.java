@@ -14,6 +14,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.GroupRequest.ReportLag;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Timer;
@@ -117,6 +118,12 @@ final class Fetching implements Inbox.Owner {
                       inbox.positions(),
                       new Cursor.Issuer(fetch.seat().group(), fetch.token().generation()));
               Delivery delivery = new Delivery(records, cursor, assignment.isRevoking(), false);
+              inbox
+                  .laggingIn(records)
+                  .ifPresent(
+                      topic ->
+                          session.call(
+                              new ReportLag(fetch.seat().group(), topic), Callback.ignore()));
               if (records.isEmpty()) {
                 confirm(false, same -> done.ok(delivery));
               } else {

@@ -11,7 +11,9 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.GroupRequest.ReportLag;
 import dev.keel.protocol.wire.Notice;
 import java.time.Duration;
 import java.util.Optional;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * it loses its place, it drops all that it had not committed and joins as a new member.
  */
 final class Participant implements Session.Part, Inbox.Owner {
-  private static final Duration PAUSE_AFTER_PROBLEM = Duration.ofSeconds(1);
+  private static final Duration PAUSE = Duration.ofSeconds(1);
 
   private final Session session;
   private final Heartbeats heartbeats;
@@ -30,6 +32,7 @@ final class Participant implements Session.Part, Inbox.Owner {
   private Join join;
   private @Nullable Stay stay;
   private boolean restarted;
+  private boolean reportedLag;
   private boolean closed;
 
   Participant(Session session, Streams streams, Heartbeats heartbeats, Join join) {
@@ -73,6 +76,7 @@ final class Participant implements Session.Part, Inbox.Owner {
               Delivery delivery =
                   new Delivery(records, cursor, stay != null && stay.owesCommit(), restarted);
               restarted = false;
+              inbox.laggingIn(records).ifPresent(this::reportLag);
               done.ok(delivery);
             }));
   }
@@ -126,6 +130,15 @@ final class Participant implements Session.Part, Inbox.Owner {
     session.remove(this);
   }
 
+  private void reportLag(TopicName topic) {
+    if (!reportedLag) {
+      reportedLag = true;
+      session.call(
+          new ReportLag(join.group(), topic),
+          result -> session.loop().schedule(PAUSE, () -> reportedLag = false));
+    }
+  }
+
   private void stop() {
     closed = true;
     if (stay != null) {
@@ -154,7 +167,7 @@ final class Participant implements Session.Part, Inbox.Owner {
                 if (!failure.isTransient()) {
                   inbox.report(failure);
                 }
-                session.loop().schedule(PAUSE_AFTER_PROBLEM, this::rejoin);
+                session.loop().schedule(PAUSE, this::rejoin);
               }));
     }
   }

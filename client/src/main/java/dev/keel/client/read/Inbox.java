@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class Inbox {
 
   /** A poll takes no further delivery once it has this much, so its answer has a bounded size. */
   private static final int POLL_BYTES = 4 << 20;
+
+  /** A reader that is given records this old, with more waiting behind them, is lagging. */
+  private static final Duration LAGGING = Duration.ofSeconds(2);
 
   /** A reader, or a member of a group. */
   public interface Owner {
@@ -128,6 +132,15 @@ public final class Inbox {
   /** The positions as of the last record given out. Only these have to be committed. */
   public Steps handedOut(TopicId id) {
     return handedOut.getOrDefault(id, Steps.NONE);
+  }
+
+  /** The topic in which the reader is lagging, judging by the records that it has just taken. */
+  public Optional<TopicName> laggingIn(List<ReadRecord> taken) {
+    boolean lagging =
+        waitingRecords > 0
+            && !taken.isEmpty()
+            && session.loop().wallMillis() - taken.getLast().timestampMillis() > LAGGING.toMillis();
+    return lagging ? Optional.of(new TopicName(taken.getLast().topic())) : Optional.empty();
   }
 
   public void poll(int max, Duration wait, Callback<List<ReadRecord>> done) {

@@ -9,12 +9,6 @@ import org.jspecify.annotations.Nullable;
  * A serving broker's question: may this member have records of these keys now?
  *
  * @param active the range of the segment, if that is still being written
- * @param lagging whether the member is well behind
  */
 public record Claim(
-    Seat seat,
-    Token token,
-    TopicId topic,
-    KeySet keys,
-    @Nullable KeyRange active,
-    boolean lagging) {}
+    Seat seat, Token token, TopicId topic, KeySet keys, @Nullable KeyRange active) {}

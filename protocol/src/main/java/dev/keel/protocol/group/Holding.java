@@ -15,6 +15,14 @@ public record Holding(TopicName topic, Steps since, KeySet revoking) {
     return new KeySet(since);
   }
 
+  public boolean holdsAll(KeySet wanted) {
+    return !wanted.marks().exceeds(since);
+  }
+
+  public Holding without(KeySet gone) {
+    return new Holding(topic, keys().minus(gone).select(since), revoking.minus(gone));
+  }
+
   /** The keys that a cursor issued in {@code generation} still speaks for. */
   public KeySet heldSince(Generation generation) {
     return KeySet.where(since, first -> first <= generation.value());

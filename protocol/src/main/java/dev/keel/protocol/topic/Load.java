@@ -6,25 +6,26 @@ import java.time.Duration;
 /**
  * What one active segment has taken lately.
  *
- * @param hottestKeyShare about how much of it, from 0 to 100, went to a single key
+ * @param dominance by how many percent of it the busiest key outweighs all the others together
  */
 public record Load(
-    TopicName topic,
-    SegmentId segment,
-    long recordsPerSecond,
-    long bytesPerSecond,
-    int hottestKeyShare) {
+    TopicName topic, SegmentId segment, long recordsPerSecond, long bytesPerSecond, int dominance) {
   /** How often writers report. */
   public static final Duration PERIOD = Duration.ofSeconds(1);
 
-  private static final long FULL_RECORDS_PER_SECOND = 10_000;
-  private static final long FULL_BYTES_PER_SECOND = 8 << 20;
+  private static final long FULL_RECORDS_PER_SECOND = 2_000;
+  private static final long FULL_BYTES_PER_SECOND = 2 << 20;
 
   /** The load as a part of what one range should carry. */
-  public double heat() {
+  private double heat() {
     return Math.max(
         (double) recordsPerSecond / FULL_RECORDS_PER_SECOND,
         (double) bytesPerSecond / FULL_BYTES_PER_SECOND);
+  }
+
+  /** Whether halving the range would help: it is hot, and not merely because of one key. */
+  public boolean wantsSplit() {
+    return heat() * (100 - dominance) >= 100;
   }
 
   /** A quiet segment is not reported, so most segments cost no message. */

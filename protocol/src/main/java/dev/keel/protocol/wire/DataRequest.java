@@ -1,6 +1,7 @@
 package dev.keel.protocol.wire;
 
 import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
@@ -62,10 +63,10 @@ public sealed interface DataRequest<R> extends Request<R> {
   record Fence(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
 
   /**
-   * Fences too, and has a replica copy from the others until it holds the records up to {@code
-   * end}.
+   * Fences too, and has a replica copy from another until it holds the records up to {@code end}.
    */
-  record Fill(Segment segment, long end) implements DataRequest<Done>, BetweenBrokers {}
+  record Fill(Segment segment, long end, DiskId source)
+      implements DataRequest<Done>, BetweenBrokers {}
 
   /** Work that a vnode keeps on record until a replica has done it. */
   sealed interface Chore extends DataRequest<Done>, BetweenBrokers {

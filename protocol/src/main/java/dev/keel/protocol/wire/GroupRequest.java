@@ -47,6 +47,9 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
   record Sync(GroupName group, MemberId member, boolean recheck)
       implements GroupRequest<Assignment> {}
 
+  /** Says that a member is well behind in a topic, so that idle members may be put to work. */
+  record ReportLag(GroupName group, TopicName topic) implements GroupRequest<Done> {}
+
   /** Commits a cursor and then, with {@code release}, gives up the keys that are being revoked. */
   record Commit(GroupName group, MemberId member, Token token, Cursor cursor, boolean release)
       implements GroupRequest<Done> {}

@@ -66,7 +66,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   record MeasureLag(TopicName topic, TopicId id, Steps from) implements TopicRequest<Lag> {}
 
-  /** A coordinator asks for the layout, and says how many members of a group share the topic. */
+  /** A coordinator asks for the layout, and says how many of a group share it, and if they lag. */
   record Survey(TopicName topic, int members, boolean lagging)
       implements TopicRequest<Layout>, BetweenBrokers {}
 }
