@@ -1,0 +1,64 @@
+package dev.keel.broker.delivery;
+
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.record.RecordScanner;
+import dev.keel.protocol.record.Run;
+import dev.keel.protocol.segment.Batch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Picks out of a segment's batches the records that lie ahead of one reader's positions. */
+final class Sieve {
+  private final Steps from;
+
+  /** From this position on the reader wants every record, so none has to be looked at. */
+  private final long wantsAllFrom;
+
+  /** The segment's records all have keys within {@code range}. */
+  Sieve(Steps from, KeyRange range) {
+    this.from = from;
+    this.wantsAllFrom =
+        new KeySet(from).containsAll(KeySet.of(range)) ? from.highest() : Long.MAX_VALUE;
+  }
+
+  List<Run> sift(List<Batch> batches) {
+    List<Run> runs = new ArrayList<>(batches.size());
+    for (Batch batch : batches) {
+      if (batch.position() >= wantsAllFrom) {
+        runs.add(
+            new Run(batch.position(), batch.count(), batch.timestampMillis(), batch.records()));
+      } else {
+        sift(batch, runs);
+      }
+    }
+    return runs;
+  }
+
+  private void sift(Batch batch, List<Run> runs) {
+    RecordScanner scanner = new RecordScanner(batch.records());
+    int count = 0;
+    int start = 0;
+    int end = 0;
+    for (long position = batch.position(); position <= batch.end(); position++) {
+      if (scanner.next() && wants(scanner.keyHash(), position)) {
+        start = count++ == 0 ? scanner.start() : start;
+        end = scanner.end();
+      } else if (count > 0) {
+        runs.add(
+            new Run(
+                position - count,
+                count,
+                batch.timestampMillis(),
+                batch.records().slice(start, end - start)));
+        count = 0;
+      }
+    }
+  }
+
+  private boolean wants(long keyHash, long position) {
+    long first = from.at(keyHash);
+    return first != Steps.ABSENT && position >= first;
+  }
+}

@@ -1,0 +1,164 @@
+package dev.keel.broker.delivery;
+
+import dev.keel.broker.segment.Tail;
+import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.record.Run;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.storage.SegmentStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reader's stream of one segment. It reads, has the batch confirmed, and sends it, one batch at
+ * a time; so the busier the segment, the larger its batches.
+ */
+final class Subscription implements Tail.Listener {
+  private static final int MAX_READ_BYTES = 512 << 10;
+  private static final Failure ABANDONED =
+      Failure.refused(ErrorCode.MOVED, "The segment's writer has stopped.");
+
+  private final SegmentStore store;
+  private final Gate gate;
+  private final Subscriber subscriber;
+  private final Notice.Subscribe request;
+  private final @Nullable Tail tail;
+  private final KeySet keys;
+  private final Sieve sieve;
+  private long next;
+  private long credit;
+  private boolean busy;
+  private boolean toldCaughtUp;
+  private boolean ended;
+
+  /** {@code tail} is the segment's writer, or null if the segment is sealed. */
+  Subscription(
+      SegmentStore store,
+      Gate gate,
+      Subscriber subscriber,
+      Notice.Subscribe request,
+      @Nullable Tail tail) {
+    this.store = store;
+    this.gate = gate;
+    this.subscriber = subscriber;
+    this.request = request;
+    this.tail = tail;
+    this.keys = new KeySet(request.from());
+    this.sieve = new Sieve(request.from(), tail == null ? KeyRange.ALL : tail.keys());
+    this.next = request.from().lowest();
+    this.credit = request.windowBytes();
+  }
+
+  void start() {
+    if (tail != null) {
+      tail.listen(this);
+    }
+    advanced();
+  }
+
+  void grant(int bytes) {
+    credit += bytes;
+    advanced();
+  }
+
+  void cancel() {
+    ended = true;
+    subscriber.remove(request.stream());
+    if (tail != null) {
+      tail.forget(this);
+    }
+  }
+
+  @Override
+  public void advanced() {
+    if (busy || ended) {
+      return;
+    }
+    if (next < limit()) {
+      if (credit > 0 && subscriber.hasRoomFor(this)) {
+        read();
+      }
+    } else if (!isGrowing()) {
+      end(null);
+    } else if (!toldCaughtUp) {
+      release(List.of(), next);
+    }
+  }
+
+  @Override
+  public void abandoned() {
+    end(ABANDONED);
+  }
+
+  private long limit() {
+    return tail == null ? request.until() : tail.committed();
+  }
+
+  private boolean isGrowing() {
+    return tail != null && !tail.isClosed();
+  }
+
+  private void read() {
+    int maxBytes = (int) Math.min(credit, MAX_READ_BYTES);
+    busy = true;
+    subscriber.hold(maxBytes);
+    store.read(
+        request.segment(),
+        next,
+        limit(),
+        maxBytes,
+        result -> {
+          subscriber.hold(-maxBytes);
+          Callback.<List<Batch>>of(
+                  batches -> release(sieve.sift(batches), batches.getLast().end()), this::end)
+              .complete(result);
+        });
+  }
+
+  private void release(List<Run> runs, long reached) {
+    Notice.Deliver delivery =
+        new Notice.Deliver(request.stream(), runs, reached, isGrowing() && reached >= limit());
+    int weight = delivery.weight();
+    busy = true;
+    subscriber.hold(weight);
+    Callback<Done> verdict =
+        result -> {
+          subscriber.hold(-weight);
+          Callback.<Done>of(allowed -> send(delivery, weight), this::end).complete(result);
+        };
+    Notice.Subscribe.Pass pass = request.pass();
+    if (pass == null) {
+      verdict.ok(Done.DONE);
+    } else {
+      KeyRange active = tail != null && isGrowing() ? tail.keys() : null;
+      gate.confirm(
+          new Claim(pass.seat(), pass.token(), request.segment().topic(), keys, active), verdict);
+    }
+  }
+
+  private void send(Notice.Deliver delivery, int weight) {
+    if (!ended) {
+      subscriber.tell(delivery);
+      next = delivery.next();
+      credit -= weight;
+      toldCaughtUp |= delivery.caughtUp();
+      busy = false;
+      if (next < limit() || !isGrowing() || !toldCaughtUp) {
+        subscriber.resumeSoon(this);
+      }
+    }
+  }
+
+  private void end(@Nullable Failure failure) {
+    if (!ended) {
+      cancel();
+      subscriber.tell(new Notice.End(request.stream(), failure));
+    }
+  }
+}

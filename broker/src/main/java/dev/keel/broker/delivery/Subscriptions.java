@@ -1,0 +1,74 @@
+package dev.keel.broker.delivery;
+
+import dev.keel.broker.segment.DataContext;
+import dev.keel.broker.segment.Tail;
+import dev.keel.broker.segment.Writers;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.runtime.rpc.Caller;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** All the streams that this broker serves. */
+public final class Subscriptions {
+  private static final int MAX_STREAMS_A_CONNECTION = 200_000;
+
+  private final DataContext context;
+  private final Writers writers;
+  private final Gate gate;
+  private final Map<Caller, Subscriber> subscribers = new HashMap<>();
+
+  public Subscriptions(DataContext context, Writers writers) {
+    this.context = context;
+    this.writers = writers;
+    this.gate = new Gate(context.loop(), context.router());
+  }
+
+  public void subscribe(Caller caller, Notice.Subscribe request) {
+    Subscriber subscriber =
+        subscribers.computeIfAbsent(caller, unused -> new Subscriber(context.loop(), caller));
+    boolean active = request.until() == Leg.OPEN;
+    Tail tail = active ? writers.tail(request.segment()) : null;
+    if (request.from().isEmpty() || subscriber.get(request.stream()) != null) {
+      refuse(
+          caller,
+          request,
+          ErrorCode.BAD_REQUEST,
+          "A stream needs some keys, and a number of its own.");
+    } else if (subscriber.size() >= MAX_STREAMS_A_CONNECTION) {
+      refuse(caller, request, ErrorCode.OVERLOADED, "This connection has too many streams.");
+    } else if (active && tail == null) {
+      refuse(caller, request, ErrorCode.MOVED, "This broker is not writing that segment.");
+    } else {
+      subscriber.add(
+          request.stream(), new Subscription(context.store(), gate, subscriber, request, tail));
+    }
+  }
+
+  public void grant(Caller caller, Notice.Grant grant) {
+    find(caller, grant.stream()).ifPresent(subscription -> subscription.grant(grant.bytes()));
+  }
+
+  public void cancel(Caller caller, Notice.Cancel cancel) {
+    find(caller, cancel.stream()).ifPresent(Subscription::cancel);
+  }
+
+  public void closed(Caller caller) {
+    Subscriber subscriber = subscribers.remove(caller);
+    if (subscriber != null) {
+      subscriber.close();
+    }
+  }
+
+  private Optional<Subscription> find(Caller caller, long stream) {
+    return Optional.ofNullable(subscribers.get(caller)).map(subscriber -> subscriber.get(stream));
+  }
+
+  private static void refuse(
+      Caller caller, Notice.Subscribe request, ErrorCode code, String message) {
+    caller.tell(new Notice.End(request.stream(), Failure.refused(code, message)));
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * The data plane's reading half. Each {@code Subscription} pushes one segment's records to one
+ * reader, and for a member of a group, each batch must first pass the {@code Gate}.
+ */
+@NullMarked
+package dev.keel.broker.delivery;
+
+import org.jspecify.annotations.NullMarked;

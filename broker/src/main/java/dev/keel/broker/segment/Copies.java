@@ -1,0 +1,130 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.wire.DataRequest.Copy;
+import dev.keel.protocol.wire.DataRequest.Discard;
+import dev.keel.protocol.wire.DataRequest.Fill;
+import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.protocol.wire.DataRequest.Seek;
+import dev.keel.protocol.wire.DataRequest.Settle;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.storage.SegmentStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** This broker as a replica: it follows writers, and answers those who seal, fill and delete. */
+public final class Copies {
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  private final DataContext context;
+  private final SegmentStore store;
+  private final Writers writers;
+  private final Filler filler;
+
+  public Copies(DataContext context, Writers writers) {
+    this.context = context;
+    this.store = context.store();
+    this.writers = writers;
+    this.filler = new Filler(context);
+  }
+
+  public void replicate(Replicate request, Callback<Replicate.Shortfalls> done) {
+    if (store.isOverloaded()) {
+      done.refuse(ErrorCode.OVERLOADED, "The follower's disk is behind.");
+      return;
+    }
+    Map<Integer, Replicate.Shortfall> shortfalls = new LinkedHashMap<>();
+    for (int i = 0; i < request.appends().size(); i++) {
+      Replicate.Append append = request.appends().get(i);
+      boolean fenced = store.isFenced(append.segment());
+      if (fenced || !filler.extend(append.segment(), append.start(), append.batches())) {
+        shortfalls.put(
+            i,
+            new Replicate.Shortfall(fenced, Math.max(append.start(), store.end(append.segment()))));
+      }
+    }
+    store.afterFlush(() -> done.ok(new Replicate.Shortfalls(shortfalls)));
+  }
+
+  /**
+   * The fence is flushed before the answer, or a restart could let the writer gain a majority
+   * beyond the length that was reported. That flush also covers every record in the tally.
+   */
+  public void fence(Segment segment, Callback<Tally> done) {
+    DiskId writer = segment.placement().writer();
+    if (!store.isFenced(segment.id()) && !writer.equals(context.self())) {
+      // The sealer may be unable to reach a writer that we and its readers still can.
+      context.peers().tell(writer, new Notice.Fenced(segment.id()));
+    }
+    fence(segment.id());
+    Tally tally = store.tally(segment.id());
+    store.afterFlush(() -> done.ok(tally));
+  }
+
+  public void fill(Fill request, Callback<Done> done) {
+    fence(request.segment().id());
+    filler.fillNow(
+        request.segment(),
+        request.end(),
+        List.of(request.source()),
+        done.after(full -> flushThen(done)));
+  }
+
+  public void settle(Settle request, Callback<Done> done) {
+    fence(request.id());
+    filler.fillAtLeisure(
+        request.segment(),
+        request.end(),
+        done.after(
+            full -> {
+              store.settle(request.id());
+              flushThen(done);
+            }));
+  }
+
+  public void discard(Discard request, Callback<Done> done) {
+    writers.abandon(request.id());
+    store.delete(request.id());
+    store.deleteBelow(new SegmentId(request.id().topic(), request.lowestKept()));
+    flushThen(done);
+  }
+
+  public void copy(Copy request, Callback<Copy.Batches> done) {
+    int maxBytes = Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES);
+    store.read(
+        request.segment(),
+        request.from(),
+        request.until(),
+        maxBytes,
+        result -> done.complete(result.map(Copy.Batches::new)));
+  }
+
+  public void seek(Seek request, Callback<Seek.Found> done) {
+    if (store.end(request.segment()) < request.end()) {
+      done.refuse(ErrorCode.MOVED, "This broker's copy of the segment is not whole.");
+    } else {
+      store.seek(
+          request.segment(),
+          request.timestampMillis(),
+          result ->
+              done.complete(
+                  result.map(position -> new Seek.Found(Math.min(position, request.end())))));
+    }
+  }
+
+  private void fence(SegmentId segment) {
+    writers.abandon(segment);
+    store.fence(segment);
+  }
+
+  private void flushThen(Callback<Done> done) {
+    store.afterFlush(() -> done.ok(Done.DONE));
+  }
+}

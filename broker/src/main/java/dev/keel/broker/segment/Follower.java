@@ -1,0 +1,20 @@
+package dev.keel.broker.segment;
+
+/** What a writer knows of one follower's copy. */
+final class Follower {
+  final Writer writer;
+  final Replicator replicator;
+
+  /** The position up to which batches are on their way. */
+  long sent;
+
+  /** The position up to which it said, while not fenced, that it had flushed. */
+  long flushed;
+
+  Follower(Writer writer, Replicator replicator) {
+    this.writer = writer;
+    this.replicator = replicator;
+    this.sent = writer.end();
+    this.flushed = writer.end();
+  }
+}

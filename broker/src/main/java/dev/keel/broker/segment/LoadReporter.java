@@ -1,0 +1,49 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.topic.Load;
+import dev.keel.protocol.wire.VnodeRequest.ReportLoad;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Tells each vnode, once a period, which of its segments written here are not quiet. */
+final class LoadReporter {
+  private final DataContext context;
+  private final Set<Writer> used = new LinkedHashSet<>();
+  private long lastReportNanos;
+
+  LoadReporter(DataContext context) {
+    this.context = context;
+    this.lastReportNanos = context.loop().nanoTime();
+    context.loop().every(Load.PERIOD, this::report);
+  }
+
+  void note(Writer writer) {
+    used.add(writer);
+  }
+
+  private void report() {
+    Duration period = Duration.ofNanos(context.loop().nanoTime() - lastReportNanos);
+    lastReportNanos += period.toNanos();
+    Map<VnodeId, List<Load>> byVnode = new LinkedHashMap<>();
+    for (Writer writer : used) {
+      Load load = writer.readMeter(period);
+      if (!load.isQuiet()) {
+        byVnode
+            .computeIfAbsent(
+                context.router().ring().ownerOf(load.topic().value()), unused -> new ArrayList<>())
+            .add(load);
+      }
+    }
+    used.clear();
+    byVnode.forEach(
+        (vnode, loads) ->
+            context.router().call(new ReportLoad(vnode, loads), Load.PERIOD, Callback.ignore()));
+  }
+}

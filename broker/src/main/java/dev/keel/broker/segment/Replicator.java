@@ -1,0 +1,199 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.runtime.Deferred;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * Carries the batches of all this broker's segments to one follower, in one message a turn. A slow
+ * or absent follower holds nothing up: its copies fall behind, and are caught up from the store
+ * later.
+ */
+final class Replicator {
+  private static final int MESSAGE_BYTES = 512 << 10;
+  private static final int BATCH_OVERHEAD_BYTES = 64;
+  private static final long LIVE_WINDOW_BYTES = 32 << 20;
+
+  /** Small, so that live batches never queue long behind old ones. */
+  private static final long CATCH_UP_WINDOW_BYTES = 2 << 20;
+
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
+
+  private final DataContext context;
+  private final DiskId disk;
+  private final Deferred sending;
+  private final Deferred catchingUp;
+  private final SequencedSet<Follower> behind = new LinkedHashSet<>();
+  private List<Follower> senders = new ArrayList<>();
+  private List<Replicate.Append> appends = new ArrayList<>();
+  private int unsentBytes;
+  private long unansweredBytes;
+  private boolean reading;
+  private boolean paused;
+
+  Replicator(DataContext context, DiskId disk) {
+    this.context = context;
+    this.disk = disk;
+    this.sending = new Deferred(context.loop(), this::send);
+    this.catchingUp = new Deferred(context.loop(), this::catchUp);
+  }
+
+  void offer(Follower follower, Batch batch) {
+    if (follower.sent == batch.position()
+        && unansweredBytes < LIVE_WINDOW_BYTES
+        && !context.peers().isDown(disk)) {
+      enqueue(follower, List.of(batch));
+    } else {
+      fallBehind(follower);
+    }
+  }
+
+  void forget(Follower follower) {
+    behind.remove(follower);
+  }
+
+  void linkIsUp() {
+    catchingUp.request();
+  }
+
+  private void fallBehind(Follower follower) {
+    if (!follower.writer.isClosed()) {
+      behind.add(follower);
+      catchingUp.request();
+    }
+  }
+
+  private void enqueue(Follower follower, List<Batch> batches) {
+    Segment segment = follower.writer.segment();
+    senders.add(follower);
+    appends.add(new Replicate.Append(segment.id(), segment.start(), batches));
+    follower.sent = batches.getLast().end();
+    for (Batch batch : batches) {
+      unsentBytes += BATCH_OVERHEAD_BYTES + batch.records().length();
+    }
+    if (unsentBytes >= MESSAGE_BYTES) {
+      send();
+    } else {
+      sending.request();
+    }
+  }
+
+  private void send() {
+    if (appends.isEmpty()) {
+      return;
+    }
+    List<Follower> whose = senders;
+    Replicate request = new Replicate(appends);
+    int bytes = unsentBytes;
+    senders = new ArrayList<>();
+    appends = new ArrayList<>();
+    unsentBytes = 0;
+    unansweredBytes += bytes;
+    context
+        .peers()
+        .call(
+            disk,
+            request,
+            result -> {
+              unansweredBytes -= bytes;
+              switch (result) {
+                case Result.Ok<Replicate.Shortfalls>(var shortfalls) ->
+                    answered(whose, request, shortfalls);
+                case Result.Failed<Replicate.Shortfalls> lost -> lost(whose);
+              }
+              if (!behind.isEmpty()) {
+                catchingUp.request();
+              }
+            });
+  }
+
+  private void answered(List<Follower> whose, Replicate request, Replicate.Shortfalls shortfalls) {
+    for (int i = 0; i < whose.size(); i++) {
+      Follower follower = whose.get(i);
+      Replicate.Shortfall shortfall = shortfalls.byIndex().get(i);
+      if (shortfall == null) {
+        follower.flushed =
+            Math.max(follower.flushed, request.appends().get(i).batches().getLast().end());
+        follower.writer.advance();
+      } else if (shortfall.fenced()) {
+        follower.writer.abandon();
+      } else {
+        follower.sent = shortfall.end();
+        fallBehind(follower);
+      }
+    }
+  }
+
+  private void lost(List<Follower> whose) {
+    for (Follower follower : whose) {
+      follower.sent = follower.flushed;
+      fallBehind(follower);
+    }
+    pause();
+  }
+
+  private void pause() {
+    if (!paused) {
+      paused = true;
+      context
+          .loop()
+          .schedule(
+              PAUSE_AFTER_FAILURE,
+              () -> {
+                paused = false;
+                catchUp();
+              });
+    }
+  }
+
+  /** Gives each copy that is behind one read in turn. */
+  private void catchUp() {
+    while (!behind.isEmpty()
+        && !reading
+        && !paused
+        && unansweredBytes < CATCH_UP_WINDOW_BYTES
+        && !context.peers().isDown(disk)) {
+      Follower follower = behind.removeFirst();
+      if (follower.sent < follower.writer.end()) {
+        resend(follower, follower.sent);
+      }
+    }
+  }
+
+  private void resend(Follower follower, long from) {
+    Writer writer = follower.writer;
+    reading = true;
+    context
+        .store()
+        .read(
+            writer.segment().id(),
+            from,
+            writer.end(),
+            MESSAGE_BYTES,
+            result -> {
+              reading = false;
+              switch (result) {
+                case Result.Ok<List<Batch>>(var batches) -> {
+                  if (follower.sent == from && !writer.isClosed()) {
+                    enqueue(follower, batches);
+                  }
+                }
+                // A writer that cannot read its own copy should not go on. The followers' copies
+                // remain.
+                case Result.Failed<List<Batch>> damaged -> writer.abandon();
+              }
+              if (follower.sent < writer.end()) {
+                fallBehind(follower);
+              }
+              catchingUp.request();
+            });
+  }
+}

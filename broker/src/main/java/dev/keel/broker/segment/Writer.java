@@ -1,0 +1,258 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.Progress;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.topic.Load;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.DataRequest.Open;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.TopicRequest.Roll;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The one writer that a segment ever has. Because no other may append, and this one never resumes
+ * once it has stopped, every copy is a prefix of one sequence.
+ */
+final class Writer implements Tail {
+  static final Failure GONE =
+      Failure.refused(ErrorCode.MOVED, "This broker is not writing that segment.");
+
+  /** Keeps a segment's tally small enough to be sent in one message. */
+  private static final int ROLL_AT_PRODUCERS = 10_000;
+
+  private static final Duration ROLL_LIMIT = Duration.ofSeconds(5);
+
+  /** Someone to be answered once all records before {@code end} are committed. */
+  private record Waiting(long end, int bytes, Callback<Done> done) {}
+
+  private final DataContext context;
+  private final Writers owner;
+  private final TopicName topic;
+  private final Segment segment;
+  private final Intake intake;
+  private final Meter meter = new Meter();
+  private final List<Follower> followers = new ArrayList<>();
+  private final Deque<Waiting> waiting = new ArrayDeque<>(2);
+  private final Set<Listener> listeners = new LinkedHashSet<>();
+  private TopicSettings settings;
+  private long end;
+  private long flushedHere;
+  private long committed;
+  private long bytes;
+  private long firstTimestampMillis;
+  private long lastTimestampMillis;
+  private boolean rollRequested;
+  private boolean stopping;
+  private boolean closed;
+
+  Writer(DataContext context, Writers owner, Open open, int maxRecordBytes) {
+    this.context = context;
+    this.owner = owner;
+    this.topic = open.topic();
+    this.segment = open.segment();
+    this.settings = open.settings();
+    this.intake = new Intake(segment.keys(), open.producers(), maxRecordBytes);
+    this.end = segment.start();
+    this.flushedHere = end;
+    this.committed = end;
+    this.lastTimestampMillis = open.notBeforeMillis();
+    for (DiskId disk : segment.placement().followers()) {
+      followers.add(new Follower(this, owner.replicatorTo(disk)));
+      context.peers().watch(disk);
+    }
+  }
+
+  Segment segment() {
+    return segment;
+  }
+
+  long end() {
+    return end;
+  }
+
+  Result<Progress> reopen(TopicSettings current) {
+    settings = current;
+    return stopping
+        ? Result.failed(GONE)
+        : Result.ok(new Progress(committed, end == segment.start() ? 0 : lastTimestampMillis));
+  }
+
+  void produce(Produce request, Callback<Done> done) {
+    if (stopping) {
+      done.fail(GONE);
+      return;
+    }
+    Callback<Intake.Fresh> taken =
+        done.after(
+            fresh -> {
+              if (fresh.count() > 0) {
+                append(request.producer(), fresh);
+              }
+              // A duplicate waits too, so that it is acknowledged only once its original is.
+              awaitCommit(fresh.records().length(), done);
+            });
+    taken.complete(intake.accept(request, meter));
+  }
+
+  /** The short form of a seal: takes no more, and reports the end once a majority holds it all. */
+  void stop(Callback<Tally> done) {
+    stopping = true;
+    context.store().fence(segment.id());
+    awaitCommit(0, done.after(drained -> done.ok(context.store().tally(segment.id()))));
+  }
+
+  /**
+   * Gives up for good. What is not committed may or may not lie within the end that a sealer finds.
+   */
+  void abandon() {
+    if (closed) {
+      return;
+    }
+    context.store().fence(segment.id());
+    close();
+    while (!waiting.isEmpty()) {
+      answer(waiting.removeFirst(), Result.failed(GONE.withOutcome(Outcome.UNKNOWN)));
+    }
+    List.copyOf(listeners).forEach(Listener::abandoned);
+  }
+
+  Load readMeter(Duration period) {
+    return meter.read(topic, segment.id(), period);
+  }
+
+  /** Commits as far as a majority has flushed, and answers those who waited for that. */
+  void advance() {
+    if (closed) {
+      return;
+    }
+    long before = committed;
+    committed = flushedOnMajority();
+    while (!waiting.isEmpty() && waiting.getFirst().end() <= committed) {
+      answer(waiting.removeFirst(), Result.ok(Done.DONE));
+    }
+    if (stopping && waiting.isEmpty()) {
+      close();
+    }
+    if (committed > before || closed) {
+      List.copyOf(listeners).forEach(Listener::advanced);
+    }
+  }
+
+  private long flushedOnMajority() {
+    long[] flushed = new long[followers.size() + 1];
+    for (int i = 0; i < followers.size(); i++) {
+      flushed[i] = followers.get(i).flushed;
+    }
+    flushed[followers.size()] = flushedHere;
+    Arrays.sort(flushed);
+    return flushed[flushed.length - segment.placement().majority()];
+  }
+
+  private void append(ProducerId producer, Intake.Fresh fresh) {
+    lastTimestampMillis = Math.max(lastTimestampMillis, context.loop().wallMillis());
+    firstTimestampMillis = end == segment.start() ? lastTimestampMillis : firstTimestampMillis;
+    Batch batch =
+        new Batch(
+            end,
+            fresh.count(),
+            lastTimestampMillis,
+            producer,
+            fresh.lastSequence(),
+            fresh.records());
+    end = batch.end();
+    bytes += batch.records().length();
+    context.store().append(segment.id(), batch);
+    context
+        .store()
+        .afterFlush(
+            () -> {
+              flushedHere = batch.end();
+              advance();
+            });
+    followers.forEach(follower -> follower.replicator.offer(follower, batch));
+    rollIfDue();
+  }
+
+  /**
+   * Checked only on an append, so an idle segment costs no timer and is never rolled for its age.
+   */
+  private void rollIfDue() {
+    boolean due =
+        bytes >= settings.rollAtBytes()
+            || lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis()
+            || intake.producers() >= ROLL_AT_PRODUCERS;
+    if (due && !rollRequested) {
+      rollRequested = true;
+      context
+          .router()
+          .call(new Roll(topic, segment.id()), ROLL_LIMIT, result -> rollRequested = false);
+    }
+  }
+
+  private void awaitCommit(int heldBytes, Callback<Done> done) {
+    waiting.add(new Waiting(end, heldBytes, done));
+    owner.hold(heldBytes);
+    if (committed == end) {
+      advance();
+    }
+  }
+
+  private void answer(Waiting waiter, Result<Done> result) {
+    owner.hold(-waiter.bytes());
+    waiter.done().complete(result);
+  }
+
+  private void close() {
+    closed = true;
+    stopping = true;
+    owner.remove(this);
+    for (Follower follower : followers) {
+      follower.replicator.forget(follower);
+    }
+    segment.placement().followers().forEach(context.peers()::unwatch);
+  }
+
+  @Override
+  public KeyRange keys() {
+    return segment.keys();
+  }
+
+  @Override
+  public long committed() {
+    return committed;
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void forget(Listener listener) {
+    listeners.remove(listener);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Progress;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.wire.DataRequest.Open;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.runtime.rpc.Links;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The segments that this boot of the broker is writing. */
+public final class Writers implements Links.Listener {
+  private static final long MAX_UNCOMMITTED_BYTES = 128 << 20;
+
+  private final DataContext context;
+  private final Map<SegmentId, Writer> writing = new LinkedHashMap<>();
+  private final Map<DiskId, Replicator> replicators = new HashMap<>();
+  private final LoadReporter loads;
+  private long uncommittedBytes;
+
+  public Writers(DataContext context) {
+    this.context = context;
+    this.loads = new LoadReporter(context);
+    context.peers().listen(this);
+  }
+
+  /** Takes up a segment, unless another boot was to write it or this one has stopped writing it. */
+  public Result<Progress> open(Open request, int maxRecordBytes) {
+    Segment segment = request.segment();
+    Writer writer = writing.get(segment.id());
+    if (writer == null) {
+      if (!isMine(segment) || context.store().isFenced(segment.id()) || isCutOff(segment)) {
+        return Result.failed(Writer.GONE);
+      }
+      writer = new Writer(context, this, request, maxRecordBytes);
+      writing.put(segment.id(), writer);
+    }
+    return writer.reopen(request.settings());
+  }
+
+  public void produce(Produce request, Callback<Done> done) {
+    Writer writer = writing.get(request.segment());
+    if (writer == null) {
+      done.fail(Writer.GONE);
+    } else if (uncommittedBytes > MAX_UNCOMMITTED_BYTES || context.store().isOverloaded()) {
+      done.refuse(
+          ErrorCode.OVERLOADED,
+          "The broker is taking records faster than it can store them: slow down.");
+    } else {
+      loads.note(writer);
+      writer.produce(request, done);
+    }
+  }
+
+  public void stop(Segment segment, Callback<Tally> done) {
+    Writer writer = writing.get(segment.id());
+    if (writer != null) {
+      writer.stop(done);
+    } else if (isMine(segment) && !context.store().isFenced(segment.id())) {
+      context.store().fence(segment.id()); // It was never opened, and now it never will be.
+      done.ok(Tally.EMPTY);
+    } else {
+      done.fail(Writer.GONE);
+    }
+  }
+
+  /** Stops writing a segment at once, if it is being written here. */
+  public void abandon(SegmentId segment) {
+    Writer writer = writing.get(segment);
+    if (writer != null) {
+      writer.abandon();
+    }
+  }
+
+  public @Nullable Tail tail(SegmentId segment) {
+    return writing.get(segment);
+  }
+
+  @Override
+  public void up(DiskId peer) {
+    replicatorTo(peer).linkIsUp();
+  }
+
+  /**
+   * A writer that is cut off can commit nothing, so it sends its clients away to find a successor.
+   */
+  @Override
+  public void down(DiskId peer) {
+    writing.values().stream()
+        .filter(writer -> isCutOff(writer.segment()))
+        .toList()
+        .forEach(Writer::abandon);
+  }
+
+  Replicator replicatorTo(DiskId disk) {
+    return replicators.computeIfAbsent(disk, unused -> new Replicator(context, disk));
+  }
+
+  void hold(int bytes) {
+    uncommittedBytes += bytes;
+  }
+
+  void remove(Writer writer) {
+    writing.remove(writer.segment().id());
+  }
+
+  private boolean isMine(Segment segment) {
+    return segment.placement().writer().equals(context.self())
+        && segment.placement().boot().equals(context.boot());
+  }
+
+  private boolean isCutOff(Segment segment) {
+    long reachable =
+        segment.placement().followers().stream()
+            .filter(disk -> !context.peers().isDown(disk))
+            .count();
+    return 1 + reachable < segment.placement().majority();
+  }
+}
