@@ -1,0 +1,84 @@
+package dev.keel.broker.topic;
+
+import dev.keel.broker.topic.state.Chores;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.runtime.Deferred;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Sees that replicas do their chores, a few at a time, and strikes off those that are done. */
+final class Housekeeper {
+  private static final int AT_ONCE_FOR_A_REPLICA = 8;
+
+  private final TopicContext context;
+  private final Deferred assigning;
+  private final Map<DiskId, Set<SegmentId>> running = new HashMap<>();
+
+  /** Those that have failed since the last round, and wait for the next. */
+  private final Map<DiskId, Set<SegmentId>> resting = new HashMap<>();
+
+  private boolean resigned;
+
+  Housekeeper(TopicContext context) {
+    this.context = context;
+    this.assigning = new Deferred(context.loop(), this::assign);
+  }
+
+  void wake() {
+    assigning.request();
+  }
+
+  void newRound() {
+    resting.clear();
+    wake();
+  }
+
+  void resign() {
+    resigned = true;
+  }
+
+  private void assign() {
+    Chores chores = context.topics().chores();
+    for (DiskId replica : chores.debtors()) {
+      if (!resigned && context.isUsable(replica)) {
+        Set<SegmentId> busy = running.computeIfAbsent(replica, unused -> new HashSet<>());
+        Set<SegmentId> failed = resting.getOrDefault(replica, Set.of());
+        chores.owedBy(replica).stream()
+            .filter(chore -> !busy.contains(chore.id()) && !failed.contains(chore.id()))
+            .limit(AT_ONCE_FOR_A_REPLICA - busy.size())
+            .toList()
+            .forEach(chore -> run(replica, chore, busy));
+      }
+    }
+  }
+
+  private void run(DiskId replica, DataRequest.Chore chore, Set<SegmentId> busy) {
+    busy.add(chore.id());
+    Callback<Done> finished =
+        result -> {
+          busy.remove(chore.id());
+          if (result instanceof Result.Failed) {
+            resting.computeIfAbsent(replica, unused -> new HashSet<>()).add(chore.id());
+          }
+          wake();
+        };
+    context
+        .replicas()
+        .call(
+            replica,
+            chore,
+            finished.after(
+                done ->
+                    context
+                        .leadership()
+                        .propose(new TopicCommand.FinishChore(replica, chore), finished)));
+  }
+}

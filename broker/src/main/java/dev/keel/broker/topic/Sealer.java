@@ -1,0 +1,179 @@
+package dev.keel.broker.topic;
+
+import dev.keel.broker.topic.state.Plan;
+import dev.keel.broker.topic.state.Range;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.wire.DataRequest.Stop;
+import dev.keel.runtime.Waiters;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Seals segments and makes their successors: every roll, split, merge, failover and deletion.
+ *
+ * <ol>
+ *   <li>Record that the segments are sealing. A fence cannot be undone, so any later leader must
+ *       finish.
+ *   <li>Fence the replicas, each of which flushes the fence and then reports its length.
+ *   <li>Take the longest of a majority of the replies.
+ *   <li>Have a majority hold the records up to there.
+ *   <li>Commit the ends and the successors in one entry.
+ * </ol>
+ *
+ * <p>Steps 2 to 4 are {@link Fencing}. A writer that is alive makes them needless: it stops, waits
+ * until a majority has all that it took, and reports the end itself.
+ */
+final class Sealer {
+  /** How long a request waits for a seal, before it is told to ask again. */
+  private static final Duration WAIT = Duration.ofSeconds(1);
+
+  private final TopicContext context;
+  private final Placer placer;
+  private final Consumer<SegmentId> onSealed;
+  private final Waiters<SegmentId> waiters;
+  private final Set<SegmentId> beginning = new HashSet<>();
+  private boolean resigned;
+
+  Sealer(TopicContext context, Placer placer, Consumer<SegmentId> onSealed) {
+    this.context = context;
+    this.placer = placer;
+    this.onSealed = onSealed;
+    this.waiters =
+        new Waiters<>(
+            context.loop(),
+            Failure.unknown(
+                ErrorCode.UNAVAILABLE,
+                "A range of the topic is waiting for a majority of its replicas."));
+  }
+
+  /** Takes up the seals that earlier leaders began. */
+  void resume() {
+    for (Topic topic : context.topics().all()) {
+      topic.ranges().stream()
+          .map(Range::sealing)
+          .filter(Objects::nonNull)
+          .distinct()
+          .forEach(plan -> findEnds(new Job(topic, plan), 0));
+    }
+  }
+
+  void resign() {
+    resigned = true;
+    waiters.failAll(Failure.notLeader(null).withOutcome(Outcome.UNKNOWN));
+  }
+
+  /**
+   * Begins to carry out a plan, unless another is in its way. Either way, {@code changed} hears
+   * when the topic is worth another look.
+   */
+  void replace(Topic topic, Plan plan, Callback<Done> changed) {
+    Job job = new Job(topic, plan);
+    Optional<Range> inTheWay =
+        job.ranges.stream()
+            .filter(range -> range.sealing() != null || beginning.contains(range.id()))
+            .findFirst();
+    if (inTheWay.isPresent()) {
+      waiters.await(inTheWay.get().id(), WAIT, changed);
+    } else {
+      begin(job, changed);
+    }
+  }
+
+  private void begin(Job job, Callback<Done> changed) {
+    beginning.addAll(job.ids());
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.BeginSeal(job.topic.name(), job.ids(), job.plan),
+            result -> {
+              job.ids().forEach(beginning::remove);
+              switch (result) {
+                case Result.Ok<Done> begun -> {
+                  waiters.await(job.ids().getFirst(), WAIT, changed);
+                  findEnds(job, 0);
+                }
+                case Result.Failed<Done>(var failure) -> {
+                  changed.fail(failure);
+                  job.ids().forEach(waiters::wake);
+                }
+              }
+            });
+  }
+
+  private void findEnds(Job job, int failures) {
+    if (resigned) {
+      return;
+    }
+    Callback<Done> finished =
+        Callback.of(
+            done -> sealed(job),
+            failure -> context.retries().after(failures + 2, () -> findEnds(job, failures + 1)));
+    Gather.all(
+        job.ranges,
+        this::findEnd,
+        finished.<List<Tally>>after(ends -> commit(job, ends, finished)));
+  }
+
+  private void findEnd(Range range, Callback<Tally> done) {
+    Segment segment = range.segment();
+    context
+        .replicas()
+        .call(
+            segment.placement().writer(),
+            new Stop(segment),
+            Callback.of(
+                done::ok, failure -> new Fencing(context.replicas(), segment, done).start()));
+  }
+
+  private void commit(Job job, List<Tally> ends, Callback<Done> done) {
+    List<Range> beside =
+        job.topic.ranges().stream()
+            .filter(range -> !job.plan.keys().contains(range.keys()))
+            .toList();
+    List<Placement> placements = placer.place(job.plan.successors().size(), beside);
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.FinishSeal(job.topic.name(), job.ids(), ends, job.plan, placements),
+            done);
+  }
+
+  private void sealed(Job job) {
+    job.ids().forEach(onSealed);
+    job.ids().forEach(waiters::wake);
+  }
+
+  /** A plan, and the ranges that it ends. */
+  private static final class Job {
+    final Topic topic;
+    final Plan plan;
+    final List<Range> ranges;
+
+    Job(Topic topic, Plan plan) {
+      this.topic = topic;
+      this.plan = plan;
+      this.ranges = topic.rangesOver(plan.keys().from(), plan.keys().to());
+    }
+
+    List<SegmentId> ids() {
+      return ranges.stream().map(Range::id).toList();
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package dev.keel.broker.topic;
+
+import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.broker.topic.state.Topics;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Done;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.Retries;
+import java.util.function.Supplier;
+
+/**
+ * What the parts of a topic leader work with, for one term.
+ *
+ * @param replicas links to the brokers' data planes
+ */
+public record TopicContext(
+    Loop loop,
+    Leadership<TopicCommand, Done> leadership,
+    Topics topics,
+    Links replicas,
+    Retries retries,
+    Supplier<ClusterView> view) {
+  /** Whether neither gossip nor this broker's own link takes a broker for down. */
+  boolean isUsable(DiskId disk) {
+    return view.get().isUp(disk) && !replicas.isDown(disk);
+  }
+}

@@ -1,0 +1,242 @@
+package dev.keel.broker.topic;
+
+import dev.keel.broker.topic.state.Chores;
+import dev.keel.broker.topic.state.Plan;
+import dev.keel.broker.topic.state.Range;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Load;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.protocol.wire.TopicRequest.AlterTopic;
+import dev.keel.protocol.wire.TopicRequest.CreateTopic;
+import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
+import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
+import dev.keel.protocol.wire.TopicRequest.Locate;
+import dev.keel.protocol.wire.TopicRequest.MeasureLag;
+import dev.keel.protocol.wire.TopicRequest.Merge;
+import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.protocol.wire.TopicRequest.Roll;
+import dev.keel.protocol.wire.TopicRequest.Split;
+import dev.keel.protocol.wire.TopicRequest.Survey;
+import dev.keel.runtime.Timer;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Serves a vnode's topics for one term. */
+public final class TopicLeader {
+  private static final Duration ROUND = Duration.ofSeconds(1);
+
+  /** Segments that nobody is waiting for are moved slowly, so as not to delay those that matter. */
+  private static final int MOVES_A_ROUND = 10;
+
+  private final TopicContext context;
+  private final Placer placer;
+  private final Housekeeper housekeeper;
+  private final Sealer sealer;
+  private final Opener opener;
+  private final Locator locator;
+  private final Surveyor surveyor;
+  private final Timer rounds;
+
+  public TopicLeader(TopicContext context) {
+    Set<SegmentId> open = new HashSet<>();
+    this.context = context;
+    this.placer = new Placer(context);
+    this.housekeeper = new Housekeeper(context);
+    this.sealer =
+        new Sealer(
+            context,
+            placer,
+            segment -> {
+              open.remove(segment);
+              housekeeper.wake();
+            });
+    this.opener = new Opener(context, sealer, open);
+    this.locator = new Locator(context, opener);
+    this.surveyor = new Surveyor(context, opener, locator);
+    this.rounds = context.loop().every(ROUND, this::runRound);
+    sealer.resume();
+  }
+
+  public void resign() {
+    rounds.cancel();
+    sealer.resign();
+    housekeeper.resign();
+  }
+
+  /** Nothing is read before a quorum round has shown that the term still stands. */
+  public void handle(TopicRequest<?> request, Callback<?> done) {
+    context.leadership().confirm(done.after(term -> serve(request, done)));
+  }
+
+  public void reportLoad(List<Load> loads) {}
+
+  /** How many segments have a replica that is down, or has yet to be filled. */
+  public int underReplicated() {
+    ClusterView view = context.view().get();
+    Chores chores = context.topics().chores();
+    return (int)
+        context.topics().all().stream()
+            .flatMap(Topic::segments)
+            .filter(
+                segment ->
+                    segment.placement().replicas().stream()
+                        .anyMatch(
+                            disk -> !view.isUp(disk) || chores.isUnsettled(disk, segment.id())))
+            .count();
+  }
+
+  private void serve(TopicRequest<?> request, Callback<?> done) {
+    switch (request) {
+      case CreateTopic create -> create(create, create.replyTo(done));
+      case AlterTopic alter -> alter(alter, alter.replyTo(done));
+      case DeleteTopic delete -> delete(delete, delete.replyTo(done));
+      case DescribeTopic describe -> describe(describe.topic(), describe.replyTo(done));
+      case Split split -> split(split, split.replyTo(done));
+      case Merge merge -> merge(merge, merge.replyTo(done));
+      case Roll roll -> roll(roll, roll.replyTo(done));
+      case Locate locate -> locator.locate(locate, locate.replyTo(done));
+      case Resolve resolve ->
+          done.<Topic>after(
+                  topic -> surveyor.resolve(topic, resolve.start(), resolve.replyTo(done)))
+              .complete(context.topics().find(resolve.topic()));
+      case MeasureLag lag ->
+          with(
+              lag.topic(),
+              lag.id(),
+              done,
+              topic -> surveyor.lag(topic, lag.from(), lag.replyTo(done)));
+      case Survey survey ->
+          survey.replyTo(done).complete(context.topics().find(survey.topic()).map(Topic::layout));
+    }
+  }
+
+  private void create(CreateTopic request, Callback<TopicDescription> done) {
+    TopicId id = new TopicId(context.loop().random().nextLong());
+    List<Placement> placements = placer.place(request.settings().minRanges(), List.of());
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.Create(request.topic(), id, request.settings(), placements),
+            done.after(made -> describe(request.topic(), done)));
+  }
+
+  private void alter(AlterTopic request, Callback<TopicDescription> done) {
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.Alter(request.topic(), request.id(), request.settings()),
+            done.after(
+                altered ->
+                    with(
+                        request.topic(),
+                        request.id(),
+                        done,
+                        topic -> {
+                          // Opening a segment again gives its writer the new settings.
+                          Gather.<Range, Done>each(
+                              List.copyOf(topic.ranges()),
+                              (range, told) -> opener.openOrReplace(topic, range, told),
+                              results -> done.ok(topic.describe()));
+                        })));
+  }
+
+  /**
+   * The segments are sealed first, so that no writer acknowledges anything once the topic is gone.
+   */
+  private void delete(DeleteTopic request, Callback<Done> done) {
+    Callback.<Topic>of(
+            topic ->
+                sealer.replace(topic, Plan.DELETE, done.after(changed -> delete(request, done))),
+            gone -> done.ok(Done.DONE))
+        .complete(context.topics().find(request.topic(), request.id()));
+  }
+
+  private void describe(TopicName name, Callback<TopicDescription> done) {
+    done.complete(context.topics().find(name).map(Topic::describe));
+  }
+
+  private void split(Split request, Callback<TopicDescription> done) {
+    with(
+        request.topic(),
+        request.id(),
+        done,
+        topic -> {
+          KeyRange present = topic.rangeAt(request.range().from()).keys();
+          if (!present.contains(request.range())) {
+            done.ok(topic.describe());
+          } else if (present.width() == 1) {
+            done.refuse(
+                ErrorCode.CONFLICT, "That range has a single key hash, so it cannot be split.");
+          } else {
+            sealer.replace(topic, Plan.split(present), done.after(changed -> split(request, done)));
+          }
+        });
+  }
+
+  private void merge(Merge request, Callback<TopicDescription> done) {
+    with(
+        request.topic(),
+        request.id(),
+        done,
+        topic -> {
+          int pieces = topic.rangesOver(request.range().from(), request.range().to()).size();
+          if (pieces == 1) {
+            done.ok(topic.describe());
+          } else if (pieces > 2) {
+            done.refuse(
+                ErrorCode.CONFLICT,
+                "That range's buddy is itself split: merge the buddy's parts first.");
+          } else {
+            sealer.replace(
+                topic, Plan.merge(request.range()), done.after(changed -> merge(request, done)));
+          }
+        });
+  }
+
+  private void roll(Roll request, Callback<Done> done) {
+    with(
+        request.topic(),
+        request.segment().topic(),
+        done,
+        topic ->
+            topic
+                .rangeOf(request.segment())
+                .ifPresentOrElse(
+                    range -> sealer.replace(topic, Plan.roll(range.keys()), done),
+                    () -> done.ok(Done.DONE)));
+  }
+
+  private void with(TopicName name, TopicId id, Callback<?> done, Consumer<Topic> action) {
+    done.after(action).complete(context.topics().find(name, id));
+  }
+
+  private void runRound() {
+    housekeeper.newRound();
+    int moves = 0;
+    for (Topic topic : context.topics().all()) {
+      for (Range range : topic.ranges()) {
+        if (moves < MOVES_A_ROUND
+            && range.sealing() == null
+            && placer.shouldMove(range.segment().placement())) {
+          moves++;
+          sealer.replace(topic, Plan.roll(range.keys()), Callback.ignore());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.keel.broker.topic.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.ProducerTable;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One topic: its ranges, which always tile the key space, and the history behind them. */
+public final class Topic {
+  private final TopicName name;
+  private final TopicId id;
+  private final NavigableMap<Long, Range> ranges = new TreeMap<>();
+  private final History history = new History();
+  private TopicSettings settings;
+  private long layoutVersion;
+  private long nextNumber;
+  private Steps floor;
+
+  Topic(SavedTopics.Head head) {
+    this.name = head.name();
+    this.id = head.id();
+    this.settings = head.settings();
+    this.layoutVersion = head.layoutVersion();
+    this.nextNumber = head.nextNumber();
+    this.floor = head.floor();
+  }
+
+  public TopicName name() {
+    return name;
+  }
+
+  public TopicId id() {
+    return id;
+  }
+
+  public TopicSettings settings() {
+    return settings;
+  }
+
+  /** For each key, the position below which retention has deleted records. */
+  public Steps floor() {
+    return floor;
+  }
+
+  public History history() {
+    return history;
+  }
+
+  public Collection<Range> ranges() {
+    return Collections.unmodifiableCollection(ranges.values());
+  }
+
+  public Range rangeAt(long hash) {
+    return requireNonNull(ranges.floorEntry(hash)).getValue();
+  }
+
+  /** The ranges that share any key with the hashes from {@code from} up to {@code to}. */
+  public List<Range> rangesOver(long from, long to) {
+    return List.copyOf(ranges.subMap(rangeAt(from).keys().from(), to).values());
+  }
+
+  public Optional<Range> rangeOf(SegmentId segment) {
+    return ranges.values().stream().filter(range -> range.id().equals(segment)).findFirst();
+  }
+
+  public Layout layout() {
+    return new Layout(name, id, layoutVersion, ranges.values().stream().map(Range::keys).toList());
+  }
+
+  public TopicDescription describe() {
+    List<Segment> active = ranges.values().stream().map(Range::segment).toList();
+    return new TopicDescription(name, id, settings, active, history.all().size(), history.bytes());
+  }
+
+  /**
+   * The next segment for each key of {@code from}; or a refusal, if records ahead of it are gone.
+   */
+  public Result<List<Leg>> legs(Steps from) {
+    if (new KeySet(from).select(floor).exceeds(from)) {
+      return Result.refused(
+          ErrorCode.CURSOR_EXPIRED,
+          "Retention has deleted records of '"
+              + name
+              + "' that the cursor had not reached: skip what has expired to carry on from the oldest.");
+    }
+    record Next(Segment segment, long end) {}
+    Map<Next, Steps.Builder> keys = new LinkedHashMap<>();
+    Function<Next, Steps.Builder> keysOf =
+        next -> keys.computeIfAbsent(next, unused -> new Steps.Builder());
+    for (Steps.Step step : from.present()) {
+      history.next(
+          step,
+          (low, high, next) -> {
+            if (next != null) {
+              keysOf.apply(new Next(next.segment(), next.end())).add(low, high, 0);
+              return;
+            }
+            for (Range range : rangesOver(low, high)) {
+              keysOf
+                  .apply(new Next(range.segment(), Leg.OPEN))
+                  .add(Math.max(low, range.keys().from()), Math.min(high, range.keys().to()), 0);
+            }
+          });
+    }
+    List<Leg> legs = new ArrayList<>();
+    keys.forEach(
+        (next, marks) -> legs.add(Leg.of(next.segment(), next.end(), new KeySet(marks.build()))));
+    return Result.ok(legs);
+  }
+
+  void alter(TopicSettings changed) {
+    settings = changed;
+  }
+
+  void put(Range range) {
+    ranges.put(range.keys().from(), range);
+  }
+
+  /** Replaces whatever ranges lie within the plan's keys by its successors. */
+  void open(
+      Plan plan,
+      List<Placement> placements,
+      long start,
+      ProducerTable producers,
+      long notBeforeMillis) {
+    ranges.subMap(plan.keys().from(), plan.keys().to()).clear();
+    for (int i = 0; i < plan.successors().size(); i++) {
+      KeyRange keys = plan.successors().get(i);
+      Segment segment =
+          new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
+      put(new Range(segment, producers.inheritedBy(keys, notBeforeMillis), notBeforeMillis, null));
+    }
+  }
+
+  void setLayoutVersion(long version) {
+    layoutVersion = version;
+  }
+
+  @Nullable SealedSegment expire(SegmentId segment) {
+    SealedSegment gone = history.remove(segment);
+    if (gone != null) {
+      floor = floor.max(Steps.over(gone.segment().keys(), gone.end()));
+    }
+    return gone;
+  }
+
+  /** Every segment that the topic still has. */
+  public Stream<Segment> segments() {
+    return Stream.concat(
+        history.all().stream().map(SealedSegment::segment),
+        ranges.values().stream().map(Range::segment));
+  }
+
+  void save(Consumer<SavedTopics> out) {
+    out.accept(new SavedTopics.Head(name, id, settings, layoutVersion, nextNumber, floor));
+    ranges.values().forEach(range -> out.accept(new SavedTopics.Active(name, range)));
+    history.all().forEach(segment -> out.accept(new SavedTopics.Sealed(name, segment)));
+  }
+}

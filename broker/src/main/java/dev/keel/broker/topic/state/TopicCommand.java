@@ -1,0 +1,42 @@
+package dev.keel.broker.topic.state;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.DataRequest;
+import java.util.List;
+
+/**
+ * The changes to a vnode's topics. Whatever takes a clock or chance, the leader has decided
+ * already.
+ */
+public sealed interface TopicCommand {
+  /** Makes a topic with one range for each placement. */
+  record Create(TopicName topic, TopicId id, TopicSettings settings, List<Placement> placements)
+      implements TopicCommand {}
+
+  record Alter(TopicName topic, TopicId id, TopicSettings settings) implements TopicCommand {}
+
+  /** Records that these segments, the active ones within the plan's keys, are being sealed. */
+  record BeginSeal(TopicName topic, List<SegmentId> segments, Plan plan) implements TopicCommand {}
+
+  /**
+   * Fixes their ends and makes their successors, one for each placement. The first of these wins.
+   */
+  record FinishSeal(
+      TopicName topic,
+      List<SegmentId> segments,
+      List<Tally> ends,
+      Plan plan,
+      List<Placement> placements)
+      implements TopicCommand {}
+
+  /** Drops sealed segments, and raises the topic's floor over them. */
+  record Expire(TopicName topic, List<SegmentId> segments) implements TopicCommand {}
+
+  record FinishChore(DiskId replica, DataRequest.Chore chore) implements TopicCommand {}
+}
