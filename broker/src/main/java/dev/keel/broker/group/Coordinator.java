@@ -1,0 +1,260 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupCommand;
+import dev.keel.broker.group.state.Groups;
+import dev.keel.broker.group.state.Reading;
+import dev.keel.broker.raft.Leadership;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.protocol.wire.GroupRequest.DeleteGroup;
+import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
+import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.GroupRequest.Leave;
+import dev.keel.protocol.wire.GroupRequest.ReportLag;
+import dev.keel.protocol.wire.GroupRequest.Sync;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.protocol.wire.VnodeRequest.Confirm;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Timer;
+import dev.keel.runtime.rpc.Router;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Coordinates a vnode's groups for one term. */
+public final class Coordinator {
+  private static final Duration USE_REPORT_PERIOD = Duration.ofSeconds(10);
+
+  private final DiskId self;
+  private final Leadership<GroupCommand, Done> leadership;
+  private final Term term;
+  private final Groups groups;
+  private final Attendance attendance = new Attendance();
+  private final GroupWriter writer;
+  private final Layouts layouts;
+  private final List<Timer> timers;
+
+  public Coordinator(
+      Loop loop,
+      DiskId self,
+      Leadership<GroupCommand, Done> leadership,
+      Groups groups,
+      Router router) {
+    this.self = self;
+    this.leadership = leadership;
+    this.term = leadership.term();
+    this.groups = groups;
+    this.writer = new GroupWriter(leadership, groups, attendance);
+    this.layouts = new Layouts(router, groups, writer);
+    this.timers =
+        List.of(
+            loop.every(Attendance.TICK, writer::expireOverdue),
+            loop.every(USE_REPORT_PERIOD, layouts::reportUse));
+    groups.all().forEach(attendance::update);
+  }
+
+  public void resign() {
+    timers.forEach(Timer::cancel);
+  }
+
+  /**
+   * Every request waits for a quorum round, those that will write too. So a leader that has been
+   * deposed finds out before it proposes, and can refuse for certain where it would have had to say
+   * "unknown".
+   *
+   * @param reply carries later notices to the client
+   */
+  public void handle(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
+    leadership.confirm(
+        done.after(
+            stands -> {
+              switch (request) {
+                case Join join -> join(join, reply, join.replyTo(done));
+                case Sync sync -> sync(sync, reply, sync.replyTo(done));
+                case Commit commit -> commit(commit, reply, commit.replyTo(done));
+                case Leave leave ->
+                    writer.write(
+                        new GroupCommand.Remove(leave.group(), leave.member()),
+                        leave.replyTo(done));
+                case ReportLag lag ->
+                    lag.replyTo(done)
+                        .complete(
+                            groups.find(lag.group()).map(group -> noteLag(group, lag.topic())));
+                case DescribeGroup describe ->
+                    describe
+                        .replyTo(done)
+                        .complete(groups.find(describe.group()).map(this::describe));
+                case DeleteGroup delete ->
+                    writer.write(
+                        new GroupCommand.Dissolve(delete.group(), delete.generation()),
+                        delete.replyTo(done));
+              }
+            }));
+  }
+
+  /** Judges claims by the state as of a quorum round that begins now. */
+  public void confirm(List<Claim> claims, Callback<Confirm.Verdicts> done) {
+    leadership.confirm(
+        done.after(
+            stands -> {
+              Map<Integer, Failure> refusals = new LinkedHashMap<>();
+              for (int i = 0; i < claims.size(); i++) {
+                Claim claim = claims.get(i);
+                if (groups.findAsMember(claim.seat().group()).then(group -> judge(group, claim))
+                    instanceof Result.Failed<Done>(var refusal)) {
+                  refusals.put(i, refusal);
+                }
+              }
+              done.ok(new Confirm.Verdicts(refusals));
+            }));
+  }
+
+  /** Takes a heartbeat, and says whether the member seems to be up to date. */
+  public boolean hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
+    attendance.hear(beat.seat(), reply);
+    return groups.find(beat.seat().group()) instanceof Result.Ok<Group>(var group)
+        && group.generation().equals(beat.generation());
+  }
+
+  private Result<Done> judge(Group group, Claim claim) {
+    return group
+        .member(claim.seat().member(), claim.token(), term)
+        .then(
+            member -> {
+              Reading reading = group.reading(claim.topic());
+              Holding holding = reading == null ? null : member.holding(reading.topic());
+              KeyRange active = claim.active();
+              if (reading != null
+                  && active != null
+                  && !reading.layout().ranges().contains(active)) {
+                layouts.refresh(group, reading.topic(), false);
+              }
+              // An active range is served only to a member that holds all of it.
+              boolean allowed =
+                  holding != null
+                      && holding.holdsAll(claim.keys())
+                      && (active == null || holding.holdsAll(KeySet.of(active)));
+              return allowed
+                  ? Result.ok(Done.DONE)
+                  : Result.refused(
+                      ErrorCode.NOT_OWNER, "The member does not hold all of those keys.");
+            });
+  }
+
+  private void join(Join request, Consumer<Notice> reply, Callback<Assignment> done) {
+    Callback<Done> admitted =
+        done.after(
+            applied -> {
+              Optional<Member> member =
+                  groups.find(request.group()) instanceof Result.Ok<Group>(var group)
+                      ? group.memberWithNonce(request.nonce())
+                      : Optional.empty();
+              member.ifPresentOrElse(
+                  found -> assignment(new Seat(request.group(), found.id()), reply, done),
+                  () ->
+                      done.fail(
+                          Failure.unknown(
+                              ErrorCode.UNAVAILABLE,
+                              "The member was removed as soon as it had joined.")));
+            });
+    layouts.lookUp(
+        request,
+        done.after(
+            topics ->
+                writer.write(
+                    new GroupCommand.Admit(request.group(), request.nonce(), topics), admitted)));
+  }
+
+  private void sync(Sync request, Consumer<Notice> reply, Callback<Assignment> done) {
+    Seat seat = new Seat(request.group(), request.member());
+    if (request.recheck()
+        && groups.find(seat.group()) instanceof Result.Ok<Group>(var group)
+        && group.member(seat.member()) instanceof Result.Ok<Member>(var member)) {
+      layouts.refreshAll(
+          group,
+          member,
+          () -> leadership.confirm(done.after(stands -> assignment(seat, reply, done))));
+    } else {
+      assignment(seat, reply, done);
+    }
+  }
+
+  private void assignment(Seat seat, Consumer<Notice> reply, Callback<Assignment> done) {
+    attendance.hear(seat, reply);
+    done.complete(
+        groups
+            .findAsMember(seat.group())
+            .then(
+                group ->
+                    group.member(seat.member()).map(member -> group.assignment(member, term))));
+  }
+
+  /**
+   * A trial run here spares the log what would be refused or change nothing. It decides nothing
+   * else.
+   */
+  private void commit(Commit request, Consumer<Notice> reply, Callback<Done> done) {
+    attendance.hear(new Seat(request.group(), request.member()), reply);
+    var command =
+        new GroupCommand.Advance(
+            request.group(),
+            request.member(),
+            request.token(),
+            request.cursor(),
+            request.release());
+    Callback<Boolean> tried =
+        done.after(
+            changes -> {
+              if (changes) {
+                writer.write(command, done);
+              } else {
+                done.ok(Done.DONE);
+              }
+            });
+    tried.complete(
+        groups
+            .findAsMember(request.group())
+            .then(group -> group.advance(command, term).map(next -> !next.equals(group))));
+  }
+
+  private Done noteLag(Group group, TopicName topic) {
+    if (group.subscribersOf(topic) > 1) {
+      layouts.refresh(group, topic, true);
+    }
+    return Done.DONE;
+  }
+
+  private GroupDescription describe(Group group) {
+    List<GroupDescription.Committed> topics =
+        group.readings().stream()
+            .map(
+                reading ->
+                    new GroupDescription.Committed(
+                        reading.topic(), reading.layout().id(), reading.committed()))
+            .toList();
+    return new GroupDescription(
+        group.name(), self, new Token(term, group.generation()), group.members(), topics);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupCommand;
+import dev.keel.broker.group.state.Groups;
+import dev.keel.broker.group.state.Reading;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.protocol.wire.TopicRequest.Survey;
+import dev.keel.runtime.rpc.Router;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A coordinator's dealings with the vnodes of the topics that its groups read. */
+final class Layouts {
+  private static final Duration LIMIT = Duration.ofSeconds(4);
+
+  private record Question(GroupName group, TopicName topic) {}
+
+  private final Router router;
+  private final Groups groups;
+  private final GroupWriter writer;
+  private final Set<Question> asking = new HashSet<>();
+
+  Layouts(Router router, Groups groups, GroupWriter writer) {
+    this.router = router;
+    this.groups = groups;
+    this.writer = writer;
+  }
+
+  /** Looks up what a joining member subscribes to. A start is resolved only for a new topic. */
+  void lookUp(Join join, Callback<List<GroupCommand.Admit.Subscription>> done) {
+    Gather.all(
+        join.topics(),
+        (topic, found) -> lookUp(join, topic, found),
+        Callback.of(done::ok, failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));
+  }
+
+  /** Has the group take up the topic's current layout, unless that is being looked into already. */
+  void refresh(Group group, TopicName topic, boolean lagging) {
+    Question question = new Question(group.name(), topic);
+    if (asking.add(question)) {
+      survey(group, topic, lagging, result -> asking.remove(question));
+    }
+  }
+
+  /** The same for all that a member reads, and {@code then} runs once it is done or has failed. */
+  void refreshAll(Group group, Member member, Runnable then) {
+    Gather.<Holding, Done>each(
+        member.holdings(),
+        (holding, done) -> survey(group, holding.topic(), false, done),
+        results -> then.run());
+  }
+
+  /** Reminds topics of the members that are using their ranges, so that those are not merged. */
+  void reportUse() {
+    for (Group group : groups.all()) {
+      for (Reading reading : group.readings()) {
+        if (reading.layout().ranges().size() > 1 && group.subscribersOf(reading.topic()) > 1) {
+          refresh(group, reading.topic(), false);
+        }
+      }
+    }
+  }
+
+  private void lookUp(Join join, TopicName topic, Callback<GroupCommand.Admit.Subscription> done) {
+    if (groups.find(join.group()) instanceof Result.Ok<Group>(var group)
+        && group.reading(topic).isPresent()) {
+      router.call(
+          new Survey(topic, group.subscribersOf(topic) + 1, false),
+          LIMIT,
+          done.after(layout -> done.ok(new GroupCommand.Admit.Subscription(layout, null))));
+      return;
+    }
+    router.call(
+        new Resolve(topic, join.start()),
+        LIMIT,
+        done.after(
+            origin -> {
+              if (new KeySet(origin.positions()).equals(KeySet.ALL)) {
+                done.ok(new GroupCommand.Admit.Subscription(origin.layout(), origin.positions()));
+              } else {
+                done.refuse(
+                    ErrorCode.INVALID_CURSOR,
+                    "That cursor covers only one member's keys: start from the group's committed cursor.");
+              }
+            }));
+  }
+
+  private void survey(Group group, TopicName topic, boolean lagging, Callback<Done> done) {
+    long known = group.reading(topic).orElseThrow().layout().version();
+    router.call(
+        new Survey(topic, group.subscribersOf(topic), lagging),
+        LIMIT,
+        done.after(
+            layout -> {
+              if (layout.version() > known) {
+                writer.write(new GroupCommand.Relayout(group.name(), layout), done);
+              } else {
+                done.ok(Done.DONE);
+              }
+            }));
+  }
+}

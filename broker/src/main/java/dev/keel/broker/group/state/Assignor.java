@@ -1,0 +1,149 @@
+package dev.keel.broker.group.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.TopicName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Shares out the topics' current ranges evenly, moving as few as it can. A key is never taken from
+ * its holder: the holder is asked to release it, and only a key that nobody holds is given.
+ */
+final class Assignor {
+  /** One range, and the member that should have it, as an index. */
+  private static final class Slot {
+    final TopicName topic;
+    final KeyRange range;
+    final List<Integer> subscribers;
+    int target = -1;
+    boolean leaving;
+
+    Slot(TopicName topic, KeyRange range, List<Integer> subscribers) {
+      this.topic = topic;
+      this.range = range;
+      this.subscribers = subscribers;
+    }
+  }
+
+  private final List<Member> members;
+  private final List<Slot> slots = new ArrayList<>();
+  private final Map<TopicName, KeySet> held = new HashMap<>();
+  private final int[] load;
+
+  private Assignor(List<Member> members) {
+    this.members = members;
+    this.load = new int[members.size()];
+  }
+
+  /** The members with their new holdings. Keys that they gain are held since {@code generation}. */
+  static List<Member> assign(List<Member> members, List<Reading> readings, Generation generation) {
+    Assignor assignor = new Assignor(members);
+    readings.forEach(reading -> assignor.keepWithHolders(reading.layout()));
+    assignor.giveOutTheRest();
+    assignor.balance();
+    return assignor.holdings(generation);
+  }
+
+  /**
+   * A range stays with its holder; or, if it was merged from several, with that of its first keys.
+   */
+  private void keepWithHolders(Layout layout) {
+    TopicName topic = layout.topic();
+    List<Integer> subscribers =
+        IntStream.range(0, members.size())
+            .filter(i -> members.get(i).holding(topic) != null)
+            .boxed()
+            .toList();
+    if (subscribers.isEmpty()) {
+      return;
+    }
+    Steps holders = Steps.NONE;
+    for (int member : subscribers) {
+      holders = holders.max(holding(member, topic).keys().at(member));
+    }
+    held.put(topic, new KeySet(holders));
+    for (KeyRange range : layout.ranges()) {
+      Slot slot = new Slot(topic, range, subscribers);
+      slots.add(slot);
+      KeySet.of(range).select(holders).present().stream()
+          .findFirst()
+          .ifPresent(
+              first -> {
+                give(slot, (int) first.value());
+                slot.leaving = holding(slot.target, topic).revoking().contains(first.from());
+              });
+    }
+  }
+
+  private void giveOutTheRest() {
+    slots.stream().filter(slot -> slot.target < 0).forEach(slot -> give(slot, leastLoaded(slot)));
+  }
+
+  /**
+   * Each move narrows a gap of two or more, so this ends. Ranges that are leaving anyway go first.
+   */
+  private void balance() {
+    List<Slot> byWillingness = new ArrayList<>(slots.reversed());
+    byWillingness.sort(Comparator.comparing(slot -> !slot.leaving));
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      for (Slot slot : byWillingness) {
+        int other = leastLoaded(slot);
+        if (load[slot.target] > load[other] + 1) {
+          load[slot.target]--;
+          give(slot, other);
+          moved = true;
+        }
+      }
+    }
+  }
+
+  private List<Member> holdings(Generation generation) {
+    List<Map<TopicName, Steps.Builder>> targets =
+        members.stream().<Map<TopicName, Steps.Builder>>map(member -> new HashMap<>()).toList();
+    slots.forEach(
+        slot ->
+            targets
+                .get(slot.target)
+                .computeIfAbsent(slot.topic, unused -> new Steps.Builder())
+                .add(slot.range.from(), slot.range.to(), 0));
+    List<Member> assigned = new ArrayList<>();
+    for (int i = 0; i < members.size(); i++) {
+      List<Holding> holdings = new ArrayList<>();
+      for (Holding old : members.get(i).holdings()) {
+        KeySet target =
+            new KeySet(targets.get(i).getOrDefault(old.topic(), new Steps.Builder()).build());
+        Steps gained = target.minus(requireNonNull(held.get(old.topic()))).at(generation.value());
+        holdings.add(new Holding(old.topic(), old.since().max(gained), old.keys().minus(target)));
+      }
+      assigned.add(new Member(members.get(i).id(), List.copyOf(holdings)));
+    }
+    return List.copyOf(assigned);
+  }
+
+  private void give(Slot slot, int member) {
+    slot.target = member;
+    load[member]++;
+  }
+
+  private int leastLoaded(Slot slot) {
+    return Collections.min(slot.subscribers, Comparator.comparingInt(member -> load[member]));
+  }
+
+  private Holding holding(int member, TopicName topic) {
+    return requireNonNull(members.get(member).holding(topic));
+  }
+}

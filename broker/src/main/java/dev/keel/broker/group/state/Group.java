@@ -1,0 +1,217 @@
+package dev.keel.broker.group.state;
+
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.TopicName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group, as a value: each change gives another. Any change to who is in it, or to who holds or
+ * must release which keys, is a new generation.
+ *
+ * @param members in the order in which they joined
+ */
+public record Group(
+    GroupName name, Generation generation, List<Member> members, List<Reading> readings) {
+  private static final int MAX_MEMBERS = 2048;
+
+  public Result<Member> member(MemberId id) {
+    for (Member member : members) {
+      if (member.id().equals(id)) {
+        return Result.ok(member);
+      }
+    }
+    return Result.failed(unknownMember(name));
+  }
+
+  /** The member, if {@code token} is the group's current one under a leader of {@code term}. */
+  public Result<Member> member(MemberId id, Token token, Term term) {
+    Failure stale = token.refusalAgainst(new Token(term, generation));
+    return member(id).then(member -> stale == null ? Result.ok(member) : Result.failed(stale));
+  }
+
+  public Optional<Member> memberWithNonce(long nonce) {
+    return members.stream().filter(member -> member.id().nonce() == nonce).findFirst();
+  }
+
+  public Optional<Reading> reading(TopicName topic) {
+    return readings.stream().filter(reading -> reading.topic().equals(topic)).findFirst();
+  }
+
+  public @Nullable Reading reading(TopicId topic) {
+    for (Reading reading : readings) {
+      if (reading.layout().id().equals(topic)) {
+        return reading;
+      }
+    }
+    return null;
+  }
+
+  public int subscribersOf(TopicName topic) {
+    return (int) members.stream().filter(member -> member.holding(topic) != null).count();
+  }
+
+  public Assignment assignment(Member member, Term term) {
+    List<Assignment.Share> shares = new ArrayList<>();
+    for (Holding holding : member.holdings()) {
+      Reading reading = reading(holding.topic()).orElseThrow();
+      shares.add(
+          new Assignment.Share(
+              reading.layout().id(), holding, holding.keys().select(reading.committed())));
+    }
+    return new Assignment(member.id(), new Token(term, generation), shares);
+  }
+
+  Result<Group> admit(GroupCommand.Admit admit) {
+    if (memberWithNonce(admit.nonce()).isPresent()) {
+      return Result.ok(this);
+    }
+    if (members.size() >= MAX_MEMBERS) {
+      return Result.refused(
+          ErrorCode.CONFLICT, "A group may have at most " + MAX_MEMBERS + " members.");
+    }
+    Group next = this;
+    List<Holding> holdings = new ArrayList<>();
+    for (var subscription : admit.topics()) {
+      Layout layout = subscription.layout();
+      if (reading(layout.topic()).isPresent()) {
+        next = next.learn(layout);
+      } else if (subscription.start() != null) {
+        next = next.with(new Reading(layout, subscription.start()));
+      } else {
+        return Result.refused(
+            ErrorCode.UNAVAILABLE, "The group was deleted while the member was joining.");
+      }
+      holdings.add(new Holding(layout.topic(), Steps.NONE, KeySet.NONE));
+    }
+    List<Member> joined = new ArrayList<>(next.members);
+    joined.add(new Member(new MemberId(generation.next(), admit.nonce()), List.copyOf(holdings)));
+    return Result.ok(next.with(joined).reassignedSince(this));
+  }
+
+  /** A commit is a pointwise maximum, so it cannot move anything back. */
+  public Result<Group> advance(GroupCommand.Advance commit, Term term) {
+    return member(commit.member(), commit.token(), term)
+        .then(
+            member ->
+                commit
+                    .cursor()
+                    .generationIn(name, generation)
+                    .then(
+                        issued -> {
+                          Group next = this;
+                          for (var positions : commit.cursor().positions().entrySet()) {
+                            Reading reading = reading(positions.getKey());
+                            Holding holding =
+                                reading == null ? null : member.holding(reading.topic());
+                            if (reading == null || holding == null) {
+                              return Result.refused(
+                                  ErrorCode.INVALID_CURSOR,
+                                  "The cursor is for a topic that the member does not read, or that has been deleted.");
+                            }
+                            Steps spokenFor =
+                                holding.heldSince(issued).select(positions.getValue());
+                            next =
+                                next.with(
+                                    new Reading(
+                                        reading.layout(), reading.committed().max(spokenFor)));
+                          }
+                          return Result.ok(
+                              commit.release() && member.isRevoking()
+                                  ? next.release(member.id()).reassignedSince(this)
+                                  : next);
+                        }));
+  }
+
+  Result<Group> remove(MemberId id) {
+    return member(id)
+        .map(
+            gone ->
+                with(members.stream().filter(member -> !member.equals(gone)).toList())
+                    .reassignedSince(this));
+  }
+
+  Group relayout(Layout layout) {
+    return learn(layout).reassignedSince(this);
+  }
+
+  static Failure unknownMember(GroupName group) {
+    return Failure.refused(
+        ErrorCode.UNKNOWN_MEMBER,
+        "Group '" + group + "' has no such member: it has left or timed out, so join again.");
+  }
+
+  /**
+   * A topic made again under its name is read from its beginning, and nobody holds its keys yet.
+   */
+  private Group learn(Layout layout) {
+    Reading known = reading(layout.topic()).orElse(null);
+    if (known == null || known.layout().version() >= layout.version()) {
+      return this;
+    }
+    if (known.layout().id().equals(layout.id())) {
+      return with(new Reading(layout, known.committed()));
+    }
+    return with(new Reading(layout, Steps.ZERO))
+        .giveUp(
+            (member, holding) -> holding.topic().equals(layout.topic()) ? KeySet.ALL : KeySet.NONE);
+  }
+
+  private Group release(MemberId id) {
+    return giveUp((member, holding) -> member.id().equals(id) ? holding.revoking() : KeySet.NONE);
+  }
+
+  private Group giveUp(BiFunction<Member, Holding, KeySet> which) {
+    return with(
+        members.stream()
+            .map(
+                member ->
+                    new Member(
+                        member.id(),
+                        member.holdings().stream()
+                            .map(holding -> holding.without(which.apply(member, holding)))
+                            .toList()))
+            .toList());
+  }
+
+  private Group reassignedSince(Group before) {
+    List<Member> assigned = Assignor.assign(members, readings, before.generation.next());
+    return new Group(
+        name,
+        assigned.equals(before.members) ? before.generation : before.generation.next(),
+        assigned,
+        readings);
+  }
+
+  private Group with(List<Member> others) {
+    return new Group(name, generation, others, readings);
+  }
+
+  private Group with(Reading reading) {
+    List<Reading> updated = new ArrayList<>(readings);
+    int index = readings.stream().map(Reading::topic).toList().indexOf(reading.topic());
+    if (index < 0) {
+      updated.add(reading);
+    } else {
+      updated.set(index, reading);
+    }
+    return new Group(name, generation, members, List.copyOf(updated));
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * What a vnode's replicas agree on about its groups. It is a pure state machine, which checks term,
+ * generation and ownership when a command is applied.
+ */
+@NullMarked
+package dev.keel.broker.group.state;
+
+import org.jspecify.annotations.NullMarked;
