@@ -1,0 +1,123 @@
+package dev.keel.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.cluster.Membership;
+import dev.keel.broker.raft.RaftHost;
+import dev.keel.broker.vnode.ControlContext;
+import dev.keel.broker.vnode.Vnodes;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.Request.FindLeader;
+import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.rpc.Caller;
+import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.Retries;
+import dev.keel.runtime.rpc.Router;
+import dev.keel.runtime.rpc.Server;
+import dev.keel.runtime.rpc.Service;
+import dev.keel.storage.Ledgers;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The control loop: gossip, Raft, and the vnodes that this broker leads. */
+final class ControlPlane implements Service {
+  private final Membership membership;
+  private final RaftHost raft;
+  private final Router router;
+  private final Vnodes vnodes;
+  private final Server server;
+  private @Nullable ClusterView view;
+
+  ControlPlane(Loop loop, Network network, DiskId self, Membership membership, Ledgers ledgers) {
+    Links peers = membership.links();
+    Links replicas = new Links(loop, network, Plane.DATA, self, disk -> view().addressOf(disk));
+    Retries retries = new Retries(loop);
+    this.membership = membership;
+    this.raft =
+        new RaftHost(
+            loop,
+            self,
+            ledgers,
+            (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)));
+    this.router = new Router(loop, peers, retries);
+    this.vnodes =
+        new Vnodes(
+            new ControlContext(loop, self, replicas, router, retries, this::view),
+            raft,
+            membership);
+    this.server = new Server(loop, self, this);
+    membership.onChange(this::update);
+    peers.listen(
+        new Links.Listener() {
+          @Override
+          public void up(DiskId peer) {
+            raft.reachable(peer);
+          }
+
+          @Override
+          public void down(DiskId peer) {
+            raft.suspect(peer);
+          }
+        });
+  }
+
+  Connection.Handler accept(Connection connection) {
+    return server.accept(connection);
+  }
+
+  @Override
+  public <R> void handle(Caller caller, Request<R> request, Callback<R> done) {
+    handle(request, caller::tell, done);
+  }
+
+  /** {@code reply} carries later notices back to whoever asked. */
+  void handle(Request<?> request, Consumer<Notice> reply, Callback<?> done) {
+    switch (request) {
+      case ClusterRequest<?> aboutCluster -> handle(aboutCluster, done);
+      case Request<?> early when view == null -> done.fail(Failure.notLeader(null));
+      case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
+      case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
+      case Heartbeat heartbeat -> heartbeat.replyTo(done).ok(vnodes.hear(heartbeat, reply));
+      case DataRequest<?> misdirected ->
+          done.refuse(ErrorCode.BAD_REQUEST, "Records do not travel on a control connection.");
+    }
+  }
+
+  @Override
+  public void hear(Caller caller, Notice notice) {
+    DiskId from = caller.broker();
+    if (from != null && notice instanceof Notice.Raft(var group, var message)) {
+      raft.receive(from, group, message);
+    }
+  }
+
+  private <R> void handle(ClusterRequest<R> request, Callback<?> done) {
+    membership.handle(request, request.replyTo(done));
+  }
+
+  private void update(ClusterView next) {
+    boolean newMap = view == null || view.map().epoch() < next.map().epoch();
+    view = next;
+    router.update(next);
+    if (newMap) {
+      vnodes.host(next.map());
+    }
+  }
+
+  private ClusterView view() {
+    return requireNonNull(view, "No vnode runs before there is a cluster.");
+  }
+}

@@ -1,0 +1,125 @@
+package dev.keel.broker;
+
+import dev.keel.broker.cluster.Identity;
+import dev.keel.broker.delivery.Subscriptions;
+import dev.keel.broker.segment.Copies;
+import dev.keel.broker.segment.DataContext;
+import dev.keel.broker.segment.Writers;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.DataRequest.Copy;
+import dev.keel.protocol.wire.DataRequest.Discard;
+import dev.keel.protocol.wire.DataRequest.Fence;
+import dev.keel.protocol.wire.DataRequest.Fill;
+import dev.keel.protocol.wire.DataRequest.Open;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.protocol.wire.DataRequest.Seek;
+import dev.keel.protocol.wire.DataRequest.Settle;
+import dev.keel.protocol.wire.DataRequest.Stop;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.rpc.Caller;
+import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.Retries;
+import dev.keel.runtime.rpc.Router;
+import dev.keel.runtime.rpc.Server;
+import dev.keel.runtime.rpc.Service;
+import dev.keel.storage.SegmentStore;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The data loop: the segments that this broker writes, follows and serves. */
+final class DataPlane implements Service {
+  private static final Failure STARTING =
+      Failure.refused(ErrorCode.UNAVAILABLE, "The broker has not found its cluster yet.");
+
+  private final Service control;
+  private final Router router;
+  private final Writers writers;
+  private final Copies copies;
+  private final Subscriptions subscriptions;
+  private final Server server;
+  private @Nullable ClusterView view;
+
+  /** {@code control} takes the requests that are not about records. */
+  DataPlane(Loop loop, Network network, Identity identity, SegmentStore store, Service control) {
+    Links peers = new Links(loop, network, Plane.DATA, identity.disk(), this::addressOf);
+    Links leaders = new Links(loop, network, Plane.CONTROL, identity.disk(), this::addressOf);
+    this.control = control;
+    this.router = new Router(loop, leaders, new Retries(loop));
+    DataContext context =
+        new DataContext(loop, identity.disk(), identity.boot(), store, peers, router);
+    this.writers = new Writers(context);
+    this.copies = new Copies(context, writers);
+    this.subscriptions = new Subscriptions(context, writers);
+    this.server = new Server(loop, identity.disk(), this);
+  }
+
+  Connection.Handler accept(Connection connection) {
+    return server.accept(connection);
+  }
+
+  void update(ClusterView next) {
+    view = next;
+    router.update(next);
+  }
+
+  @Override
+  public <R> void handle(Caller caller, Request<R> request, Callback<R> done) {
+    if (!(request instanceof DataRequest<R> aboutRecords)) {
+      control.handle(caller, request, done);
+    } else if (view == null) {
+      done.fail(STARTING);
+    } else {
+      serve(aboutRecords, view.map(), done);
+    }
+  }
+
+  @Override
+  public void hear(Caller caller, Notice notice) {
+    switch (notice) {
+      case Notice.Subscribe early when view == null ->
+          caller.tell(new Notice.End(early.stream(), STARTING));
+      case Notice.Subscribe subscribe -> subscriptions.subscribe(caller, subscribe);
+      case Notice.Grant grant -> subscriptions.grant(caller, grant);
+      case Notice.Cancel cancel -> subscriptions.cancel(caller, cancel);
+      case Notice.Fenced fenced -> writers.abandon(fenced.segment());
+      default -> {}
+    }
+  }
+
+  @Override
+  public void closed(Caller caller) {
+    subscriptions.closed(caller);
+  }
+
+  private void serve(DataRequest<?> request, ClusterMap map, Callback<?> done) {
+    switch (request) {
+      case Produce produce -> writers.produce(produce, produce.replyTo(done));
+      case Replicate replicate -> copies.replicate(replicate, replicate.replyTo(done));
+      case Open open -> open.replyTo(done).complete(writers.open(open, map.maxRecordBytes()));
+      case Stop stop -> writers.stop(stop.segment(), stop.replyTo(done));
+      case Fence fence -> copies.fence(fence.segment(), fence.replyTo(done));
+      case Fill fill -> copies.fill(fill, fill.replyTo(done));
+      case Settle settle -> copies.settle(settle, settle.replyTo(done));
+      case Discard discard -> copies.discard(discard, discard.replyTo(done));
+      case Copy copy -> copies.copy(copy, copy.replyTo(done));
+      case Seek seek -> copies.seek(seek, seek.replyTo(done));
+    }
+  }
+
+  private Optional<Address> addressOf(DiskId disk) {
+    return view == null ? Optional.empty() : view.addressOf(disk);
+  }
+}

@@ -1,0 +1,23 @@
+package dev.keel.broker.vnode;
+
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.Retries;
+import dev.keel.runtime.rpc.Router;
+import java.util.function.Supplier;
+
+/**
+ * What the vnodes of a broker work with. All of it belongs to the control loop.
+ *
+ * @param replicas links to the brokers' data planes
+ * @param router the way to other vnodes' leaders
+ */
+public record ControlContext(
+    Loop loop,
+    DiskId self,
+    Links replicas,
+    Router router,
+    Retries retries,
+    Supplier<ClusterView> view) {}

@@ -1,0 +1,125 @@
+package dev.keel.broker.vnode;
+
+import dev.keel.broker.group.Coordinator;
+import dev.keel.broker.group.state.Groups;
+import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.TopicLeader;
+import dev.keel.broker.topic.state.Topics;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.VnodeStatus;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.protocol.wire.VnodeRequest.Confirm;
+import dev.keel.protocol.wire.VnodeRequest.Inspect;
+import dev.keel.protocol.wire.VnodeRequest.ListGroups;
+import dev.keel.protocol.wire.VnodeRequest.ListTopics;
+import dev.keel.protocol.wire.VnodeRequest.Listing;
+import dev.keel.protocol.wire.VnodeRequest.ReportLoad;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Everything that a vnode's leader does. It is made for one term, and dropped with it. */
+final class VnodeLeader {
+  /** The part of a vnode's leadership that takes one kind of command. */
+  private record Part<C>(Leadership<VnodeCommand, Done> whole, Function<C, VnodeCommand> wrap)
+      implements Leadership<C, Done> {
+    @Override
+    public Term term() {
+      return whole.term();
+    }
+
+    @Override
+    public void propose(C command, Callback<Done> done) {
+      whole.propose(wrap.apply(command), done);
+    }
+
+    @Override
+    public void confirm(Callback<Term> done) {
+      whole.confirm(done);
+    }
+  }
+
+  private final LeaderHint self;
+  private final Leadership<VnodeCommand, Done> leadership;
+  private final Topics topics;
+  private final Groups groups;
+  private final TopicLeader topicLeader;
+  private final Coordinator coordinator;
+
+  VnodeLeader(
+      ControlContext context,
+      VnodeId vnode,
+      Leadership<VnodeCommand, Done> leadership,
+      VnodeState state) {
+    this.self = new LeaderHint(vnode, leadership.term(), context.self());
+    this.leadership = leadership;
+    this.topics = state.topics();
+    this.groups = state.groups();
+    this.topicLeader =
+        new TopicLeader(
+            new TopicContext(
+                context.loop(),
+                new Part<>(leadership, VnodeCommand.ForTopics::new),
+                topics,
+                context.replicas(),
+                context.retries(),
+                context.view()));
+    this.coordinator =
+        new Coordinator(
+            context.loop(),
+            context.self(),
+            new Part<>(leadership, VnodeCommand.ForGroups::new),
+            groups,
+            context.router());
+  }
+
+  Coordinator coordinator() {
+    return coordinator;
+  }
+
+  void resign() {
+    topicLeader.resign();
+    coordinator.resign();
+  }
+
+  void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
+    switch (request) {
+      case TopicRequest<?> aboutTopic -> topicLeader.handle(aboutTopic, done);
+      case GroupRequest<?> aboutGroup -> coordinator.handle(aboutGroup, reply, done);
+      case Confirm confirm -> coordinator.confirm(confirm.claims(), confirm.replyTo(done));
+      case ListTopics list ->
+          read(
+              list.replyTo(done),
+              () -> new Listing(topics.all().stream().map(topic -> topic.name().value()).toList()));
+      case ListGroups list ->
+          read(
+              list.replyTo(done),
+              () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
+      case Inspect inspect ->
+          read(
+              inspect.replyTo(done),
+              () ->
+                  new VnodeStatus(
+                      self,
+                      topics.all().size(),
+                      groups.all().size(),
+                      topicLeader.underReplicated()));
+      case ReportLoad report -> {
+        topicLeader.reportLoad(report.loads());
+        report.replyTo(done).ok(Done.DONE);
+      }
+    }
+  }
+
+  private <R> void read(Callback<R> done, Supplier<R> answer) {
+    leadership.confirm(done.after(stands -> done.ok(answer.get())));
+  }
+}
