@@ -2,14 +2,12 @@ package dev.keel.broker.topic;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.broker.topic.state.Plan;
 import dev.keel.broker.topic.state.Range;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest.Open;
@@ -59,7 +57,7 @@ final class Opener {
           topic,
           range,
           Callback.of(
-              progress -> everyone.ok(Done.DONE), failure -> replace(topic, range, everyone)));
+              progress -> everyone.ok(Done.DONE), failure -> sealer.roll(topic, range, everyone)));
     }
   }
 
@@ -72,7 +70,8 @@ final class Opener {
     ask(
         topic,
         range,
-        Callback.of(done::ok, failure -> replace(topic, range, replaced -> done.fail(askAgain))));
+        Callback.of(
+            done::ok, failure -> sealer.roll(topic, range, replaced -> done.fail(askAgain))));
   }
 
   private void ask(Topic topic, Range range, Callback<Progress> done) {
@@ -94,23 +93,10 @@ final class Opener {
             request,
             done.after(
                 progress -> {
-                  if (isActive(topic, range)) {
+                  if (context.topics().isActive(topic, range)) {
                     open.add(range.id());
                   }
                   done.ok(progress);
                 }));
-  }
-
-  private void replace(Topic topic, Range range, Callback<Done> changed) {
-    if (isActive(topic, range)) {
-      sealer.replace(topic, Plan.roll(range.keys()), changed);
-    } else {
-      changed.ok(Done.DONE);
-    }
-  }
-
-  private boolean isActive(Topic topic, Range range) {
-    return context.topics().find(topic.name(), topic.id()) instanceof Result.Ok
-        && topic.rangeAt(range.keys().from()).id().equals(range.id());
   }
 }

@@ -96,6 +96,17 @@ final class Sealer {
     }
   }
 
+  /**
+   * Replaces a range's segment by another for the same keys, unless it has been replaced already.
+   */
+  void roll(Topic topic, Range range, Callback<Done> changed) {
+    if (context.topics().isActive(topic, range)) {
+      replace(topic, Plan.roll(range.keys()), changed);
+    } else {
+      changed.ok(Done.DONE);
+    }
+  }
+
   private void begin(Job job, Callback<Done> changed) {
     beginning.addAll(job.ids());
     context

@@ -50,6 +50,8 @@ public final class TopicLeader {
   private final Opener opener;
   private final Locator locator;
   private final Surveyor surveyor;
+  private final Reshaper reshaper;
+  private final Retention retention;
   private final Timer rounds;
 
   public TopicLeader(TopicContext context) {
@@ -68,6 +70,8 @@ public final class TopicLeader {
     this.opener = new Opener(context, sealer, open);
     this.locator = new Locator(context, opener);
     this.surveyor = new Surveyor(context, opener, locator);
+    this.reshaper = new Reshaper(context, sealer);
+    this.retention = new Retention(context, opener, sealer);
     this.rounds = context.loop().every(ROUND, this::runRound);
     sealer.resume();
   }
@@ -83,7 +87,9 @@ public final class TopicLeader {
     context.leadership().confirm(done.after(term -> serve(request, done)));
   }
 
-  public void reportLoad(List<Load> loads) {}
+  public void reportLoad(List<Load> loads) {
+    loads.forEach(reshaper::noteLoad);
+  }
 
   /** How many segments have a replica that is down, or has yet to be filled. */
   public int underReplicated() {
@@ -111,9 +117,10 @@ public final class TopicLeader {
       case Roll roll -> roll(roll, roll.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
       case Resolve resolve ->
-          done.<Topic>after(
-                  topic -> surveyor.resolve(topic, resolve.start(), resolve.replyTo(done)))
-              .complete(context.topics().find(resolve.topic()));
+          with(
+              resolve.topic(),
+              done,
+              topic -> surveyor.resolve(topic, resolve.start(), resolve.replyTo(done)));
       case MeasureLag lag ->
           with(
               lag.topic(),
@@ -121,7 +128,13 @@ public final class TopicLeader {
               done,
               topic -> surveyor.lag(topic, lag.from(), lag.replyTo(done)));
       case Survey survey ->
-          survey.replyTo(done).complete(context.topics().find(survey.topic()).map(Topic::layout));
+          with(
+              survey.topic(),
+              done,
+              topic -> {
+                reshaper.noteGroup(topic, survey.members(), survey.lagging());
+                survey.replyTo(done).ok(topic.layout());
+              });
     }
   }
 
@@ -217,8 +230,11 @@ public final class TopicLeader {
             topic
                 .rangeOf(request.segment())
                 .ifPresentOrElse(
-                    range -> sealer.replace(topic, Plan.roll(range.keys()), done),
-                    () -> done.ok(Done.DONE)));
+                    range -> sealer.roll(topic, range, done), () -> done.ok(Done.DONE)));
+  }
+
+  private void with(TopicName name, Callback<?> done, Consumer<Topic> action) {
+    done.after(action).complete(context.topics().find(name));
   }
 
   private void with(TopicName name, TopicId id, Callback<?> done, Consumer<Topic> action) {
@@ -227,6 +243,12 @@ public final class TopicLeader {
 
   private void runRound() {
     housekeeper.newRound();
+    retention.runRound();
+    reshaper.runRound();
+    moveFromLostBrokers();
+  }
+
+  private void moveFromLostBrokers() {
     int moves = 0;
     for (Topic topic : context.topics().all()) {
       for (Range range : topic.ranges()) {
@@ -234,7 +256,7 @@ public final class TopicLeader {
             && range.sealing() == null
             && placer.shouldMove(range.segment().placement())) {
           moves++;
-          sealer.replace(topic, Plan.roll(range.keys()), Callback.ignore());
+          sealer.roll(topic, range, Callback.ignore());
         }
       }
     }

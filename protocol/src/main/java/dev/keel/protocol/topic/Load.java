@@ -28,6 +28,11 @@ public record Load(
     return heat() * (100 - dominance) >= 100;
   }
 
+  /** Whether a single key has about three quarters of the load, or more. */
+  public boolean isOneKey() {
+    return dominance >= 50;
+  }
+
   /** A quiet segment is not reported, so most segments cost no message. */
   public boolean isQuiet() {
     return heat() < 0.1;

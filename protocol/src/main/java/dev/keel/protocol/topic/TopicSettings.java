@@ -9,7 +9,8 @@ import java.time.Duration;
  *
  * @param minRanges how many ranges it starts with, and never merges below
  * @param retentionMillis how long a record is kept at least, or {@link #UNLIMITED}
- * @param retentionBytes how much sealed history is kept at most, or {@link #UNLIMITED}
+ * @param retentionBytes how much history is kept at least, once there is that much, or {@link
+ *     #UNLIMITED}
  * @param segmentBytes the size at which a segment is rolled
  * @param segmentMillis the age at which a segment that is still being written is rolled
  */

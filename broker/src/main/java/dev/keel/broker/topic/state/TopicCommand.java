@@ -35,8 +35,11 @@ public sealed interface TopicCommand {
       List<Placement> placements)
       implements TopicCommand {}
 
-  /** Drops sealed segments, and raises the topic's floor over them. */
-  record Expire(TopicName topic, List<SegmentId> segments) implements TopicCommand {}
+  /**
+   * Drops sealed segments and raises the topic's floor over them, if it still has these settings.
+   */
+  record Expire(TopicName topic, TopicSettings settings, List<SegmentId> segments)
+      implements TopicCommand {}
 
   record FinishChore(DiskId replica, DataRequest.Chore chore) implements TopicCommand {}
 }

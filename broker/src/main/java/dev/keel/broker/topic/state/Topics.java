@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Topics {
   private static final Result<Done> APPLIED = Result.ok(Done.DONE);
   private static final Result<Done> OVERTAKEN =
-      Result.refused(ErrorCode.MOVED, "The topic's ranges have changed meanwhile.");
+      Result.refused(ErrorCode.MOVED, "The topic has changed meanwhile.");
 
   private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
   private final Chores chores = new Chores();
@@ -58,6 +58,12 @@ public final class Topics {
         .then(topic -> topic.id().equals(id) ? Result.ok(topic) : Result.failed(noSuchTopic(name)));
   }
 
+  /** Whether this is still the active segment of its range, in a topic that still exists. */
+  public boolean isActive(Topic topic, Range range) {
+    return topic.equals(byName.get(topic.name()))
+        && topic.rangeAt(range.keys().from()).id().equals(range.id());
+  }
+
   public Result<Done> apply(TopicCommand command) {
     return switch (command) {
       case TopicCommand.Create create -> create(create);
@@ -72,8 +78,7 @@ public final class Topics {
           find(begin.topic()).then(topic -> beginSeal(topic, begin));
       case TopicCommand.FinishSeal finish ->
           find(finish.topic()).then(topic -> finishSeal(topic, finish));
-      case TopicCommand.Expire expire ->
-          find(expire.topic()).then(topic -> expire(topic, expire.segments()));
+      case TopicCommand.Expire expire -> find(expire.topic()).then(topic -> expire(topic, expire));
       case TopicCommand.FinishChore finish -> {
         chores.finish(finish.replica(), finish.chore());
         yield APPLIED;
@@ -173,9 +178,12 @@ public final class Topics {
     }
   }
 
-  private Result<Done> expire(Topic topic, List<SegmentId> segments) {
+  private Result<Done> expire(Topic topic, TopicCommand.Expire expire) {
+    if (!topic.settings().equals(expire.settings())) {
+      return OVERTAKEN;
+    }
     List<SealedSegment> gone =
-        segments.stream().map(topic::expire).filter(Objects::nonNull).toList();
+        expire.segments().stream().map(topic::expire).filter(Objects::nonNull).toList();
     long lowestKept =
         topic.segments().mapToLong(segment -> segment.id().number()).min().orElseThrow();
     gone.forEach(old -> chores.addForReplicas(old.segment(), new Discard(old.id(), lowestKept)));
