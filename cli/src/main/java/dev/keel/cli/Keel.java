@@ -3,6 +3,8 @@ package dev.keel.cli;
 import dev.keel.cli.admin.ClusterCommands;
 import dev.keel.cli.admin.GroupCommands;
 import dev.keel.cli.admin.TopicCommands;
+import dev.keel.cli.broker.BrokerCommand;
+import dev.keel.cli.dev.DevCommand;
 import dev.keel.cli.records.ConsumeCommand;
 import dev.keel.cli.records.ProduceCommand;
 import dev.keel.cli.terminal.Errors;
@@ -27,6 +29,8 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DevCommand.class,
+      BrokerCommand.class,
       ClusterCommands.class,
       TopicCommands.class,
       ProduceCommand.class,

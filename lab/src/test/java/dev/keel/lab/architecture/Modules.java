@@ -19,7 +19,7 @@ final class Modules extends ArchCondition<JavaClass> {
           "broker", Set.of("protocol", "runtime", "storage"),
           "client", Set.of("protocol", "runtime"),
           "gateway", Set.of("protocol", "runtime", "client"),
-          "cli", Set.of("protocol", "runtime", "broker", "client", "gateway"));
+          "cli", Set.of("protocol", "runtime", "storage", "broker", "client", "gateway"));
 
   Modules() {
     super("use only the modules below their own");

@@ -1,0 +1,126 @@
+package dev.keel.cli.broker;
+
+import dev.keel.broker.BrokerNode;
+import dev.keel.broker.BrokerSettings;
+import dev.keel.cli.terminal.Interrupt;
+import dev.keel.cli.terminal.Problem;
+import dev.keel.cli.terminal.Values;
+import dev.keel.client.KeelClient;
+import dev.keel.gateway.Gateway;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.result.Done;
+import dev.keel.runtime.real.RealDisk;
+import dev.keel.runtime.real.RealHost;
+import dev.keel.storage.StorageSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** {@code keel broker}. */
+@Command(
+    name = "broker",
+    description = {
+      "Run one broker, until interrupted.",
+      "A flag that is left out comes from the environment, as in KEEL_DATA, or else from the --config file."
+    },
+    footer = "  keel broker --data /var/lib/keel --listen alpha:7400 --seeds alpha:7400,beta:7400",
+    defaultValueProvider = Defaults.class)
+public final class BrokerCommand implements Runnable {
+  /** A broker logs a line with these words once both of its ports are open. */
+  public static final String LISTENING = "is listening at";
+
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerCommand.class);
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "The broker's own directory, which is made if need be.")
+  Path data;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDR",
+      required = true,
+      description = "HOST:PORT for clients and other brokers. 0.0.0.0 is every interface.")
+  Address listen;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "ADDRS",
+      required = true,
+      split = "\\s*,\\s*",
+      hideParamSyntax = true,
+      description = "Any brokers of the cluster, as HOST:PORT[,...]. This one may be among them.")
+  List<Address> seeds;
+
+  @Option(
+      names = "--id",
+      paramLabel = "NAME",
+      description = "Its name for life. Default: the advertised address.")
+  @Nullable String id;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "ADDR",
+      description = "Where others reach it. Default: --listen, or the interface facing the seeds.")
+  @Nullable Address advertise;
+
+  @Option(
+      names = "--http",
+      paramLabel = "ADDR",
+      description = "HOST:PORT for HTTP. Default: the port after that of --listen.")
+  @Nullable Address http;
+
+  @Option(
+      names = Defaults.CONFIG,
+      paramLabel = "FILE",
+      description = "Flags, as lines like listen=alpha:7400.")
+  @Nullable Path config;
+
+  @Override
+  public void run() {
+    Endpoints at = Endpoints.of(listen, advertise, http, seeds);
+    BrokerId name = new BrokerId(id != null ? id : at.advertised().toString());
+    Values.require(name.value().matches("\\p{Graph}{1,300}"), "Give --id a name with no spaces.");
+
+    // A new directory takes its broker's id for good, and that id may be made of the address.
+    Ports.requireFree(at.listen(), "choose another with --listen");
+    Ports.requireFree(at.http(), "choose another with --http");
+
+    CompletableFuture<Done> stop = Interrupt.watch();
+    BrokerNode.start(
+        new RealHost("keel", BrokerCommand::halt),
+        RealDisk.open(data),
+        new BrokerSettings(
+            name,
+            at.listen(),
+            at.advertised(),
+            at.advertisedHttp(),
+            seeds,
+            StorageSettings.DEFAULT),
+        sentence -> stop.completeExceptionally(new Problem(sentence)));
+    Gateway.start(at.http(), KeelClient.connect(at.local().toString()));
+    LOG.info(
+        "Broker {} {} {}, with HTTP at {}.", name, LISTENING, at.advertised(), at.advertisedHttp());
+
+    // Nothing is closed. All that was acknowledged is flushed, so every start is a recovery.
+    stop.join();
+  }
+
+  /** After a failed flush or a broken invariant, nothing in memory can be trusted. */
+  private static void halt(Throwable fatal) {
+    try {
+      LOG.error("The broker cannot go on, and stops.", fatal);
+    } finally {
+      Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.keel.cli.dev;
+
+import dev.keel.cli.admin.Founding;
+import dev.keel.cli.broker.Ports;
+import dev.keel.cli.terminal.Deadline;
+import dev.keel.cli.terminal.Interrupt;
+import dev.keel.cli.terminal.Problem;
+import dev.keel.cli.terminal.Server;
+import dev.keel.cli.terminal.Values;
+import dev.keel.gateway.json.Json;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.Done;
+import dev.keel.runtime.real.RealDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code keel dev}. */
+@Command(
+    name = "dev",
+    description = {
+      "Run a cluster on this machine, until interrupted.",
+      "Its data is kept for the next start. Once it serves, DIR/cluster.json says how to kill and restart each broker."
+    },
+    footer = "  keel dev --dir scratch --port 9000")
+public final class DevCommand implements Runnable {
+  private static final Duration GRACE = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--brokers",
+      paramLabel = "N",
+      description = "How many. Default: ${DEFAULT-VALUE}.")
+  int count = Founding.FEWEST_BROKERS;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      defaultValue = "${sys:keel.home}/.keel/dev",
+      description = "For data and logs. Default: .keel/dev in the project.")
+  Path directory;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description =
+          "Broker i, from 0, has PORT+2i, and PORT+2i+1 for HTTP. Default: ${DEFAULT-VALUE}.")
+  int port = Server.DEV_PORT;
+
+  @Override
+  public void run() {
+    Values.require(count >= Founding.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
+    Values.require(
+        port > 0 && port + 2L * count <= 65_536,
+        "Give a --port that leaves two for each broker, below 65536.");
+    Path launcher = Path.of(System.getProperty("keel.home"), "bin", "keel");
+    Plan plan = new Plan(launcher, directory.toAbsolutePath(), port, count);
+    CompletableFuture<Done> interrupt = Interrupt.watch();
+    List<BrokerProcess> brokers = new ArrayList<>();
+
+    try (RealDisk locked = RealDisk.open(plan.directory())) {
+      locked.delete(ClusterFile.NAME);
+      try {
+        launch(plan, brokers);
+        new Startup(plan, brokers, interrupt).complete();
+        var file = new ClusterFile(brokers.stream().map(BrokerProcess::entry).toList());
+        locked.replace(ClusterFile.NAME, Bytes.utf8(Json.print(file) + "\n"));
+        System.out.print(Welcome.to(plan, file));
+        brokers.forEach(broker -> tellOfExit(broker, interrupt));
+        interrupt.join();
+      } finally {
+        stop(brokers);
+      }
+    }
+  }
+
+  /** Ports are checked first, or a broker that did start might join a stranger's cluster. */
+  private static void launch(Plan plan, List<BrokerProcess> brokers) {
+    String advice = "stop what is there, or choose other ports with --port";
+    for (int i = 0; i < plan.brokers(); i++) {
+      Ports.requireFree(plan.address(i), advice);
+      Ports.requireFree(plan.http(i), advice);
+    }
+    try {
+      for (int i = 0; i < plan.brokers(); i++) {
+        brokers.add(new BrokerProcess(plan, i));
+      }
+    } catch (IOException e) {
+      throw new Problem("A broker cannot be started: " + e.getMessage() + ".");
+    }
+  }
+
+  private static void tellOfExit(BrokerProcess broker, CompletableFuture<Done> interrupt) {
+    var unused =
+        broker
+            .exit()
+            .thenAccept(
+                status -> {
+                  if (!interrupt.isDone()) {
+                    System.out.printf(
+                        "%s has ended, with status %d. Its command is in %s.%n",
+                        broker.entry().id(), status, ClusterFile.NAME);
+                  }
+                });
+  }
+
+  private static void stop(List<BrokerProcess> brokers) {
+    brokers.forEach(BrokerProcess::askToStop);
+    Deadline grace = Deadline.after(GRACE);
+    brokers.forEach(broker -> broker.killAfter(grace));
+  }
+}
