@@ -120,12 +120,12 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
     if (!exchange.equals(current)) {
       return; // Its time ran out, or its caller left.
     }
-    endExchange();
     Work work = exchange.work();
     FullHttpResponse response =
         thrown == null
             ? Responses.ok(requireNonNull(shape))
             : Responses.of(work.failedWith(thrown));
+    endExchange();
     // Only a read can still be refused, and only a read's answer can be very large.
     boolean fits = work.changesState() || answerShare.resize(response.content().readableBytes());
     send(fits ? response : Responses.of(Problem.of(Allowance.SPENT)), exchange.keepAlive());
