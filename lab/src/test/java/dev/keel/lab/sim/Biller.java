@@ -37,6 +37,8 @@ final class Biller {
     final Set<RecordId> doubtful = new HashSet<>();
     final Set<RecordId> delivered = new HashSet<>();
 
+    long deliveries;
+
     /** Checks that nothing was billed twice, and that all of {@code log} was, doubts aside. */
     void assertBalanced(List<ReadRecord> log) {
       Set<RecordId> once = new HashSet<>();
@@ -130,6 +132,7 @@ final class Biller {
       Integer before = lastByKey.put(record.topic() + "/" + record.key().toUtf8(), count);
       assertThat(before == null || before < count).as("%s follows %s", count, before).isTrue();
       books.delivered.add(record.id());
+      books.deliveries++;
     }
     if (delivery.records().isEmpty()) {
       poll();

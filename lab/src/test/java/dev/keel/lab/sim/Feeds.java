@@ -48,7 +48,12 @@ final class Feeds {
 
   /** Two feeds of eight keys each, sending a hundred records a second between them. */
   static Feeds trickle(SimCluster cluster, String topic) {
-    return new Feeds(cluster, topic, 2, 8).at(100);
+    return trickle(cluster, topic, 8);
+  }
+
+  /** The same, with many keys. */
+  static Feeds trickle(SimCluster cluster, String topic, int keysEach) {
+    return new Feeds(cluster, topic, 2, keysEach).at(100);
   }
 
   Feeds at(double recordsPerSecond) {

@@ -1,0 +1,161 @@
+package dev.keel.broker.group.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.TopicName;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+
+class GroupStateTest {
+  private static final GroupName BILLING = new GroupName("billing");
+  private static final TopicName ARRIVALS = new TopicName("arrivals");
+  private static final TopicId ID = new TopicId(1);
+  private static final Term TERM = new Term(5);
+
+  private final Groups groups = new Groups();
+  private Layout layout = new Layout(ARRIVALS, ID, 1, KeyRange.cut(8));
+  private long nonces;
+
+  @Property(tries = 300)
+  void noKeyHasTwoHoldersAndReleasesEndInAnEvenShare(
+      @ForAll @Size(max = 40) List<@IntRange(max = 999) Integer> choices) {
+    GroupStateTest fresh = new GroupStateTest();
+    fresh.join();
+    choices.forEach(fresh::changeAtRandom);
+    fresh.releaseAll();
+
+    List<Long> shares = fresh.group().members().stream().map(fresh::rangesOf).toList();
+    assertThat(shares.stream().mapToLong(share -> share).sum())
+        .isEqualTo(fresh.layout.ranges().size());
+    assertThat(Collections.max(shares) - Collections.min(shares)).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void aNewMemberTakesItsShareAndNothingElseMoves() {
+    IntStream.range(0, 3).forEach(i -> join());
+    releaseAll();
+    List<Member> before = group().members();
+
+    join();
+    releaseAll();
+
+    for (int i = 0; i < before.size(); i++) {
+      assertThat(keysOf(before.get(i)).containsAll(keysOf(group().members().get(i)))).isTrue();
+    }
+    assertThat(group().members()).extracting(this::rangesOf).containsOnly(2L);
+  }
+
+  @Test
+  void theTokenIsCheckedWhenACommitIsApplied() {
+    join();
+    var commit = commit(group().members().getFirst(), false);
+
+    assertThat(groups.apply(commit, new Term(6)))
+        .isInstanceOfSatisfying(
+            Result.Failed.class,
+            failed -> assertThat(failed.failure().code()).isEqualTo(ErrorCode.STALE_TERM));
+    join();
+    assertThat(groups.apply(commit, TERM))
+        .isInstanceOfSatisfying(
+            Result.Failed.class,
+            failed -> assertThat(failed.failure().code()).isEqualTo(ErrorCode.STALE_GENERATION));
+    assertThat(group().readings().getFirst().committed()).isEqualTo(Steps.ZERO);
+  }
+
+  @Test
+  void aLateCopyOfAJoinDoesNotBringBackAMemberThatLeft() {
+    join();
+    MemberId gone = group().members().getFirst().id();
+    groups.apply(new GroupCommand.Remove(BILLING, gone), TERM);
+
+    nonces--;
+    join();
+
+    assertThat(group().member(gone)).isInstanceOf(Result.Failed.class);
+  }
+
+  private void changeAtRandom(int choice) {
+    Group before = group();
+    Member member = before.members().get(choice / 4 % before.members().size());
+    switch (choice % 4) {
+      case 0 -> join();
+      case 1 ->
+          groups.apply(
+              before.members().size() > 1
+                  ? new GroupCommand.Remove(BILLING, member.id())
+                  : commit(member, false),
+              TERM);
+      case 2 -> groups.apply(commit(member, true), TERM);
+      default -> {
+        layout = new Layout(ARRIVALS, ID, layout.version() + 1, KeyRange.cut(1 + choice / 4 % 12));
+        groups.apply(new GroupCommand.Relayout(BILLING, layout), TERM);
+      }
+    }
+    assertThat(group().members().stream().mapToDouble(each -> keysOf(each).share()).sum())
+        .isEqualTo(
+            group().members().stream()
+                .map(GroupStateTest::keysOf)
+                .reduce(KeySet.NONE, KeySet::plus)
+                .share());
+    assertThat(group().generation().isAfter(before.generation()))
+        .isEqualTo(!group().members().equals(before.members()));
+  }
+
+  private void releaseAll() {
+    for (int round = 0; round < 100; round++) {
+      group().members().stream()
+          .filter(Member::isRevoking)
+          .findFirst()
+          .ifPresent(member -> groups.apply(commit(member, true), TERM));
+    }
+    assertThat(group().members()).noneMatch(Member::isRevoking);
+  }
+
+  private void join() {
+    groups.apply(
+        new GroupCommand.Admit(
+            BILLING, nonces++, List.of(new GroupCommand.Admit.Subscription(layout, Steps.ZERO))),
+        TERM);
+  }
+
+  private GroupCommand commit(Member member, boolean release) {
+    Generation now = group().generation();
+    Cursor cursor = new Cursor(Map.of(ID, KeySet.ALL.at(9)), new Cursor.Issuer(BILLING, now));
+    return new GroupCommand.Advance(BILLING, member.id(), new Token(TERM, now), cursor, release);
+  }
+
+  private Group group() {
+    return groups.all().iterator().next();
+  }
+
+  private long rangesOf(Member member) {
+    return layout.ranges().stream()
+        .filter(range -> keysOf(member).containsAll(KeySet.of(range)))
+        .count();
+  }
+
+  private static KeySet keysOf(Member member) {
+    return member.holdings().getFirst().keys();
+  }
+}

@@ -1,0 +1,332 @@
+package dev.keel.lab.sim;
+
+import static dev.keel.lab.sim.SimCluster.valuesOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.Fetch;
+import dev.keel.client.group.GroupCalls;
+import dev.keel.client.read.ReadRecord;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.protocol.wire.GroupRequest.Sync;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class GroupsTest {
+  private static final List<String> ARRIVALS = List.of("arrivals");
+  private static final String[] ALPHABET = "a b c d e f g h i j k l m n o p".split(" ");
+
+  private final SimCluster cluster = new SimCluster(3);
+  private final GroupCalls calls = cluster.client().groupCalls();
+  private final Biller.Books books = new Biller.Books();
+
+  @BeforeEach
+  void createTopic() {
+    cluster.createTopic("arrivals", TopicSettings.DEFAULT.withMinRanges(4));
+  }
+
+  @Test
+  void aWokenCoordinatorRefusesTheOldTerm() {
+    var seat = join(Start.EARLIEST);
+    var old = heartbeat(seat).token();
+    cluster.publish("arrivals", ALPHABET);
+    var cursor = fetch(seat, null).cursor();
+    var sleeper = cluster.coordinatorOf("billing");
+    var probe = new Probe(cluster);
+    cluster.await(probe.send(sleeper, new Sync(seat.group(), seat.member(), false)));
+
+    sleeper.machine().pause();
+    cluster.runFor(Duration.ofMillis(7500));
+    var current = heartbeat(seat).token();
+    var commit = probe.send(sleeper, new Commit(seat.group(), seat.member(), old, cursor, false));
+    var sync = probe.send(sleeper, new Sync(seat.group(), seat.member(), false));
+    cluster.runFor(Duration.ofMillis(200));
+    sleeper.machine().resume();
+
+    assertThat(current.term().isAfter(old.term())).isTrue();
+    assertThat(current.generation()).isEqualTo(old.generation());
+    assertThat(cluster.awaitFailure(commit).outcome()).isEqualTo(Outcome.REFUSED);
+    assertThat(cluster.awaitFailure(sync).code()).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(cluster.awaitFailure(calls.commit(seat, old, cursor, false)).code())
+        .isEqualTo(ErrorCode.STALE_TERM);
+    assertThat(fetch(seat, null).records()).hasSize(ALPHABET.length);
+  }
+
+  @Test
+  void aWaitingStreamGetsNothingPublishedAfterItsTokenWentStale() {
+    var seat = join(Start.EARLIEST);
+    fetch(seat, null);
+    var token = heartbeat(seat).token();
+    var probe = new Probe(cluster);
+    var streams =
+        cluster.describe("arrivals").ranges().stream()
+            .map(segment -> probe.fetch(segment, seat, token))
+            .toList();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    join(Start.EARLIEST);
+    cluster.publish("arrivals", ALPHABET);
+
+    assertThat(streams)
+        .allSatisfy(
+            stream ->
+                assertThat(cluster.awaitFailure(stream).code())
+                    .isEqualTo(ErrorCode.STALE_GENERATION));
+  }
+
+  @Test
+  void aCutOffCoordinatorThatHasTheRecordsReleasesNone() {
+    var seat = join(Start.EARLIEST);
+    var token = heartbeat(seat).token();
+    cluster.publish("arrivals", ALPHABET);
+    var coordinator = cluster.coordinatorOf("billing");
+    var itsOwn =
+        cluster.describe("arrivals").ranges().stream()
+            .filter(segment -> cluster.withDisk(segment.placement().writer()).equals(coordinator))
+            .findFirst()
+            .orElseThrow();
+    var probe = new Probe(cluster);
+    cluster.await(probe.fetch(itsOwn, seat, token));
+
+    cluster.isolate(coordinator);
+
+    assertThat(cluster.awaitFailure(probe.fetch(itsOwn, seat, token)).isRefusal()).isTrue();
+  }
+
+  @Test
+  void membersCarryOnThroughAFailoverInTheSameGeneration() {
+    var feeds = Feeds.trickle(cluster, "arrivals");
+    var members = List.of(biller(), biller(), biller());
+    cluster.runFor(Duration.ofSeconds(3));
+    var before = members.getFirst().assignment().token();
+
+    cluster.pause(cluster.coordinatorOf("billing"), Duration.ofSeconds(8));
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(members.getFirst().assignment().token().term().isAfter(before.term())).isTrue();
+    assertThat(members.getFirst().assignment().token().generation()).isEqualTo(before.generation());
+    assertEverythingBilledOnce(feeds);
+  }
+
+  @Test
+  void keysAreHandedOverOnlyOnceTheyAreReleased() {
+    var first = join(Start.EARLIEST);
+    cluster.publish("arrivals", ALPHABET);
+    var cursor = fetch(first, null).cursor();
+
+    var second = join(Start.EARLIEST);
+    assertThat(heartbeat(first).isRevoking()).isTrue();
+    assertThat(keysOf(second).isEmpty()).isTrue();
+    cluster.await(calls.commit(first, heartbeat(first).token(), cursor, true));
+
+    assertThat(keysOf(first).share()).isEqualTo(0.5);
+    assertThat(keysOf(second)).isEqualTo(KeySet.ALL.minus(keysOf(first)));
+    assertThat(fetch(second, null).records()).isEmpty();
+  }
+
+  @Test
+  void aCursorSpeaksOnlyForKeysHeldUnbrokenSinceItWasIssued() {
+    var first = join(Start.EARLIEST);
+    cluster.publish("arrivals", ALPHABET);
+    var cursor = fetch(first, null).cursor();
+    var second = join(Start.EARLIEST);
+    cluster.await(calls.commit(first, heartbeat(first).token(), null, true));
+    var theirs = valuesOf(fetch(second, null).records());
+
+    cluster.await(calls.leave(second));
+    cluster.await(calls.commit(first, heartbeat(first).token(), cursor, false));
+
+    assertThat(valuesOf(fetch(first, cursor).records()))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(theirs);
+    assertThat(valuesOf(fetch(first, null).records())).containsExactlyInAnyOrderElementsOf(theirs);
+  }
+
+  @Test
+  void aMemberThatHasLeftCanDoNothing() {
+    var seat = join(Start.EARLIEST);
+    var token = heartbeat(seat).token();
+
+    cluster.await(calls.leave(seat));
+
+    assertThat(cluster.awaitFailure(calls.commit(seat, token, null, false)).code())
+        .isEqualTo(ErrorCode.UNKNOWN_MEMBER);
+  }
+
+  @Test
+  void aSilentMemberLosesItsKeysAfterTenSeconds() {
+    var feeds = Feeds.trickle(cluster, "arrivals");
+    var frozen = biller();
+    var other = biller();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    frozen.client.machine().pause();
+    cluster.runFor(Duration.ofSeconds(7));
+    assertThat(keysOf(other.assignment()).share()).isEqualTo(0.5);
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(keysOf(other.assignment())).isEqualTo(KeySet.ALL);
+    frozen.client.machine().resume();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(frozen.restarts()).isOne();
+    assertEverythingBilledOnce(feeds);
+  }
+
+  @Test
+  void aMemberThatWillNotReleaseLosesItsPlace() {
+    var stubborn = join(Start.EARLIEST);
+    var waiting = biller();
+
+    for (int second = 0; second < 9; second++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      heartbeat(stubborn);
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(keysOf(waiting.assignment())).isEqualTo(KeySet.ALL);
+  }
+
+  @Test
+  void membersComeAndGoWithNothingDeliveredTwice() {
+    var feeds = Feeds.trickle(cluster, "arrivals");
+    var staying = biller();
+    var going = biller();
+    cluster.runFor(Duration.ofSeconds(2));
+    var kept = keysOf(staying.assignment());
+
+    going.leave();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(keysOf(staying.assignment()).containsAll(kept)).isTrue();
+    var later = biller();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(later.billed()).isPositive();
+    assertEverythingBilledOnce(feeds);
+    assertThat(books.deliveries).isEqualTo(feeds.total());
+  }
+
+  @Test
+  void aGroupReadsSeveralTopicsUnderOneCursor() {
+    cluster.createTopic("departures");
+    cluster.publish("arrivals", "a");
+    cluster.publish("departures", "d");
+    var seat =
+        seatOf(
+            cluster.await(
+                calls.join("billing", List.of("arrivals", "departures"), Start.EARLIEST)));
+
+    var both = fetch(seat, null);
+    cluster.await(calls.commit(seat, heartbeat(seat).token(), both.cursor(), false));
+
+    assertThat(both.records())
+        .extracting(ReadRecord::topic)
+        .containsExactlyInAnyOrder("arrivals", "departures");
+    assertThat(fetch(seat, null).records()).isEmpty();
+  }
+
+  @Test
+  void latestIsResolvedOnceForTheGroup() {
+    cluster.publish("arrivals", "a1");
+    cluster.await(calls.leave(join(Start.LATEST)));
+    cluster.publish("arrivals", "a2");
+
+    assertThat(valuesOf(fetch(join(Start.LATEST), null).records())).containsExactly("a2");
+  }
+
+  @Test
+  void lagIsCountedInRecordsAndInTime() {
+    var seat = join(Start.EARLIEST);
+    cluster.publish("arrivals", ALPHABET);
+    cluster.await(cluster.admin().split("arrivals", Bytes.utf8("a")));
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.publish("arrivals", "a2");
+
+    var behind = cluster.await(cluster.admin().describeGroup("billing")).lag();
+    cluster.await(calls.commit(seat, heartbeat(seat).token(), fetch(seat, null).cursor(), false));
+
+    assertThat(behind.records()).isEqualTo(ALPHABET.length + 1);
+    assertThat(behind.millis()).isBetween(5000L, 5200L);
+    assertThat(cluster.await(cluster.admin().describeGroup("billing")).lag()).isEqualTo(Lag.NONE);
+  }
+
+  @Test
+  void aGroupMadeAgainStartsAfreshButCountsOn() {
+    cluster.publish("arrivals", "a1");
+    var old = join(Start.LATEST);
+    var token = heartbeat(old).token();
+    assertThat(cluster.awaitFailure(cluster.admin().deleteGroup("billing")).code())
+        .isEqualTo(ErrorCode.CONFLICT);
+    cluster.await(calls.leave(old));
+
+    cluster.await(cluster.admin().deleteGroup("billing"));
+    assertThat(cluster.await(cluster.admin().listGroups())).isEmpty();
+    var fresh = join(Start.EARLIEST);
+
+    assertThat(heartbeat(fresh).token().generation().isAfter(token.generation())).isTrue();
+    assertThat(valuesOf(fetch(fresh, null).records())).containsExactly("a1");
+  }
+
+  @Test
+  void aGroupOutlivesARestartOfEveryBroker() {
+    var seat = join(Start.EARLIEST);
+    cluster.publish("arrivals", "a1");
+    var token = heartbeat(seat).token();
+    cluster.await(calls.commit(seat, token, fetch(seat, null).cursor(), false));
+
+    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+    cluster.brokers().forEach(SimBroker::start);
+    cluster.publish("arrivals", "a2");
+
+    assertThat(heartbeat(seat).token().generation()).isEqualTo(token.generation());
+    assertThat(valuesOf(fetch(seat, null).records())).containsExactly("a2");
+  }
+
+  private Biller biller() {
+    return new Biller(cluster, "billing", ARRIVALS, books);
+  }
+
+  private void assertEverythingBilledOnce(Feeds feeds) {
+    feeds.stop();
+    cluster.runFor(Duration.ofSeconds(2));
+    books.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
+  }
+
+  private Seat join(Start start) {
+    return seatOf(cluster.await(calls.join("billing", ARRIVALS, start)));
+  }
+
+  private static Seat seatOf(Assignment assignment) {
+    return new Seat(new GroupName("billing"), assignment.member());
+  }
+
+  private Assignment heartbeat(Seat seat) {
+    return cluster.await(calls.heartbeat(seat));
+  }
+
+  private Delivery fetch(Seat seat, @Nullable Cursor cursor) {
+    return cluster.await(
+        calls.fetch(new Fetch(seat, heartbeat(seat).token(), cursor, 100, Duration.ZERO, false)));
+  }
+
+  private KeySet keysOf(Seat seat) {
+    return keysOf(heartbeat(seat));
+  }
+
+  private static KeySet keysOf(Assignment assignment) {
+    return assignment.shares().getFirst().holding().keys();
+  }
+}

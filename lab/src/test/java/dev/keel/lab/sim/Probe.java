@@ -1,0 +1,106 @@
+package dev.keel.lab.sim;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.session.Session;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.record.RecordPacker;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.rpc.Links;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client that keeps no manners: it sends exactly what it is told to, to the broker that it is
+ * told.
+ */
+final class Probe implements Links.Listener {
+  private final SimCluster cluster;
+  private final SimClient client;
+  private final Links links;
+  private final Map<Long, CompletableFuture<Notice.Deliver>> streams = new HashMap<>();
+  private final ClusterView view;
+
+  Probe(SimCluster cluster) {
+    this.cluster = cluster;
+    this.client = cluster.newClient();
+    this.view = cluster.await(cluster.admin().view());
+    this.links = new Links(client.loop(), client.network(), Plane.DATA, null, view::addressOf);
+    links.listen(this);
+  }
+
+  <R> CompletableFuture<R> send(SimBroker to, Request<R> request) {
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    client
+        .loop()
+        .execute(() -> links.call(diskOf(to), request, result -> Session.complete(answer, result)));
+    return answer;
+  }
+
+  /** Opens a stream of an active segment, and gives its first delivery that holds records. */
+  CompletableFuture<Notice.Deliver> fetch(Segment segment, Seat seat, Token token) {
+    return subscribe(
+        segment.placement().writer(), segment, Leg.OPEN, new Notice.Subscribe.Pass(seat, token));
+  }
+
+  /** The same for one replica's copy of a sealed segment, outside any group. */
+  CompletableFuture<Notice.Deliver> read(SimBroker replica, Segment segment, long end) {
+    return subscribe(diskOf(replica), segment, end, null);
+  }
+
+  /**
+   * Appends one record to an active segment, under a producer and number of the test's choosing.
+   */
+  CompletableFuture<Done> produce(Segment segment, long previous, long sequence, String value) {
+    RecordPacker packer = new RecordPacker(0);
+    packer.add(NewRecord.of(value.substring(0, 1), value));
+    var request =
+        new Produce(
+            segment.id(), new ProducerId(1), previous, new long[] {sequence}, packer.finish());
+    return send(cluster.withDisk(segment.placement().writer()), request);
+  }
+
+  @Override
+  public void hear(DiskId peer, Notice notice) {
+    if (notice instanceof Notice.Deliver delivery && !delivery.runs().isEmpty()) {
+      requireNonNull(streams.get(delivery.stream())).complete(delivery);
+    } else if (notice instanceof Notice.End(long stream, Failure failure) && failure != null) {
+      requireNonNull(streams.get(stream)).completeExceptionally(new KeelException(failure));
+    }
+  }
+
+  private CompletableFuture<Notice.Deliver> subscribe(
+      DiskId source, Segment segment, long until, Notice.Subscribe.@Nullable Pass pass) {
+    CompletableFuture<Notice.Deliver> first = new CompletableFuture<>();
+    long stream = streams.size();
+    streams.put(stream, first);
+    Steps from = Steps.over(segment.keys(), segment.start());
+    var request = new Notice.Subscribe(stream, segment.id(), from, until, pass, 1 << 20);
+    client.loop().execute(() -> links.tell(source, request));
+    return first;
+  }
+
+  private DiskId diskOf(SimBroker broker) {
+    return view.map().roster().stream()
+        .filter(entry -> entry.id().equals(broker.id()))
+        .findFirst()
+        .orElseThrow()
+        .disk();
+  }
+}
