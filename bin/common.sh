@@ -47,12 +47,12 @@ maven() {
 jar=$root/cli/target/keel-cli.jar
 lock=$root/target/build.lock
 
-is_current() {
+sources_precede() {
   local path sources=("$root/pom.xml")
   for path in "$root"/*/{pom.xml,src/main,src/build,patches}; do
     [[ ! -e $path || $path == "$root"/lab/* ]] || sources+=("$path")
   done
-  [[ -f $jar && -z $(find "${sources[@]}" -newer "$jar" -print -quit) ]]
+  [[ -f $1 && -z $(find "${sources[@]}" -newer "$1" -print -quit) ]]
 }
 
 # The lock is a link that names its holder, so that one left by a killed build can be told apart.
@@ -74,9 +74,9 @@ take_lock() {
 }
 
 build_if_stale() {
-  [[ ! -L $lock ]] && is_current && return
+  [[ ! -L $lock ]] && sources_precede "$jar" && return
   take_lock
-  if ! is_current; then
+  if ! sources_precede "$jar"; then
     echo "Building Keel..." >&2
     local log=$root/target/build.log began=$root/target/build.began
     touch "$began"
@@ -85,7 +85,7 @@ build_if_stale() {
       die "Keel could not be built: see the errors above."
     fi
     # A source that was saved during the build may not be in it.
-    touch -r "$began" "$jar"
+    sources_precede "$began" || touch -r "$began" "$jar"
   fi
   rm -f "$lock"
   trap - EXIT

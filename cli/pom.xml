@@ -53,6 +53,7 @@
                   <directory>${project.build.directory}</directory>
                   <includes>
                     <include>keel-cli.jar</include>
+                    <include>keel-*.jsa</include>
                     <include>lib/*</include>
                   </includes>
                 </fileset>
@@ -72,6 +73,44 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- Classes parsed and verified once, for every JVM to map. Without them it only starts slower. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>share-classes</id>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <property name="out" location="${project.build.directory}"/>
+                <pathconvert property="classes" pathsep="${line.separator}">
+                  <archives>
+                    <zips>
+                      <fileset dir="${out}" includes="keel-cli.jar lib/*.jar"
+                               excludes="lib/hash4j-* lib/netty-codec-compression-* lib/netty-handler-*"/>
+                    </zips>
+                  </archives>
+                  <regexpmapper from=":([^-:]+)\.class$" to="\1"/>
+                </pathconvert>
+                <concat destfile="${out}/classlist">
+                  <fileset dir="${java.home}/lib" includes="classlist"/>
+                  <string value="${classes}"/>
+                </concat>
+                <exec executable="${java.home}/bin/java" output="${out}/classlist.log">
+                  <arg line="-Xshare:dump --enable-native-access=ALL-UNNAMED"/>
+                  <arg value="-XX:SharedClassListFile=${out}/classlist"/>
+                  <arg value="-XX:SharedArchiveFile=${out}/keel-${java.specification.version}.jsa"/>
+                  <arg value="-cp"/>
+                  <arg value="${out}/keel-cli.jar:${out}/lib/*"/>
+                </exec>
+              </target>
             </configuration>
           </execution>
         </executions>

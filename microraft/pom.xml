@@ -74,7 +74,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
-        <version>3.2.0</version>
         <dependencies>
           <dependency>
             <groupId>io.github.java-diff-utils</groupId>
