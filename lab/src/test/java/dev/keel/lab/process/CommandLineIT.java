@@ -104,13 +104,31 @@ class CommandLineIT {
     fill("unread", 3);
     String consume = "\"$0\" consume unread --group unread --server " + CLUSTER.servers();
 
-    // The second command reads one line and goes, and only then does the first begin.
+    // The loop ends only once head has gone, so the consumer finds the pipe closed.
     Ran closed = shell("set -o pipefail; { while echo; do :; done; " + consume + "; } | head -n 1");
     assertThat(closed.lines()).containsExactly("");
     assertThat(lagOfEmptyGroup("unread")).isEqualTo(3);
 
     assertThat(shell(consume + " >/dev/full").sentence(1)).contains("cannot be written");
     assertThat(lagOfEmptyGroup("unread")).isEqualTo(3);
+  }
+
+  @Test
+  void aMemberThatIsStuckInAWriteStillLeavesWhenInterrupted() {
+    keel("topic create stuck").lines();
+    produce("stuck", List.of("more than a pipe holds".repeat(20_000))).lines();
+
+    Ran ran =
+        shell(
+            """
+            mkfifo pipe; exec 3<>pipe
+            "$0" consume stuck --group stuck --server %s >pipe &
+            read -n 1 -u 3; kill -s INT $!; wait $!
+            """
+                .formatted(CLUSTER.servers()));
+
+    assertThat(ran.status()).isZero();
+    assertThat(lagOfEmptyGroup("stuck")).isEqualTo(1);
   }
 
   @Test
