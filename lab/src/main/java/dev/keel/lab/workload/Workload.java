@@ -1,0 +1,95 @@
+package dev.keel.lab.workload;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** What clients do and what goes wrong. It holds no setting of any broker. */
+public record Workload(
+    String about,
+    long seed,
+    int brokers,
+    int topics,
+    int feeds,
+    int groups,
+    Mix members,
+    Mix topicsPerGroup,
+    int perClient,
+    double topicSkew,
+    double fanoutSkew,
+    int keysPerTopic,
+    double keySkew,
+    int hotTopics,
+    double hotMoveS,
+    Mix recordBytes,
+    Mix burst,
+    int commitMs,
+    double slowShare,
+    double lateShare,
+    double churnPerS,
+    List<Phase> phases,
+    List<Fault> faults) {
+  /** The longest that a run goes on after its last phase, with no new events. */
+  public static final Duration DRAIN = Duration.ofSeconds(30);
+
+  public Span spanOfPhase(int index) {
+    double start = phases.stream().limit(index).mapToDouble(Phase::seconds).sum();
+    return Span.ofSeconds(start, start + phases.get(index).seconds());
+  }
+
+  /** Every phase but the first, which is warm-up. */
+  public Span scored() {
+    return new Span(spanOfPhase(1).fromNanos(), lastPhase().toNanos());
+  }
+
+  /** Late groups join when it begins, and the drain begins when it ends. */
+  public Span lastPhase() {
+    return spanOfPhase(phases.size() - 1);
+  }
+
+  /** The same workload under another seed, with every rate multiplied. */
+  public Workload varied(long otherSeed, double rateFactor) {
+    List<Phase> scaled =
+        phases.stream()
+            .map(
+                phase ->
+                    new Phase(
+                        phase.seconds(),
+                        phase.rate() * rateFactor,
+                        phase.hotShare(),
+                        phase.splitsPerHour()))
+            .toList();
+    return new Workload(
+        about,
+        otherSeed,
+        brokers,
+        topics,
+        feeds,
+        groups,
+        members,
+        topicsPerGroup,
+        perClient,
+        topicSkew,
+        fanoutSkew,
+        keysPerTopic,
+        keySkew,
+        hotTopics,
+        hotMoveS,
+        recordBytes,
+        burst,
+        commitMs,
+        slowShare,
+        lateShare,
+        churnPerS,
+        scaled,
+        faults);
+  }
+
+  /** A source of chance for one purpose, so that no choice depends on how many others were made. */
+  public RandomGenerator random(String purpose, long index) {
+    return new SplittableRandom(
+        Hashing.xxh3_64().hashStream().putLong(seed).putString(purpose).putLong(index).getAsLong());
+  }
+}
