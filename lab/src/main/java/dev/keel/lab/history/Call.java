@@ -1,0 +1,35 @@
+package dev.keel.lab.history;
+
+import dev.keel.protocol.result.Failure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who asked, when, and how it ended.
+ *
+ * @param client one producer, one uninterrupted reader, or one stay of a member in its group
+ * @param failure null if it was ok
+ */
+public record Call(String client, long invoked, long returned, @Nullable Failure failure) {
+  public boolean isOk() {
+    return failure == null;
+  }
+
+  public boolean isRefused() {
+    return failure != null && failure.isRefusal();
+  }
+
+  public boolean isUnknown() {
+    return failure != null && !failure.isRefusal();
+  }
+
+  /** Whether this was ok before the other began. What is unknown may yet take effect. */
+  boolean precedes(Call other) {
+    return isOk() && returned < other.invoked;
+  }
+
+  @Override
+  public String toString() {
+    String outcome = failure == null ? "ok" : failure.outcome() + " " + failure.code();
+    return client + " " + invoked + ".." + returned + " " + outcome;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keel.lab.recording;
+
+import dev.keel.client.KeelClient;
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.GroupConsumer;
+import dev.keel.lab.history.Call;
+import dev.keel.lab.history.Mark;
+import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Commit;
+import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Leave;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Result;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A member that leaves its token to the library. It makes one call at a time. Each time that it
+ * loses its place and joins again, the history has a new client.
+ */
+public final class RecordedConsumer {
+  private final Recorder recorder;
+  private final String group;
+  private final GroupConsumer consumer;
+  private String name;
+  private int received;
+
+  private RecordedConsumer(Recorder recorder, String group, GroupConsumer consumer) {
+    this.recorder = recorder;
+    this.group = group;
+    this.consumer = consumer;
+    this.name = newName();
+  }
+
+  public static CompletableFuture<Result<RecordedConsumer>> join(
+      Recorder recorder, KeelClient client, String group, List<String> topics) {
+    return recorder
+        .record(
+            "joiner",
+            () -> client.join(group, topics, Start.EARLIEST),
+            (call, consumer) -> new Ask(call, group, null))
+        .thenApply(joined -> joined.map(member -> new RecordedConsumer(recorder, group, member)));
+  }
+
+  public CompletableFuture<Result<Received>> poll(int max, Duration wait) {
+    return recorder.record(
+        name, () -> consumer.poll(max, wait).thenApply(this::take), this::fetchOf);
+  }
+
+  public CompletableFuture<Result<Done>> commit(Received delivery) {
+    return recorder.record(
+        delivery.mark().client(),
+        () -> consumer.commit(delivery.cursor()),
+        (call, done) -> new Commit(call, group, null, delivery.mark()));
+  }
+
+  public CompletableFuture<Result<Done>> leave() {
+    return recorder.record(name, consumer::leave, (call, done) -> new Leave(call, group));
+  }
+
+  private Received take(Delivery delivery) {
+    if (delivery.restarted()) {
+      name = newName();
+      received = 0;
+    }
+    received += delivery.records().size();
+    Mark mark = new Mark(name, received, recorder.now());
+    return new Received(
+        recorder.eventsOf(delivery.records()), delivery.cursor(), mark, delivery.revoking());
+  }
+
+  private Fetch fetchOf(Call call, Optional<Received> delivery) {
+    return new Fetch(
+        new Call(name, call.invoked(), call.returned(), call.failure()),
+        group,
+        null,
+        delivery
+            .map(got -> got.cursor().issuer())
+            .map(Cursor.Issuer::generation)
+            .orElse(Generation.NONE),
+        delivery.map(Received::events).orElse(List.of()));
+  }
+
+  private String newName() {
+    return "consumer-" + recorder.now();
+  }
+}

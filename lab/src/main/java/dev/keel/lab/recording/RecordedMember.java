@@ -1,0 +1,112 @@
+package dev.keel.lab.recording;
+
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.Fetch;
+import dev.keel.client.group.GroupCalls;
+import dev.keel.lab.history.Mark;
+import dev.keel.lab.history.Operation;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Result;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One stay of a member that keeps its own token, and may be told to use an old one. */
+public final class RecordedMember {
+  private final Recorder recorder;
+  private final GroupCalls calls;
+  private final Seat seat;
+  private final String group;
+  private final String name;
+  private Token token;
+  private @Nullable Received last;
+
+  private RecordedMember(Recorder recorder, GroupCalls calls, String group, Assignment joined) {
+    this.recorder = recorder;
+    this.calls = calls;
+    this.seat = new Seat(new GroupName(group), joined.member());
+    this.group = group;
+    this.name = group + "-" + joined.member();
+    this.token = joined.token();
+  }
+
+  public static CompletableFuture<Result<RecordedMember>> join(
+      Recorder recorder, GroupCalls calls, String group, List<String> topics) {
+    return ask(recorder, "joiner", group, () -> calls.join(group, topics, Start.EARLIEST))
+        .thenApply(
+            result -> result.map(joined -> new RecordedMember(recorder, calls, group, joined)));
+  }
+
+  public Seat seat() {
+    return seat;
+  }
+
+  /** The token that its last heartbeat gave. */
+  public Token token() {
+    return token;
+  }
+
+  public CompletableFuture<Result<Assignment>> heartbeat() {
+    return ask(recorder, name, group, () -> calls.heartbeat(seat).thenApply(this::adopt));
+  }
+
+  /** Reads on from its last cursor. One fetch may be outstanding at a time. */
+  public CompletableFuture<Result<Received>> fetch(Token carried, int max, Duration wait) {
+    Fetch fetch = new Fetch(seat, carried, last == null ? null : last.cursor(), max, wait, false);
+    return recorder.record(
+        name,
+        () -> calls.fetch(fetch).thenApply(this::take),
+        (call, delivery) ->
+            new Operation.Fetch(
+                call,
+                group,
+                carried,
+                carried.generation(),
+                delivery.map(Received::events).orElse(List.of())));
+  }
+
+  public CompletableFuture<Result<Done>> commit(Token carried, Received delivery, boolean release) {
+    return recorder.record(
+        name,
+        () -> calls.commit(seat, carried, delivery.cursor(), release),
+        (call, done) -> new Operation.Commit(call, group, carried, delivery.mark()));
+  }
+
+  public CompletableFuture<Result<Done>> leave() {
+    return recorder.record(
+        name, () -> calls.leave(seat), (call, done) -> new Operation.Leave(call, group));
+  }
+
+  private static CompletableFuture<Result<Assignment>> ask(
+      Recorder recorder,
+      String name,
+      String group,
+      Supplier<CompletableFuture<Assignment>> request) {
+    return recorder.record(
+        name,
+        request,
+        (call, answer) ->
+            new Operation.Ask(call, group, answer.map(Recorder::standing).orElse(null)));
+  }
+
+  private Assignment adopt(Assignment assignment) {
+    token = assignment.token();
+    return assignment;
+  }
+
+  private Received take(Delivery delivery) {
+    int received = (last == null ? 0 : last.mark().received()) + delivery.records().size();
+    Mark mark = new Mark(name, received, recorder.now());
+    last =
+        new Received(
+            recorder.eventsOf(delivery.records()), delivery.cursor(), mark, delivery.revoking());
+    return last;
+  }
+}

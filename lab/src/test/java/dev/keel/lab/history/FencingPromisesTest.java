@@ -1,0 +1,66 @@
+package dev.keel.lab.history;
+
+import static dev.keel.lab.history.Story.token;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.group.Token;
+import org.junit.jupiter.api.Test;
+
+class FencingPromisesTest {
+  private static final Token OLD = token(1, 1);
+
+  private final Story story = new Story();
+
+  @Test
+  void aFetchThatSetOutInTimeMayBeAnsweredLate() {
+    long early = story.now();
+    story.publish("a1");
+    story.answer(token(2, 1), null);
+    story.fetch(story.okSince(early, "ann"), OLD, "a1");
+    story.fetch(story.failed("ann", Story.REFUSED), OLD, "");
+
+    Verdict verdict = story.audit("a1");
+    assertThat(verdict.violations()).isEmpty();
+    assertThat(verdict.reached())
+        .containsKeys(HardCase.FETCH_OVERTAKEN, HardCase.STALE_TERM_REFUSED);
+  }
+
+  @Test
+  void findsAWaitingFetchServedAfterTheFence() {
+    long early = story.now();
+    story.answer(token(2, 1), null);
+    story.publish("a1");
+    story.fetch(story.okSince(early, "ann"), OLD, "a1");
+    assertThat(story.broken("a1")).containsExactly(Promise.WAITING_FETCH_IS_FENCED);
+  }
+
+  @Test
+  void findsAnEmptyFetchWithAStaleTerm() {
+    story.fetch(story.ok("bob"), token(2, 1), "");
+    story.fetch(story.ok("ann"), OLD, "");
+    assertThat(story.broken("")).containsExactly(Promise.STALE_IS_REFUSED);
+  }
+
+  @Test
+  void findsACommitWithAStaleGeneration() {
+    Mark cursor = story.fetch(story.ok("ann"), OLD, "");
+    story.poll("bob", 2, "");
+    story.add(new Operation.Commit(story.ok("ann"), Story.GROUP, OLD, cursor));
+    assertThat(story.broken("")).containsExactly(Promise.STALE_IS_REFUSED);
+  }
+
+  @Test
+  void findsATokenThatFalls() {
+    story.answer(token(1, 2), null);
+    story.answer(token(2, 1), null);
+    assertThat(story.broken("")).containsExactly(Promise.TOKENS_RISE);
+  }
+
+  @Test
+  void findsACommitAfterLeaving() {
+    Mark cursor = story.poll("ann", 1, "");
+    story.add(new Operation.Leave(story.ok("ann"), Story.GROUP));
+    story.commit(cursor);
+    assertThat(story.broken("")).containsExactly(Promise.LEFT_IS_REFUSED);
+  }
+}

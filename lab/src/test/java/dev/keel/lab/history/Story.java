@@ -1,0 +1,139 @@
+package dev.keel.lab.history;
+
+import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Commit;
+import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Open;
+import dev.keel.lab.history.Operation.Produce;
+import dev.keel.lab.history.Operation.Read;
+import dev.keel.lab.history.Operation.Standing;
+import dev.keel.lab.history.Verdict.Violation;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.topic.TopicName;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A history written by hand, of one topic and one group. Each call ends before the next begins,
+ * unless it was begun earlier on purpose. Records are written "a1 a2 b1": the letter is the key.
+ */
+final class Story {
+  static final String TOPIC = "arrivals";
+  static final String GROUP = "billing";
+  static final Failure REFUSED = Failure.refused(ErrorCode.UNAVAILABLE, "No.");
+  static final Failure UNKNOWN = Failure.unknown(ErrorCode.UNAVAILABLE, "Perhaps.");
+
+  private final List<Operation> operations = new ArrayList<>();
+  private final Map<String, Integer> received = new HashMap<>();
+  private long time;
+
+  static List<Event> events(String values) {
+    return Pattern.compile(" ")
+        .splitAsStream(values)
+        .filter(value -> !value.isEmpty())
+        .map(value -> new Event(new Key(TOPIC, value.substring(0, 1)), value))
+        .toList();
+  }
+
+  static Token token(long term, long generation) {
+    return new Token(new Term(term), new Generation(generation));
+  }
+
+  static Member member(long id, KeyRange keys) {
+    Holding holding = new Holding(new TopicName(TOPIC), Steps.over(keys, 1), KeySet.NONE);
+    return new Member(new MemberId(new Generation(1), id), List.of(holding));
+  }
+
+  long now() {
+    return ++time;
+  }
+
+  Call ok(String client) {
+    return okSince(now(), client);
+  }
+
+  Call okSince(long invoked, String client) {
+    return new Call(client, invoked, now(), null);
+  }
+
+  Call failed(String client, Failure failure) {
+    return new Call(client, now(), now(), failure);
+  }
+
+  void add(Operation operation) {
+    operations.add(operation);
+  }
+
+  void publish(String values) {
+    events(values).forEach(event -> add(new Produce(ok("feed"), event)));
+  }
+
+  void produce(Call call, String value) {
+    add(new Produce(call, events(value).getFirst()));
+  }
+
+  Mark read(String reader, Beginning beginning, String values) {
+    add(new Open(ok(reader), TOPIC, beginning));
+    add(new Read(ok(reader), events(values)));
+    return mark(reader, values);
+  }
+
+  /** A fetch through a library, which shows no term. */
+  Mark poll(String member, long generation, String values) {
+    add(new Fetch(ok(member), GROUP, null, new Generation(generation), events(values)));
+    return mark(member, values);
+  }
+
+  Mark fetch(Call call, Token token, String values) {
+    add(new Fetch(call, GROUP, token, token.generation(), events(values)));
+    return mark(call.client(), values);
+  }
+
+  void commit(Mark cursor) {
+    commit(ok(cursor.client()), cursor);
+  }
+
+  void commit(Call call, Mark cursor) {
+    add(new Commit(call, GROUP, null, cursor));
+  }
+
+  void answer(Token token, @Nullable String coordinator, Member... members) {
+    add(new Ask(ok("operator"), GROUP, new Standing(token, coordinator, List.of(members))));
+  }
+
+  /** Asks for the committed cursor, which turns out to stand just before these records. */
+  void query(long generation, String values) {
+    var committed = new Beginning.Committed(ok("operator"), GROUP, new Generation(generation));
+    read("reader-" + now(), committed, values);
+  }
+
+  Verdict audit(String values) {
+    List<Operation> all = new ArrayList<>(operations);
+    all.add(new Audit(ok("auditor"), events(values)));
+    return new History(all).check();
+  }
+
+  /** The promises that are broken, if the audit finds these records. */
+  List<Promise> broken(String values) {
+    return audit(values).violations().stream().map(Violation::promise).distinct().toList();
+  }
+
+  private Mark mark(String client, String values) {
+    return new Mark(client, received.merge(client, events(values).size(), Integer::sum), now());
+  }
+}
