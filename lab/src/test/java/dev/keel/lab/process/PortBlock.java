@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * as the claim on all of it, which every process can see and which ends with its owner.
  */
 public final class PortBlock implements AutoCloseable {
-  private static final int LOWEST = 23_000;
+  private static final int LOWEST = Integer.getInteger("keel.lowestPort", 23_000);
   private static final int BLOCKS = 50;
   private static final int SIZE = 20;
 
