@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 final class Casting {
   private static final long REST_AFTER_REPLACEMENT_NANOS = Span.nanos(16);
 
+  private static final List<Cast.Exit> EXITS_IN_TURN = List.of(Cast.Exit.values());
+
   private final Workload workload;
   private final RandomGenerator random;
   private final Set<String> names = new HashSet<>();
@@ -128,7 +130,11 @@ final class Casting {
         int old = seats.get(group).set(random.nextInt(seats.get(group).size()), members.size());
         churn.add(
             new Cast.Replacement(
-                at, group, old, members.size(), Cast.Exit.values()[churn.size() % 3]));
+                at,
+                group,
+                old,
+                members.size(),
+                EXITS_IN_TURN.get(churn.size() % EXITS_IN_TURN.size())));
         members.add(new Cast.Member(group, members.get(old).client(), at));
       }
     }
