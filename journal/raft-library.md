@@ -44,7 +44,11 @@ milliseconds, elections on suspicion, a quick search for a follower's place, and
   the deadlock. It now first demands progress with one member down.
 - That demand was too strong for 2 seeds (1190, 2650). One voter held a promotion that a later leader had dropped, the
   learner it named had the longest log, and that leader was down. The learner must refuse its vote and cannot stand, so
-  Raft itself must wait. That one state is excused until the member returns. It matters to whoever moves replicas.
+  Raft itself must wait. It matters to whoever moves replicas.
+- The excuse for those two was at first too wide. With the one for a group of two voters, it skipped the demand in 1,185 of
+  3,000 seeds. `Survivors` now excuses a seed only if nobody could win an election, and for one of those two reasons: 270 seeds
+  for two voters, and just 1190 and 2650 for the learner. All of 30,000 seeds pass. The figures above are from before
+  this; the released jar now fails 321 seeds, 118 of them for want of progress.
 
 **Left as it is.** At most two learners, and the check for a lost quorum counts them. The fuzzer crashes nodes only between
 tasks. It does not call `suspect`, which the released jar lacks; the host's random test does.

@@ -2,9 +2,7 @@ package dev.keel.microraft.fuzz;
 
 import dev.keel.microraft.Breach;
 import dev.keel.microraft.Finding;
-import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -98,30 +96,9 @@ final class Trial {
     group.members().forEach(Member::start);
     absent.crash();
     pass(SETTLING_MILLIS);
-    if (group.members().stream()
-        .flatMap(member -> member.node().stream())
-        .allMatch(this::canSpareOne)) {
+    if (!new Survivors(group).mustWait()) {
       demandProgress();
     }
-  }
-
-  /**
-   * Raft promises nothing here during a promotion that its subject has not heard of. If a later
-   * leader dropped it, the learner may hold the longest log: it must refuse its vote, and cannot
-   * stand.
-   */
-  private boolean canSpareOne(RaftNode node) {
-    Collection<RaftEndpoint> voters = node.getEffectiveMembers().getVotingMembers();
-    return voters.size() > 2
-        && voters.stream()
-            .filter(voter -> !node.getCommittedMembers().getVotingMembers().contains(voter))
-            .flatMap(promoted -> group.member(promoted).node().stream())
-            .allMatch(
-                promoted ->
-                    promoted
-                        .getEffectiveMembers()
-                        .getVotingMembers()
-                        .contains(promoted.getLocalEndpoint()));
   }
 
   private void demandProgress() {
