@@ -73,6 +73,28 @@ class ConfirmTest {
   }
 
   @Test
+  void aPowerCutJustAfterAReceiptCommitsNothingAndRevivesNoOldLeader() {
+    Site heir = cluster.sites.get(1);
+    Site witness = cluster.sites.get(2);
+    leader.machine().pause();
+    wires.isolate(leader);
+    world.runUntil(() -> heir.leads(GROUP));
+    witness.ledgers().stick();
+    Answer<Integer> unflushed = heir.seat(GROUP).propose();
+    world.runFor(ofMillis(5));
+    assertThat(cluster.await(heir.seat(GROUP).confirm()).isOk()).isTrue();
+
+    witness.machine().cutPower();
+    wires.isolate(heir);
+    cluster.start(witness);
+    Answer<Term> stale = seat.confirm();
+    leader.machine().resume();
+
+    assertThat(cluster.await(stale).failure().isRefusal()).isTrue();
+    assertThat(cluster.await(unflushed).isOk()).isFalse();
+  }
+
+  @Test
   void oneRoundServesAllWhoWait() {
     world.runFor(ofMillis(30));
     long before = wires.messages();

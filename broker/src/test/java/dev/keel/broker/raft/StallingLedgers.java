@@ -11,10 +11,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** Real ledgers, whose news of a flush can be kept back, as if the disk were slow or stuck. */
+/**
+ * Real ledgers on a disk that can be slow or stuck. What is written while it is stuck reaches
+ * storage only once it is freed, so a crash before then loses it.
+ */
 final class StallingLedgers implements Ledgers {
   private final Ledgers real;
   private final Loop loop;
+  private final Queue<Runnable> unwritten = new ArrayDeque<>();
   private final Queue<Runnable> flushed = new ArrayDeque<>();
   private Duration delay = Duration.ZERO;
   private boolean stuck;
@@ -44,10 +48,22 @@ final class StallingLedgers implements Ledgers {
           flushed.add(task);
           release();
         };
-    real.afterFlush(delay.isZero() ? report : () -> loop.schedule(delay, report));
+    write(() -> real.afterFlush(delay.isZero() ? report : () -> loop.schedule(delay, report)));
+  }
+
+  private void write(Runnable call) {
+    unwritten.add(call);
+    catchUp();
+  }
+
+  private void catchUp() {
+    while (!stuck && !unwritten.isEmpty()) {
+      unwritten.remove().run();
+    }
   }
 
   private void release() {
+    catchUp();
     while (!stuck && !flushed.isEmpty()) {
       flushed.remove().run();
     }
@@ -60,12 +76,12 @@ final class StallingLedgers implements Ledgers {
 
   @Override
   public void append(VnodeId ledger, Bytes record) {
-    real.append(ledger, record);
+    write(() -> real.append(ledger, record));
   }
 
   @Override
   public void replace(VnodeId ledger, List<Bytes> records) {
-    real.replace(ledger, records);
+    write(() -> real.replace(ledger, records));
   }
 
   @Override
