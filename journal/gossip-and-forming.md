@@ -18,6 +18,10 @@ The last is what was built. The price: if a founder dies mid-way, init waits unt
 The mark is kept in memory only, so such a restart gives up the protection. And two sets of brokers that have never heard of
 each other can each be initialized; only `expectedBrokers` guards against that.
 
+A review then formed two clusters in three more ways (see `bugs.md`). So a founder also needs most of the brokers that it has
+heard of, a broker with no cluster forgets nobody, and a founder first asks its seeds whether they have a cluster. The price:
+if half of the brokers are gone for good before init, the rest must be stopped together and started again, to forget them.
+
 The root group starts empty and takes the founding map as its first entry. Starting each replica from its own saved map would
 not do, since those maps may be of different epochs.
 

@@ -144,6 +144,9 @@ final class Beliefs {
             .map(Map.Entry::getKey)
             .toList();
     overdue.forEach(disk -> believe(requireNonNull(others.get(disk)).with(Health.DEAD)));
+  }
+
+  void forgetTheLongDead() {
     if (!deadSince.isEmpty() && round - deadSince.firstEntry().getValue() > ROUNDS_TO_FORGET) {
       others.remove(deadSince.pollFirstEntry().getKey());
       changed();

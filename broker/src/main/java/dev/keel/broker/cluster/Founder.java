@@ -1,5 +1,6 @@
 package dev.keel.broker.cluster;
 
+import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
@@ -30,14 +31,16 @@ import org.jspecify.annotations.Nullable;
  * brokers may each take themselves for the lowest. So before it founds, a broker:
  *
  * <ol>
+ *   <li>asks its seeds, since gossip may not yet have shown that one of them has a cluster;
  *   <li>marks its own rumor as founding;
  *   <li>canvasses every broker that is up, and every one so marked, up or not, and then any more
  *       that their answers name;
  *   <li>goes ahead only if all answered, none has a cluster, and it is still the lowest.
  * </ol>
  *
- * <p>Of two rivals that canvass the same broker, the later learns of the earlier and must hear from
- * it. Then either that one has founded already, or each knows of the other and the higher yields.
+ * <p>It needs most of the brokers that it has ever heard of, so two rivals that know the same
+ * brokers canvass one in common. There the later learns of the earlier, and must hear from it. Then
+ * either that one has founded already, or each knows of the other and the higher yields.
  */
 final class Founder {
   private static final int MAX_VNODES = 4_096;
@@ -47,13 +50,21 @@ final class Founder {
   private final SavedMap saved;
   private final Gossiper gossiper;
   private final Links links;
+  private final List<Address> seeds;
 
-  Founder(Loop loop, Beliefs beliefs, SavedMap saved, Gossiper gossiper, Links links) {
+  Founder(
+      Loop loop,
+      Beliefs beliefs,
+      SavedMap saved,
+      Gossiper gossiper,
+      Links links,
+      List<Address> seeds) {
     this.loop = loop;
     this.beliefs = beliefs;
     this.saved = saved;
     this.gossiper = gossiper;
     this.links = links;
+    this.seeds = seeds;
   }
 
   /** Takes an operator's request to the broker that decides. */
@@ -78,12 +89,25 @@ final class Founder {
           ErrorCode.BAD_REQUEST,
           "The limit on a record is from 1 to " + ClusterMap.HIGHEST_MAX_RECORD_BYTES + " bytes.");
     } else {
-      decide(init, new HashSet<>(Set.of(beliefs.self().disk())), done);
+      askSeeds(done, () -> decide(init, new HashSet<>(Set.of(beliefs.self().disk())), done));
     }
   }
 
   Result<Gossip> answerCanvass(Gossip gossip) {
     return saved.isSpokenFor() ? Result.failed(alreadyFounded()) : gossiper.answerExchange(gossip);
+  }
+
+  /** A seed that gives no answer is no obstacle: it may have died, or never have started. */
+  private void askSeeds(Callback<?> refused, Runnable noneHasACluster) {
+    Gather.each(
+        seeds,
+        gossiper::canvass,
+        answers ->
+            answers.stream()
+                .flatMap(Founder::failureIn)
+                .filter(failure -> failure.code() == ErrorCode.CONFLICT)
+                .findFirst()
+                .ifPresentOrElse(refused::fail, noneHasACluster));
   }
 
   private void decide(Init init, Set<DiskId> heard, Callback<ClusterMap> done) {
@@ -103,7 +127,7 @@ final class Founder {
   }
 
   private @Nullable Failure obstacleTo(Init init, List<Rumor> voters) {
-    int needed = Math.max(FoundingMap.REPLICAS, init.expectedBrokers());
+    int needed = Math.max(Math.max(FoundingMap.REPLICAS, majority()), init.expectedBrokers());
     if (saved.isSpokenFor()) {
       return alreadyFounded();
     }
@@ -157,6 +181,12 @@ final class Founder {
 
   private List<Rumor> voters() {
     return beliefs.all().stream().filter(rumor -> rumor.isUp() || rumor.founding()).toList();
+  }
+
+  /** By name, so that a broker that came back with an empty disk counts once. */
+  private int majority() {
+    return (int) beliefs.all().stream().map(rumor -> rumor.broker().id()).distinct().count() / 2
+        + 1;
   }
 
   private boolean isSelf(Rumor rumor) {

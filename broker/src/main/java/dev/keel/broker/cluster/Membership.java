@@ -82,7 +82,7 @@ public final class Membership {
     gossiper = new Gossiper(beliefs, saved, calls);
     prober = new Prober(loop, beliefs, gossiper, calls);
     outreach = new Outreach(loop, beliefs, saved, gossiper, addresses.seeds(), onWrongCluster);
-    founder = new Founder(loop, beliefs, saved, gossiper, links);
+    founder = new Founder(loop, beliefs, saved, gossiper, links, addresses.seeds());
     registrar = new Registrar(rootState, beliefs, saved, gossiper);
     registration = new Registration(beliefs, saved, links);
 
@@ -143,6 +143,10 @@ public final class Membership {
 
   private void runRound() {
     beliefs.endRound();
+    // Until there is a cluster, the dead are what stops a rival one: they may have founded it.
+    if (saved.cluster() != null) {
+      beliefs.forgetTheLongDead();
+    }
     prober.probeNext();
     outreach.runRound();
     registration.askIfNeeded();

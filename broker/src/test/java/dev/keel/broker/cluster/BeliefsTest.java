@@ -41,6 +41,7 @@ class BeliefsTest {
   void theLongDeadAreForgottenAndHearsayDoesNotBringThemBack() {
     beliefs.hear(OTHER.with(Health.SUSPECT));
     endRounds(20_000);
+    beliefs.forgetTheLongDead();
     beliefs.hear(OTHER.with(Health.DEAD));
 
     assertThat(beliefs.all()).containsExactly(beliefs.self());

@@ -138,6 +138,56 @@ class FoundingTest {
     assertThat(clustersOf(nodes)).hasSize(1);
   }
 
+  @Test
+  void aFounderThatIsCutOffIsRememberedForLongerThanTheDead() {
+    var world = new World(1);
+    List<Node> nodes = byDisk(Fleet.start(world, "a", 4));
+    Node founder = nodes.getFirst();
+    world.runFor(MOMENT);
+    founder.send(INIT);
+    world.runUntil(founder::isFormed);
+    founder.machine.cutPower();
+
+    world.runFor(Duration.ofMinutes(70));
+    nodes.getLast().ask(INIT);
+    founder.start(nodes.getLast());
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+  }
+
+  @Story
+  void theTwoSidesOfAPartitionDoNotEachFoundACluster(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = Fleet.start(world, "a", 7);
+    world.runFor(MOMENT);
+    world.partition(Fleet.machines(nodes.subList(0, 3)), Fleet.machines(nodes.subList(3, 7)));
+    world.runFor(WHILE);
+
+    nodes.getFirst().ask(INIT);
+    nodes.getLast().ask(INIT);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+    world.heal();
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+  }
+
+  @Story
+  void newcomersThatMeetEachOtherFirstDoNotFoundARivalToTheirSeed(long seed) {
+    var world = new World(seed);
+    Node member = Fleet.form(world, "a", 3).getFirst();
+    List<Node> newcomers =
+        IntStream.range(0, 3).mapToObj(i -> new Node(world, "b" + i, "b" + i)).toList();
+    for (Node newcomer : newcomers) {
+      world.setLatency(member.machine, newcomer.machine, MOMENT.dividedBy(6), MOMENT.dividedBy(5));
+      newcomer.start(member, newcomers.getFirst());
+    }
+    world.runFor(MOMENT.dividedBy(3));
+
+    assertThat(failureOf(newcomers.getLast().ask(INIT)).code()).isEqualTo(ErrorCode.CONFLICT);
+    world.runFor(WHILE);
+    assertThat(clustersOf(newcomers)).containsExactly(member.view().map().id());
+  }
+
   @Story
   void aPowerCutAtTheFounderLeavesOneClusterOrNone(long seed) {
     var world = new World(seed);
