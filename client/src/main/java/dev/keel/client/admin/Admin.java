@@ -1,5 +1,7 @@
 package dev.keel.client.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.session.Session;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
@@ -88,18 +90,24 @@ public final class Admin {
 
   /** Succeeds too if the topic exists with these very settings. */
   public CompletableFuture<TopicDescription> createTopic(String topic, TopicSettings settings) {
+    requireNonNull(topic);
+    requireNonNull(settings);
     return session.submit(
         done -> session.call(new CreateTopic(new TopicName(topic), settings), done));
   }
 
   public CompletableFuture<TopicDescription> describeTopic(String topic) {
+    requireNonNull(topic);
     return session.submit(done -> session.call(new DescribeTopic(new TopicName(topic)), done));
   }
 
   public CompletableFuture<TopicDescription> alterTopic(
       String topic, UnaryOperator<TopicSettings> change) {
     return onTopic(
-        topic, found -> new AlterTopic(found.name(), found.id(), change.apply(found.settings())));
+        topic,
+        found ->
+            new AlterTopic(
+                found.name(), found.id(), requireNonNull(change.apply(found.settings()))));
   }
 
   public CompletableFuture<Done> deleteTopic(String topic) {
@@ -133,6 +141,7 @@ public final class Admin {
   }
 
   public CompletableFuture<GroupStatus> describeGroup(String group) {
+    requireNonNull(group);
     return session.submit(
         done ->
             session.call(
@@ -142,6 +151,7 @@ public final class Admin {
 
   /** Deletes a group, which must have no members, and with it its committed cursor. */
   public CompletableFuture<Done> deleteGroup(String group) {
+    requireNonNull(group);
     return session.submit(
         done ->
             session.call(

@@ -1,5 +1,7 @@
 package dev.keel.client.group;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
@@ -22,6 +24,9 @@ public record Fetch(
     Duration maxWait,
     boolean skipExpired) {
   public Fetch {
+    requireNonNull(seat);
+    requireNonNull(token);
+    requireNonNull(maxWait);
     if (max < 1) {
       throw KeelException.refused(ErrorCode.BAD_REQUEST, "Ask for at least one record.");
     }

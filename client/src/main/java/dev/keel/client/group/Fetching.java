@@ -111,6 +111,7 @@ final class Fetching implements Inbox.Owner {
     inbox.poll(
         fetch.max(),
         fetch.maxWait(),
+        () -> false,
         done.after(
             records -> {
               Cursor cursor =

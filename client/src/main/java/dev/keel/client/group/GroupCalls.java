@@ -1,5 +1,7 @@
 package dev.keel.client.group;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.read.Streams;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
@@ -34,12 +36,15 @@ public final class GroupCalls {
   }
 
   public CompletableFuture<Assignment> join(String group, List<String> topics, Start start) {
+    requireNonNull(group);
+    requireNonNull(start);
     List<String> names = List.copyOf(topics);
     return session.submit(done -> session.call(joinRequest(session, group, names, start), done));
   }
 
   /** Keeps the member's place for another ten seconds, and gives its current token. */
   public CompletableFuture<Assignment> heartbeat(Seat seat) {
+    requireNonNull(seat);
     return session.submit(done -> session.call(new Sync(seat.group(), seat.member(), false), done));
   }
 
@@ -48,6 +53,7 @@ public final class GroupCalls {
    * once the member has gone.
    */
   public CompletableFuture<Delivery> fetch(Fetch fetch) {
+    requireNonNull(fetch);
     CompletableFuture<Done> unwanted = new CompletableFuture<>();
     CompletableFuture<Delivery> delivery =
         session.submit(
@@ -69,6 +75,8 @@ public final class GroupCalls {
   /** Commits a cursor, if there is one. With {@code release} it then gives up the revoked keys. */
   public CompletableFuture<Done> commit(
       Seat seat, Token token, @Nullable Cursor cursor, boolean release) {
+    requireNonNull(seat);
+    requireNonNull(token);
     Cursor given =
         cursor != null
             ? cursor
@@ -78,6 +86,7 @@ public final class GroupCalls {
   }
 
   public CompletableFuture<Done> leave(Seat seat) {
+    requireNonNull(seat);
     return session.submit(done -> session.call(new Leave(seat.group(), seat.member()), done));
   }
 

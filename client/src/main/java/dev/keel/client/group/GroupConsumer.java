@@ -1,10 +1,13 @@
 package dev.keel.client.group;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.read.Streams;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +39,8 @@ public final class GroupConsumer implements AutoCloseable {
       String group,
       List<String> topics,
       Start start) {
+    requireNonNull(group);
+    requireNonNull(start);
     List<String> names = List.copyOf(topics);
     return session.submit(
         done -> {
@@ -45,15 +50,24 @@ public final class GroupConsumer implements AutoCloseable {
                   streams,
                   heartbeats,
                   GroupCalls.joinRequest(session, group, names, start));
-          participant.join(done.after(joined -> done.ok(new GroupConsumer(session, participant))));
+          participant.join(
+              done.after(
+                  joined -> {
+                    done.ok(new GroupConsumer(session, participant));
+                    if (done.isAbandoned()) {
+                      participant.finish(Callback.ignore());
+                    }
+                  }));
         });
   }
 
   /**
    * Gives up to {@code max} records as soon as there are any, or none after {@code wait}. It also
-   * returns early when the member is asked to commit. One poll may be outstanding at a time.
+   * returns early when the member is asked to commit. One poll may be outstanding at a time; if its
+   * future is cancelled, its records go to the next.
    */
   public CompletableFuture<Delivery> poll(int max, Duration wait) {
+    requireNonNull(wait);
     return session.submit(done -> participant.poll(max, wait, done));
   }
 
@@ -63,6 +77,7 @@ public final class GroupConsumer implements AutoCloseable {
    * delivery.
    */
   public CompletableFuture<Done> commit(Cursor cursor) {
+    requireNonNull(cursor);
     return session.submit(done -> participant.commit(cursor, done));
   }
 

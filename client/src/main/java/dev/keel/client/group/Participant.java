@@ -3,7 +3,9 @@ package dev.keel.client.group;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.read.Inbox;
+import dev.keel.client.read.ReadRecord;
 import dev.keel.client.read.Streams;
+import dev.keel.client.session.Reply;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
@@ -11,11 +13,15 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.GroupRequest.ReportLag;
 import dev.keel.protocol.wire.Notice;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +35,12 @@ final class Participant implements Session.Part, Inbox.Owner {
   private final Session session;
   private final Heartbeats heartbeats;
   private final Inbox inbox;
+  private final List<Callback<Done>> awaitingLeave = new ArrayList<>();
   private Join join;
   private @Nullable Stay stay;
   private boolean restarted;
   private boolean reportedLag;
+  private boolean joiningOrLeaving;
   private boolean closed;
 
   Participant(Session session, Streams streams, Heartbeats heartbeats, Join join) {
@@ -43,49 +51,45 @@ final class Participant implements Session.Part, Inbox.Owner {
   }
 
   void join(Callback<Done> done) {
+    joiningOrLeaving = true;
     session.call(
         join,
-        done.after(
-            assignment -> {
-              stay =
-                  new Stay(session, heartbeats, inbox, join.group(), assignment, this::lostPlace);
-              session.add(this);
-              if (closed) {
-                finish(done);
-              } else {
-                stay.begin();
-                done.ok(Done.DONE);
-              }
-            }));
+        result -> {
+          joiningOrLeaving = false;
+          if (result instanceof Result.Ok<Assignment>(var assignment)) {
+            stay = new Stay(session, heartbeats, inbox, join.group(), assignment, this::lostPlace);
+            session.add(this);
+            stay.begin();
+          }
+          if (closed) {
+            finish(Callback.ignore());
+          }
+          done.complete(result.map(assignment -> Done.DONE));
+        });
   }
 
   Optional<Assignment> assignment() {
     return Optional.ofNullable(stay).map(Stay::assignment);
   }
 
-  void poll(int max, Duration wait, Callback<Delivery> done) {
+  void poll(int max, Duration wait, Reply<Delivery> done) {
     inbox.poll(
         max,
         wait,
+        done::isAbandoned,
         done.after(
             records -> {
-              Generation generation =
-                  stay == null ? Generation.NONE : stay.assignment().token().generation();
-              Cursor cursor =
-                  new Cursor(inbox.positions(), new Cursor.Issuer(join.group(), generation));
-              Delivery delivery =
-                  new Delivery(records, cursor, stay != null && stay.owesCommit(), restarted);
-              restarted = false;
+              done.ok(deliveryOf(records));
+              restarted &= done.isAbandoned();
               inbox.laggingIn(records).ifPresent(this::reportLag);
-              done.ok(delivery);
             }));
   }
 
   void commit(Cursor cursor, Callback<Done> done) {
     if (stay == null) {
-      done.fail(closed ? Session.CLOSED : Stay.LOST);
+      done.fail(closed ? Session.CLOSED : Commits.LOST);
     } else {
-      stay.commit(cursor, done);
+      stay.commits().commit(cursor, done);
     }
   }
 
@@ -111,23 +115,37 @@ final class Participant implements Session.Part, Inbox.Owner {
 
   @Override
   public void finish(Callback<Done> done) {
+    awaitingLeave.add(done);
     Stay last = stay;
     stop();
-    if (last == null) {
-      done.ok(Done.DONE);
-      return;
+    if (last != null) {
+      joiningOrLeaving = true;
+      last.leave(this::left);
+    } else if (!joiningOrLeaving) {
+      left(Result.ok(Done.DONE));
     }
-    last.leave(
-        result -> {
-          session.remove(this);
-          done.complete(result);
-        });
   }
 
   @Override
   public void abort() {
     stop();
     session.remove(this);
+  }
+
+  private Delivery deliveryOf(List<ReadRecord> records) {
+    if (stay == null) {
+      Cursor nowhere = new Cursor(Map.of(), new Cursor.Issuer(join.group(), Generation.NONE));
+      return new Delivery(records, nowhere, false, restarted);
+    }
+    return new Delivery(records, stay.commits().issue(), stay.commits().isOwed(), restarted);
+  }
+
+  private void left(Result<Done> result) {
+    joiningOrLeaving = false;
+    session.remove(this);
+    List<Callback<Done>> waiting = List.copyOf(awaitingLeave);
+    awaitingLeave.clear();
+    waiting.forEach(done -> done.complete(result));
   }
 
   private void reportLag(TopicName topic) {

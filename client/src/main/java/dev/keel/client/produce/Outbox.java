@@ -85,7 +85,7 @@ final class Outbox {
   void stop(Failure why) {
     lanes.values().forEach(lane -> unrouted.addAll(lane.stop()));
     lanes.clear();
-    failUnrouted(why);
+    failUnrouted(lastSequence, why);
   }
 
   private @Nullable Lane laneOf(Outgoing record) {
@@ -127,7 +127,9 @@ final class Outbox {
     Duration limit =
         Duration.ofNanos(
             Math.min(unrouted.element().deadlineNanos - now, Session.REQUEST_LIMIT.toNanos()));
-    Callback<Locate.Legs> located = Callback.of(this::located, this::notLocated);
+    long askedAfter = lastSequence;
+    Callback<Locate.Legs> located =
+        Callback.of(this::located, failure -> notLocated(askedAfter, failure));
     session.view(
         located.after(
             view -> {
@@ -175,17 +177,24 @@ final class Outbox {
     }
   }
 
-  private void notLocated(Failure failure) {
+  /**
+   * "No such topic" says nothing of records sent since the question: it may have been made since.
+   */
+  private void notLocated(long askedAfter, Failure failure) {
     locating = false;
     if (failure.isTransient()) {
       tryAgain(failure);
-    } else {
-      failUnrouted(failure);
+      return;
     }
+    failUnrouted(askedAfter, failure);
+    if (unrouted.isEmpty() && lanes.isEmpty()) {
+      owner.forget(topic, this);
+    }
+    locateSoon();
   }
 
-  private void failUnrouted(Failure why) {
-    while (!unrouted.isEmpty()) {
+  private void failUnrouted(long upToSequence, Failure why) {
+    while (!unrouted.isEmpty() && unrouted.element().sequence <= upToSequence) {
       owner.fail(unrouted.remove(), why);
     }
   }

@@ -63,13 +63,13 @@ final class Outboxes implements Session.Part {
       session.add(this);
     }
     if (refusal != null || !fits) {
-      fail(record, refusal != null ? refusal : FULL);
+      turnAway(record, refusal != null ? refusal : FULL);
       return;
     }
     try {
       byTopic.computeIfAbsent(topic, this::open).add(record);
     } catch (KeelException badName) {
-      fail(record, badName.failure());
+      turnAway(record, badName.failure());
     }
   }
 
@@ -84,6 +84,11 @@ final class Outboxes implements Session.Part {
     if (options.name() != null) {
       stop(failure);
     }
+  }
+
+  /** Drops an outbox that is empty and leads nowhere, so that mistaken names do not pile up. */
+  void forget(TopicName topic, Outbox outbox) {
+    byTopic.remove(topic.value(), outbox);
   }
 
   void flush(Callback<Done> done) {
@@ -108,6 +113,14 @@ final class Outboxes implements Session.Part {
   @Override
   public void abort() {
     stop(Session.CLOSED);
+  }
+
+  /** A record that got no number leaves no gap among the earlier ones, so they carry on. */
+  private void turnAway(Outgoing record, Failure why) {
+    if (options.name() != null) {
+      refusal = why;
+    }
+    settle(record, Result.failed(why.withOutcome(Outcome.REFUSED)));
   }
 
   private void stop(Failure why) {

@@ -1,5 +1,7 @@
 package dev.keel.client.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.session.Session;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
@@ -30,6 +32,7 @@ public final class Producer implements AutoCloseable {
 
   /** Completes once a majority of replicas has flushed the record. It never blocks. */
   public CompletableFuture<Done> send(String topic, NewRecord record) {
+    requireNonNull(topic);
     Outgoing outgoing = new Outgoing(record);
     boolean fits = bufferedBytes.getAndAdd(outgoing.weight()) < bufferBytes;
     session.execute(outgoing.future, () -> outboxes.add(topic, outgoing, fits));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,10 +91,11 @@ final class Feed {
   void ended(Inflow inflow, @Nullable Failure failure) {
     inflows.remove(inflow.leg().segment());
     unlocated = unlocated.max(inflow.reached());
-    if (inflow.leg().isActive()) {
+    if (inflow.leg().isActive() && (failure == null || failure.isTransient())) {
       suspects.add(inflow.leg().segment());
     }
-    if (failure == null) {
+    // A stream learns of a new token only at its next record, often long after its member has.
+    if (failure == null || !Objects.equals(inflow.pass(), inbox.pass())) {
       locateSoon();
     } else {
       lastFailedSource = inflow.source();

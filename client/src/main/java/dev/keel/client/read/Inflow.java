@@ -21,6 +21,7 @@ final class Inflow {
   private final DiskId source;
   private final Steps from;
   private final int windowBytes;
+  private Notice.Subscribe.@Nullable Pass pass;
   private long number;
   private long next;
   private int consumedBytes;
@@ -45,6 +46,7 @@ final class Inflow {
   }
 
   void open(Notice.Subscribe.@Nullable Pass pass) {
+    this.pass = pass;
     open = true;
     number = streams.add(this);
     if (session.links().isDown(source)) {
@@ -65,6 +67,10 @@ final class Inflow {
 
   DiskId source() {
     return source;
+  }
+
+  Notice.Subscribe.@Nullable Pass pass() {
+    return pass;
   }
 
   boolean isCaughtUp() {

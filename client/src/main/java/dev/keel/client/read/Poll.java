@@ -9,6 +9,7 @@ import dev.keel.runtime.Timer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call of {@code poll} that has not been answered. */
@@ -19,16 +20,18 @@ final class Poll {
   private static final Duration LONGEST_WAIT = Duration.ofDays(1);
 
   private final int max;
+  private final BooleanSupplier abandoned;
   private final Callback<List<ReadRecord>> done;
   private @Nullable Timer timer;
   private boolean waited;
   private boolean overdue;
 
-  Poll(int max, Callback<List<ReadRecord>> done) {
+  Poll(int max, BooleanSupplier abandoned, Callback<List<ReadRecord>> done) {
     if (max < 1) {
       throw KeelException.refused(ErrorCode.BAD_REQUEST, "Ask for at least one record.");
     }
     this.max = max;
+    this.abandoned = abandoned;
     this.done = done;
   }
 
@@ -56,6 +59,10 @@ final class Poll {
 
   boolean hasWaited() {
     return waited;
+  }
+
+  boolean isAbandoned() {
+    return abandoned.getAsBoolean();
   }
 
   boolean isOverdue() {

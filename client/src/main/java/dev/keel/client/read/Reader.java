@@ -1,9 +1,12 @@
 package dev.keel.client.read;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.topic.Origin;
 import dev.keel.protocol.topic.TopicName;
@@ -15,34 +18,64 @@ import java.util.concurrent.CompletableFuture;
 public final class Reader implements AutoCloseable {
   private final Session session;
   private final Inbox inbox;
+  private final Session.Part part =
+      new Session.Part() {
+        @Override
+        public void finish(Callback<Done> done) {
+          abort();
+          done.ok(Done.DONE);
+        }
+
+        @Override
+        public void abort() {
+          inbox.close();
+          session.remove(this);
+        }
+      };
 
   private Reader(Session session, Streams streams, Origin origin) {
     this.session = session;
     this.inbox = new Inbox(session, streams, Inbox.Owner.NONE);
     inbox.read(origin.layout().topic(), origin.layout().id(), origin.positions(), KeySet.ALL);
+    session.add(part);
   }
 
   /** Applications call {@code KeelClient.read}. */
   public static CompletableFuture<Reader> open(
       Session session, Streams streams, String topic, Start start) {
+    requireNonNull(topic);
+    requireNonNull(start);
     return session.submit(
         done ->
             session.call(
                 new Resolve(new TopicName(topic), start),
-                done.after(origin -> done.ok(new Reader(session, streams, origin)))));
+                done.after(
+                    origin -> {
+                      Reader reader = new Reader(session, streams, origin);
+                      done.ok(reader);
+                      if (done.isAbandoned()) {
+                        reader.close();
+                      }
+                    })));
   }
 
   /**
    * Gives up to {@code max} records as soon as there are any, or none after {@code wait}. One poll
-   * may be outstanding at a time. Failures of brokers are ridden out; a poll fails only for a
-   * lasting reason, such as {@code CURSOR_EXPIRED}.
+   * may be outstanding at a time; if its future is cancelled, its records go to the next.
+   *
+   * <p>Failures of brokers are ridden out, and a poll fails only for a lasting reason, such as
+   * {@code CURSOR_EXPIRED}. The exception is a reader that has yet to reach the topic's end once:
+   * if it has nothing to give well after {@code wait}, that is {@code UNAVAILABLE}, and it may poll
+   * again.
    */
   public CompletableFuture<Page> poll(int max, Duration wait) {
+    requireNonNull(wait);
     return session.submit(
         done ->
             inbox.poll(
                 max,
                 wait,
+                done::isAbandoned,
                 done.after(
                     records -> done.ok(new Page(records, new Cursor(inbox.positions(), null))))));
   }
@@ -56,6 +89,6 @@ public final class Reader implements AutoCloseable {
 
   @Override
   public void close() {
-    session.execute(new CompletableFuture<>(), inbox::close);
+    session.execute(new CompletableFuture<>(), part::abort);
   }
 }

@@ -45,6 +45,7 @@ public final class Session {
 
   private final Loop loop;
   private final List<Address> seeds;
+  private final Errands errands;
   private final Discovery discovery;
   private final Links links;
   private final Retries retries;
@@ -56,6 +57,7 @@ public final class Session {
   public Session(Loop loop, Network network, List<Address> seeds) {
     this.loop = loop;
     this.seeds = List.copyOf(seeds);
+    this.errands = new Errands(loop);
     this.discovery = new Discovery(this, this.seeds);
     this.links = new Links(loop, network, Plane.DATA, null, discovery::addressOf);
     this.retries = new Retries(loop);
@@ -64,16 +66,9 @@ public final class Session {
   }
 
   /** Runs an operation on the loop. A {@link KeelException} that it throws fails the future. */
-  public <T> CompletableFuture<T> submit(Consumer<Callback<T>> operation) {
+  public <T> CompletableFuture<T> submit(Consumer<Reply<T>> operation) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    Callback<T> done =
-        new Callback<>() {
-          @Override
-          public void complete(Result<T> result) {
-            outstanding.remove(this);
-            Session.complete(future, result);
-          }
-        };
+    Reply<T> done = new Reply<>(future, outstanding::remove);
     execute(
         future,
         () -> {
@@ -91,22 +86,16 @@ public final class Session {
    * Runs a task on the loop; or, if the client is closed, fails the future that it would complete.
    */
   public void execute(CompletableFuture<?> future, Runnable task) {
-    if (isOpenFor(future)) {
-      loop.execute(
-          () -> {
-            if (isOpenFor(future)) {
-              task.run();
-            }
-          });
-    }
+    errands.add(future, task);
   }
 
-  public static <T> void complete(CompletableFuture<T> future, Result<T> result) {
-    switch (result) {
+  /** Completes a future, and says whether that was in time: the application may do so first. */
+  public static <T> boolean complete(CompletableFuture<T> future, Result<T> result) {
+    return switch (result) {
       case Result.Ok<T>(var value) -> future.complete(value);
       case Result.Failed<T>(var failure) ->
           future.completeExceptionally(new KeelException(failure));
-    }
+    };
   }
 
   /** Takes a request to its vnode's leader. */
@@ -154,16 +143,9 @@ public final class Session {
   public void abort() {
     List.copyOf(parts).forEach(Part::abort);
     links.close();
+    errands.close();
     List.copyOf(outstanding).forEach(done -> done.fail(CLOSED.withOutcome(Outcome.UNKNOWN)));
     closed.complete(Done.DONE);
-  }
-
-  private boolean isOpenFor(CompletableFuture<?> future) {
-    if (closed.isDone()) {
-      future.completeExceptionally(new KeelException(CLOSED));
-      return false;
-    }
-    return true;
   }
 
   public Loop loop() {

@@ -1,0 +1,149 @@
+package dev.keel.client.group;
+
+import dev.keel.client.read.Inbox;
+import dev.keel.client.session.Session;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * One member's commits and releases. It gives up keys only by its own release, and only once their
+ * records are committed. So it has held throughout whatever it has not committed, and may answer a
+ * stale token by getting the current one and trying again.
+ */
+final class Commits {
+  static final Failure LOST =
+      Failure.refused(
+          ErrorCode.UNKNOWN_MEMBER,
+          "The member has lost its place, so what it had not committed will be delivered again.");
+  private static final Failure FOREIGN =
+      Failure.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor was given to another member: commit it through the consumer that gave it.");
+  private static final Duration LIMIT = Duration.ofSeconds(30);
+
+  private final Session session;
+  private final Inbox inbox;
+  private final Seat seat;
+  private final Syncing syncing;
+  private final Supplier<Assignment> assignment;
+  private final Map<TopicId, Steps> issued = new HashMap<>();
+  private final Map<TopicId, Steps> committed = new HashMap<>();
+  private boolean releasing;
+
+  Commits(
+      Session session, Inbox inbox, Seat seat, Syncing syncing, Supplier<Assignment> assignment) {
+    this.session = session;
+    this.inbox = inbox;
+    this.seat = seat;
+    this.syncing = syncing;
+    this.assignment = assignment;
+  }
+
+  /** A cursor that covers all that the member has been given. */
+  Cursor issue() {
+    Cursor cursor = cursorAt(inbox.positions());
+    raise(issued, cursor);
+    return cursor;
+  }
+
+  /** Whether keys that are being revoked have records that were given out and not committed. */
+  boolean isOwed() {
+    for (Assignment.Share share : assignment.get().shares()) {
+      KeySet revoking = share.holding().revoking();
+      Steps safe = committed.getOrDefault(share.topic(), Steps.NONE);
+      if (!revoking.isEmpty()
+          && revoking.select(inbox.handedOut(share.topic())).exceeds(safe.max(share.committed()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void commit(Cursor cursor, Callback<Done> done) {
+    Callback<Generation> checked =
+        done.after(
+            generation -> {
+              if (seat.member().joined().isAfter(generation)) {
+                done.fail(LOST);
+              } else if (isForeign(cursor)) {
+                done.fail(FOREIGN);
+              } else {
+                attempt(cursor, session.loop().nanoTime() + LIMIT.toNanos(), Outcome.REFUSED, done);
+              }
+            });
+    checked.complete(cursor.generationIn(seat.group(), token().generation()));
+  }
+
+  /** Gives up the keys that are being revoked, unless a commit is owed first. */
+  void releaseIfDue() {
+    if (!syncing.isStopped() && !releasing && assignment.get().isRevoking() && !isOwed()) {
+      releasing = true;
+      session.call(
+          new Commit(seat.group(), seat.member(), token(), cursorAt(Map.of()), true),
+          result ->
+              syncing.then(
+                  () -> {
+                    releasing = false;
+                    releaseIfDue();
+                  }));
+    }
+  }
+
+  /** The coordinator would pass over another member's keys, and answer that all is well. */
+  private boolean isForeign(Cursor cursor) {
+    return cursor.positions().entrySet().stream()
+        .anyMatch(
+            topic -> topic.getValue().exceeds(issued.getOrDefault(topic.getKey(), Steps.NONE)));
+  }
+
+  private void attempt(Cursor cursor, long deadlineNanos, Outcome soFar, Callback<Done> done) {
+    if (syncing.isStopped()) {
+      done.fail(LOST.withOutcome(soFar));
+      return;
+    }
+    session.call(
+        new Commit(seat.group(), seat.member(), token(), cursor, false),
+        Callback.of(
+            ok -> {
+              raise(committed, cursor);
+              done.ok(ok);
+              releaseIfDue();
+            },
+            failure -> {
+              Outcome outcome = failure.isRefusal() ? soFar : Outcome.UNKNOWN;
+              if (session.loop().nanoTime() - deadlineNanos < 0) {
+                syncing.then(() -> attempt(cursor, deadlineNanos, outcome, done));
+              } else {
+                done.fail(failure.withOutcome(outcome));
+              }
+            }));
+  }
+
+  private Token token() {
+    return assignment.get().token();
+  }
+
+  private Cursor cursorAt(Map<TopicId, Steps> positions) {
+    return new Cursor(positions, new Cursor.Issuer(seat.group(), token().generation()));
+  }
+
+  private static void raise(Map<TopicId, Steps> furthest, Cursor cursor) {
+    cursor.positions().forEach((topic, positions) -> furthest.merge(topic, positions, Steps::max));
+  }
+}
