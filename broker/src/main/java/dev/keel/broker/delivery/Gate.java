@@ -28,9 +28,14 @@ final class Gate {
   /** Long enough for an election. After it, the member had better try another broker. */
   private static final Duration LIMIT = Duration.ofMillis(1500);
 
-  private static final int MAX_CLAIMS = 1000;
+  /** A question is sent once its claims' keys have this many steps, so that it fits in a frame. */
+  private static final int FULL_STEPS = 3000;
 
-  private record Question(List<Claim> claims, List<Callback<Done>> askers) {}
+  private static final class Question {
+    final List<Claim> claims = new ArrayList<>();
+    final List<Callback<Done>> askers = new ArrayList<>();
+    int steps;
+  }
 
   private final Router router;
   private final Deferred asking;
@@ -43,12 +48,11 @@ final class Gate {
 
   void confirm(Claim claim, Callback<Done> done) {
     VnodeId vnode = router.ring().ownerOf(claim.seat().group().value());
-    Question question =
-        unasked.computeIfAbsent(
-            vnode, unused -> new Question(new ArrayList<>(), new ArrayList<>()));
-    question.claims().add(claim);
-    question.askers().add(done);
-    if (question.claims().size() == MAX_CLAIMS) {
+    Question question = unasked.computeIfAbsent(vnode, unused -> new Question());
+    question.claims.add(claim);
+    question.askers.add(done);
+    question.steps += claim.keys().marks().size();
+    if (question.steps >= FULL_STEPS) {
       ask(vnode);
     } else {
       asking.request();
@@ -58,10 +62,10 @@ final class Gate {
   private void ask(VnodeId vnode) {
     Question question = requireNonNull(unasked.remove(vnode));
     router.call(
-        new Confirm(vnode, question.claims()),
+        new Confirm(vnode, question.claims),
         LIMIT,
         result -> {
-          for (int i = 0; i < question.askers().size(); i++) {
+          for (int i = 0; i < question.askers.size(); i++) {
             Failure refusal =
                 switch (result) {
                   case Result.Ok<Confirm.Verdicts>(var verdicts) -> verdicts.refusals().get(i);
@@ -69,7 +73,7 @@ final class Gate {
                       failure.withOutcome(Outcome.REFUSED);
                 };
             question
-                .askers()
+                .askers
                 .get(i)
                 .complete(refusal == null ? Result.ok(Done.DONE) : Result.failed(refusal));
           }

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * One connection's streams. What they hold is bounded together, so a slow client slows only itself.
  */
 final class Subscriber {
+  private static final int MAX_STREAMS = 200_000;
+
+  /** For the positions of all the streams together. */
+  private static final int MAX_STEPS = 1 << 20;
+
   private static final long MAX_HELD_BYTES = 16 << 20;
   private static final Duration RETRY_WHEN_FULL = Duration.ofMillis(2);
 
@@ -22,33 +27,37 @@ final class Subscriber {
   private final Caller caller;
   private final Map<Long, Subscription> streams = new LinkedHashMap<>();
   private final SequencedSet<Subscription> stalled = new LinkedHashSet<>();
+  private int steps;
   private long heldBytes;
+  private boolean retrying;
 
   Subscriber(Loop loop, Caller caller) {
     this.loop = loop;
     this.caller = caller;
   }
 
-  int size() {
-    return streams.size();
+  boolean isFull() {
+    return streams.size() >= MAX_STREAMS || steps >= MAX_STEPS;
   }
 
   @Nullable Subscription get(long stream) {
     return streams.get(stream);
   }
 
-  void add(long stream, Subscription subscription) {
-    streams.put(stream, subscription);
+  void add(Subscription subscription) {
+    streams.put(subscription.stream(), subscription);
+    steps += subscription.steps();
     subscription.start();
   }
 
-  void remove(long stream) {
-    streams.remove(stream);
+  void remove(Subscription subscription) {
+    streams.remove(subscription.stream());
+    steps -= subscription.steps();
+    stalled.remove(subscription);
   }
 
   void close() {
     List.copyOf(streams.values()).forEach(Subscription::cancel);
-    stalled.clear();
   }
 
   void tell(Notice notice) {
@@ -65,10 +74,8 @@ final class Subscriber {
     if (hasRoom()) {
       return true;
     }
-    if (stalled.isEmpty()) {
-      loop.schedule(RETRY_WHEN_FULL, this::resumeStalled);
-    }
     stalled.add(subscription);
+    retryLater();
     return false;
   }
 
@@ -81,12 +88,18 @@ final class Subscriber {
     return heldBytes + caller.backlogBytes() < MAX_HELD_BYTES;
   }
 
+  private void retryLater() {
+    if (!retrying && !stalled.isEmpty()) {
+      retrying = true;
+      loop.schedule(RETRY_WHEN_FULL, this::resumeStalled);
+    }
+  }
+
   private void resumeStalled() {
+    retrying = false;
     while (!stalled.isEmpty() && hasRoom()) {
       stalled.removeFirst().advanced();
     }
-    if (!stalled.isEmpty()) {
-      loop.schedule(RETRY_WHEN_FULL, this::resumeStalled);
-    }
+    retryLater();
   }
 }

@@ -55,6 +55,14 @@ final class Subscription implements Tail.Listener {
     this.credit = request.windowBytes();
   }
 
+  long stream() {
+    return request.stream();
+  }
+
+  int steps() {
+    return request.from().size();
+  }
+
   void start() {
     if (tail != null) {
       tail.listen(this);
@@ -69,7 +77,7 @@ final class Subscription implements Tail.Listener {
 
   void cancel() {
     ended = true;
-    subscriber.remove(request.stream());
+    subscriber.remove(this);
     if (tail != null) {
       tail.forget(this);
     }

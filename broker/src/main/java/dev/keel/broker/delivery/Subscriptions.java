@@ -3,8 +3,11 @@ package dev.keel.broker.delivery;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.Tail;
 import dev.keel.broker.segment.Writers;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.rpc.Caller;
@@ -14,7 +17,6 @@ import java.util.Optional;
 
 /** All the streams that this broker serves. */
 public final class Subscriptions {
-  private static final int MAX_STREAMS_A_CONNECTION = 200_000;
 
   private final DataContext context;
   private final Writers writers;
@@ -38,13 +40,14 @@ public final class Subscriptions {
           request,
           ErrorCode.BAD_REQUEST,
           "A stream needs some keys, and a number of its own.");
-    } else if (subscriber.size() >= MAX_STREAMS_A_CONNECTION) {
+    } else if (Cursor.bounded(request.from()) instanceof Result.Failed<Steps>(var failure)) {
+      caller.tell(new Notice.End(request.stream(), failure));
+    } else if (subscriber.isFull()) {
       refuse(caller, request, ErrorCode.OVERLOADED, "This connection has too many streams.");
     } else if (active && tail == null) {
       refuse(caller, request, ErrorCode.MOVED, "This broker is not writing that segment.");
     } else {
-      subscriber.add(
-          request.stream(), new Subscription(context.store(), gate, subscriber, request, tail));
+      subscriber.add(new Subscription(context.store(), gate, subscriber, request, tail));
     }
   }
 

@@ -4,16 +4,20 @@ import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.group.state.Reading;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.Layout;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
@@ -83,21 +87,31 @@ final class Layouts {
           new Survey(topic, group.subscribersOf(topic) + 1, false),
           LIMIT,
           done.after(layout -> done.ok(new GroupCommand.Admit.Subscription(layout, null))));
-      return;
+    } else if (join.start() instanceof Start.From(Cursor cursor)) {
+      // It is read here, or every topic would be sent the positions of all the others.
+      router.call(
+          new Survey(topic, 1, false),
+          LIMIT,
+          done.after(
+              layout ->
+                  done.complete(
+                      cursor
+                          .in(topic, layout.id())
+                          .then(positions -> startAt(layout, positions)))));
+    } else {
+      router.call(
+          new Resolve(topic, join.start()),
+          LIMIT,
+          done.after(origin -> done.complete(startAt(origin.layout(), origin.positions()))));
     }
-    router.call(
-        new Resolve(topic, join.start()),
-        LIMIT,
-        done.after(
-            origin -> {
-              if (new KeySet(origin.positions()).equals(KeySet.ALL)) {
-                done.ok(new GroupCommand.Admit.Subscription(origin.layout(), origin.positions()));
-              } else {
-                done.refuse(
-                    ErrorCode.INVALID_CURSOR,
-                    "That cursor covers only one member's keys: start from the group's committed cursor.");
-              }
-            }));
+  }
+
+  private static Result<GroupCommand.Admit.Subscription> startAt(Layout layout, Steps positions) {
+    return new KeySet(positions).equals(KeySet.ALL)
+        ? Result.ok(new GroupCommand.Admit.Subscription(layout, positions))
+        : Result.refused(
+            ErrorCode.INVALID_CURSOR,
+            "That cursor covers only one member's keys: start from the group's committed cursor.");
   }
 
   private void survey(Group group, TopicName topic, boolean lagging, Callback<Done> done) {

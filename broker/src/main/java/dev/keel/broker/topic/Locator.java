@@ -4,6 +4,7 @@ import dev.keel.broker.topic.state.Range;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -33,7 +34,8 @@ final class Locator {
 
   void locate(Locate request, Callback<Locate.Legs> done) {
     request.suspects().forEach(opener::doubt);
-    attempt(request, ROUNDS, done);
+    done.<Steps>after(from -> attempt(request, ROUNDS, done))
+        .complete(Cursor.bounded(request.from()));
   }
 
   /** The same leg, with the replicas most likely to serve it first, and equals in random order. */

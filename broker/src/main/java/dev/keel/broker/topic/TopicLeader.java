@@ -6,7 +6,9 @@ import dev.keel.broker.topic.state.Range;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -126,7 +128,9 @@ public final class TopicLeader {
               lag.topic(),
               lag.id(),
               done,
-              topic -> surveyor.lag(topic, lag.from(), lag.replyTo(done)));
+              topic ->
+                  done.<Steps>after(from -> surveyor.lag(topic, from, lag.replyTo(done)))
+                      .complete(Cursor.bounded(lag.from())));
       case Survey survey ->
           with(
               survey.topic(),

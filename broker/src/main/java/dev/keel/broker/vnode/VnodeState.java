@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,11 +27,9 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
     record OfGroups(SavedGroups item) implements Item {}
   }
 
-  /** Items are encoded one by one, so that a piece can be ended when it is large enough. */
-  record Piece(List<Bytes> items) {}
+  record Snapshot(List<Item> items) {}
 
-  private static final Codec<Item> ITEMS = Codec.of(Item.class);
-  private static final Codec<Piece> PIECES = Codec.of(Piece.class);
+  private static final Codec<Snapshot> CODEC = Codec.of(Snapshot.class);
 
   private Topics topics = new Topics();
   private Groups groups = new Groups();
@@ -51,35 +50,30 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
     };
   }
 
+  /** Pieces are cut wherever they are full, so that no one topic or group can outgrow a piece. */
   @Override
   public List<Bytes> snapshot() {
-    List<Bytes> items = new ArrayList<>();
-    topics.save(item -> items.add(ITEMS.encode(new Item.OfTopics(item))));
-    groups.save(item -> items.add(ITEMS.encode(new Item.OfGroups(item))));
+    List<Item> items = new ArrayList<>();
+    topics.save(item -> items.add(new Item.OfTopics(item)));
+    groups.save(item -> items.add(new Item.OfGroups(item)));
+    Bytes whole = CODEC.encode(new Snapshot(items));
     List<Bytes> pieces = new ArrayList<>();
-    int first = 0;
-    int bytes = 0;
-    for (int next = 1; next <= items.size(); next++) {
-      bytes += items.get(next - 1).length();
-      if (bytes >= PIECE_BYTES || next == items.size()) {
-        pieces.add(PIECES.encode(new Piece(items.subList(first, next))));
-        first = next;
-        bytes = 0;
-      }
+    for (int from = 0; from < whole.length(); from += PIECE_BYTES) {
+      pieces.add(whole.slice(from, Math.min(PIECE_BYTES, whole.length() - from)));
     }
     return pieces;
   }
 
   @Override
   public void restore(List<Bytes> snapshot) {
+    ByteBuffer whole = ByteBuffer.allocate(snapshot.stream().mapToInt(Bytes::length).sum());
+    snapshot.forEach(piece -> whole.put(piece.buffer()));
     topics = new Topics();
     groups = new Groups();
-    for (Bytes piece : snapshot) {
-      for (Bytes encoded : PIECES.decode(piece).items()) {
-        switch (ITEMS.decode(encoded)) {
-          case Item.OfTopics(var item) -> topics.restore(item);
-          case Item.OfGroups(var item) -> groups.restore(item);
-        }
+    for (Item saved : CODEC.decode(Bytes.wrap(whole.array())).items()) {
+      switch (saved) {
+        case Item.OfTopics(var item) -> topics.restore(item);
+        case Item.OfGroups(var item) -> groups.restore(item);
       }
     }
   }

@@ -85,12 +85,26 @@ final class Probe implements Links.Listener {
     }
   }
 
+  /** Opens a stream of an active segment from any positions, with any pass. */
+  CompletableFuture<Notice.Deliver> follow(
+      Segment segment, Steps from, Notice.Subscribe.@Nullable Pass pass) {
+    return subscribe(segment.placement().writer(), segment, from, Leg.OPEN, pass);
+  }
+
   private CompletableFuture<Notice.Deliver> subscribe(
       DiskId source, Segment segment, long until, Notice.Subscribe.@Nullable Pass pass) {
+    return subscribe(source, segment, Steps.over(segment.keys(), segment.start()), until, pass);
+  }
+
+  private CompletableFuture<Notice.Deliver> subscribe(
+      DiskId source,
+      Segment segment,
+      Steps from,
+      long until,
+      Notice.Subscribe.@Nullable Pass pass) {
     CompletableFuture<Notice.Deliver> first = new CompletableFuture<>();
     long stream = streams.size();
     streams.put(stream, first);
-    Steps from = Steps.over(segment.keys(), segment.start());
     var request = new Notice.Subscribe(stream, segment.id(), from, until, pass, 1 << 20);
     client.loop().execute(() -> links.tell(source, request));
     return first;

@@ -12,6 +12,7 @@ import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Map;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param issuer set if a group's member was given this cursor
  */
 public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issuer) {
+  /** In one topic. Reading leaves about a step for each range, so only a forgery has more. */
+  public static final int MAX_STEPS = 16 * TopicSettings.MAX_RANGES;
+
   private static final byte VERSION = 1;
   private static final Codec<Cursor> CODEC = Codec.of(Cursor.class);
 
@@ -53,10 +57,19 @@ public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issu
         ErrorCode.INVALID_CURSOR, "The cursor is damaged: pass one exactly as Keel gave it.");
   }
 
+  /** Positions that came from a client, or a refusal if they are too many to work with. */
+  public static Result<Steps> bounded(Steps positions) {
+    return positions.size() <= MAX_STEPS
+        ? Result.ok(positions)
+        : Result.refused(
+            ErrorCode.INVALID_CURSOR,
+            "The cursor divides the keys too finely: pass one exactly as Keel gave it.");
+  }
+
   /** The cursor's positions in a topic, or a refusal if it has none. */
   public Result<Steps> in(TopicName topic, TopicId id) {
     Steps found = positions.get(id);
-    return found != null ? Result.ok(found) : Result.failed(foreignTo(topic));
+    return found != null ? bounded(found) : Result.failed(foreignTo(topic));
   }
 
   /** The generation in which a member of {@code group} was given this cursor, or a refusal. */

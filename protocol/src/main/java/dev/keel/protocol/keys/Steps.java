@@ -62,6 +62,11 @@ public record Steps(long[] starts, long[] values) {
     return present;
   }
 
+  /** How many steps there are, absent ones included. Its cost in memory and time follows this. */
+  public int size() {
+    return starts.length;
+  }
+
   public boolean isEmpty() {
     return values.length == 1 && values[0] == ABSENT;
   }

@@ -1,6 +1,7 @@
 package dev.keel.broker.group.state;
 
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
@@ -106,38 +107,16 @@ public record Group(
     return Result.ok(next.with(joined).reassignedSince(this));
   }
 
-  /** A commit is a pointwise maximum, so it cannot move anything back. */
   public Result<Group> advance(GroupCommand.Advance commit, Term term) {
     return member(commit.member(), commit.token(), term)
         .then(
             member ->
-                commit
-                    .cursor()
-                    .generationIn(name, generation)
-                    .then(
-                        issued -> {
-                          Group next = this;
-                          for (var positions : commit.cursor().positions().entrySet()) {
-                            Reading reading = reading(positions.getKey());
-                            Holding holding =
-                                reading == null ? null : member.holding(reading.topic());
-                            if (reading == null || holding == null) {
-                              return Result.refused(
-                                  ErrorCode.INVALID_CURSOR,
-                                  "The cursor is for a topic that the member does not read, or that has been deleted.");
-                            }
-                            Steps spokenFor =
-                                holding.heldSince(issued).select(positions.getValue());
-                            next =
-                                next.with(
-                                    new Reading(
-                                        reading.layout(), reading.committed().max(spokenFor)));
-                          }
-                          return Result.ok(
-                              commit.release() && member.isRevoking()
-                                  ? next.release(member.id()).reassignedSince(this)
-                                  : next);
-                        }));
+                commit(member, commit.cursor())
+                    .map(
+                        next ->
+                            commit.release() && member.isRevoking()
+                                ? next.release(member.id()).reassignedSince(this)
+                                : next));
   }
 
   Result<Group> remove(MemberId id) {
@@ -172,6 +151,35 @@ public record Group(
     return with(new Reading(layout, Steps.ZERO))
         .giveUp(
             (member, holding) -> holding.topic().equals(layout.topic()) ? KeySet.ALL : KeySet.NONE);
+  }
+
+  private Result<Group> commit(Member member, Cursor cursor) {
+    return cursor
+        .generationIn(name, generation)
+        .then(
+            issued -> {
+              Result<Group> next = Result.ok(this);
+              for (var topic : cursor.positions().entrySet()) {
+                next =
+                    next.then(
+                        group -> group.commit(member, issued, topic.getKey(), topic.getValue()));
+              }
+              return next;
+            });
+  }
+
+  /** A commit is a pointwise maximum, so it cannot move anything back. */
+  private Result<Group> commit(Member member, Generation issued, TopicId topic, Steps positions) {
+    Reading reading = reading(topic);
+    Holding holding = reading == null ? null : member.holding(reading.topic());
+    if (reading == null || holding == null) {
+      return Result.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor is for a topic that the member does not read, or that has been deleted.");
+    }
+    Steps spokenFor = holding.heldSince(issued).select(positions);
+    return Cursor.bounded(reading.committed().max(spokenFor))
+        .map(committed -> with(new Reading(reading.layout(), committed)));
   }
 
   private Group release(MemberId id) {
