@@ -19,6 +19,11 @@ final class Intake {
   /** The records of one request that are not stored yet, which may be none. */
   record Fresh(int count, long lastSequence, Bytes records) {}
 
+  private static final int CROWDED_PRODUCERS = 10_000;
+
+  /** Keeps the segment's tally small enough to be sealed, however long the roll takes. */
+  private static final int MAX_PRODUCERS = 2 * CROWDED_PRODUCERS;
+
   private final KeyRange keys;
   private final ProducerTable inherited;
   private final int maxRecordBytes;
@@ -32,8 +37,9 @@ final class Intake {
     this.maxRecordBytes = maxRecordBytes;
   }
 
-  int producers() {
-    return accepted.size();
+  /** Whether the segment should be rolled, before new producers have to be turned away. */
+  boolean isCrowded() {
+    return accepted.size() >= CROWDED_PRODUCERS;
   }
 
   /** Takes the request or refuses it, whole. The caller must store what is fresh. */
@@ -41,6 +47,9 @@ final class Intake {
     long last = accepted.getOrDefault(request.producer(), 0L);
     if (request.previous() > last) {
       return Result.refused(ErrorCode.OUT_OF_ORDER, "The producer's previous batch was not taken.");
+    }
+    if (accepted.size() >= MAX_PRODUCERS && !accepted.containsKey(request.producer())) {
+      return Result.refused(ErrorCode.OVERLOADED, "The range has too many new producers at once.");
     }
     try {
       long[] hashes = validate(request);

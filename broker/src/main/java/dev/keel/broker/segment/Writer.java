@@ -36,9 +36,6 @@ final class Writer implements Tail {
   static final Failure GONE =
       Failure.refused(ErrorCode.MOVED, "This broker is not writing that segment.");
 
-  /** Keeps a segment's tally small enough to be sent in one message. */
-  private static final int ROLL_AT_PRODUCERS = 10_000;
-
   private static final Duration ROLL_LIMIT = Duration.ofSeconds(5);
 
   /** Someone to be answered once all records before {@code end} are committed. */
@@ -111,6 +108,7 @@ final class Writer implements Tail {
               awaitCommit(fresh.records().length(), done);
             });
     taken.complete(intake.accept(request, meter));
+    rollIfDue();
   }
 
   /** The short form of a seal: takes no more, and reports the end once a majority holds it all. */
@@ -189,17 +187,16 @@ final class Writer implements Tail {
               advance();
             });
     followers.forEach(follower -> follower.replicator.offer(follower, batch));
-    rollIfDue();
   }
 
   /**
-   * Checked only on an append, so an idle segment costs no timer and is never rolled for its age.
+   * Checked only on a produce, so an idle segment costs no timer and is never rolled for its age.
    */
   private void rollIfDue() {
     boolean due =
         bytes >= settings.rollAtBytes()
-            || lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis()
-            || intake.producers() >= ROLL_AT_PRODUCERS;
+            || (bytes > 0 && lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis())
+            || intake.isCrowded();
     if (due && !rollRequested) {
       rollRequested = true;
       context

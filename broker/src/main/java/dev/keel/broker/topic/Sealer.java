@@ -159,10 +159,12 @@ final class Sealer {
             .filter(range -> !job.plan.keys().contains(range.keys()))
             .toList();
     List<Placement> placements = placer.place(job.plan.successors().size(), beside);
+    // Nothing follows a deletion, and the tallies of all a topic's ranges may not fit in an entry.
+    List<Tally> kept = job.plan.equals(Plan.DELETE) ? List.of() : ends;
     context
         .leadership()
         .propose(
-            new TopicCommand.FinishSeal(job.topic.name(), job.ids(), ends, job.plan, placements),
+            new TopicCommand.FinishSeal(job.topic.name(), job.ids(), kept, job.plan, placements),
             done);
   }
 

@@ -24,6 +24,9 @@ public record ProducerTable(Map<ProducerId, ProducerTable.Entry> entries) {
   /** The most producers that a range remembers, so that the table fits in one message. */
   public static final int MAX_PRODUCERS = 50_000;
 
+  /** Likewise for all their entries' steps: a merge leaves a step for each range that it joined. */
+  private static final int MAX_STEPS = 250_000;
+
   public record Entry(Steps lastSequence, long seenMillis) {
     Entry max(Entry other) {
       return new Entry(
@@ -62,12 +65,17 @@ public record ProducerTable(Map<ProducerId, ProducerTable.Entry> entries) {
     List<Map.Entry<ProducerId, Entry>> latestFirst = new ArrayList<>(entries.entrySet());
     latestFirst.sort(Comparator.comparingLong(row -> -row.getValue().seenMillis()));
     Map<ProducerId, Entry> kept = new LinkedHashMap<>();
+    int steps = 0;
     for (var row : latestFirst) {
       Entry entry =
           new Entry(mine.select(row.getValue().lastSequence()), row.getValue().seenMillis());
       boolean recent = nowMillis - entry.seenMillis() <= MEMORY.toMillis();
-      if (recent && !entry.lastSequence().isEmpty() && kept.size() < MAX_PRODUCERS) {
+      if (recent
+          && !entry.lastSequence().isEmpty()
+          && kept.size() < MAX_PRODUCERS
+          && steps < MAX_STEPS) {
         kept.put(row.getKey(), entry);
+        steps += entry.lastSequence().size();
       }
     }
     return kept.isEmpty() ? EMPTY : new ProducerTable(kept);

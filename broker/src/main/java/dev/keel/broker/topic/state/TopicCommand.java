@@ -25,7 +25,8 @@ public sealed interface TopicCommand {
   record BeginSeal(TopicName topic, List<SegmentId> segments, Plan plan) implements TopicCommand {}
 
   /**
-   * Fixes their ends and makes their successors, one for each placement. The first of these wins.
+   * Fixes their ends and makes their successors, one for each placement. The first of these wins. A
+   * deletion has no ends.
    */
   record FinishSeal(
       TopicName topic,

@@ -1,0 +1,31 @@
+package dev.keel.protocol.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.Steps;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ProducerTableTest {
+  /** Numbers this high take the most bytes. */
+  private static final long FAR = 1L << 62;
+
+  @Test
+  void aTableMergedFromManyRangesKeepsTheLatestProducersThatFitInAMessage() {
+    Steps.Builder ragged = new Steps.Builder();
+    KeyRange.cut(256).forEach(range -> ragged.add(range.from(), range.to(), FAR + range.from()));
+    Steps lastSequence = ragged.build();
+    Map<ProducerId, ProducerTable.Entry> entries = new LinkedHashMap<>();
+    for (int i = 1; i <= 5000; i++) {
+      entries.put(new ProducerId(i), new ProducerTable.Entry(lastSequence, i));
+    }
+
+    ProducerTable inherited = new ProducerTable(entries).inheritedBy(KeyRange.ALL, 5000);
+
+    assertThat(Codec.of(ProducerTable.class).encode(inherited).length()).isLessThan(12 << 20);
+    assertThat(inherited.lastSequenceOf(new ProducerId(5000))).isEqualTo(lastSequence);
+  }
+}
