@@ -90,9 +90,11 @@ public final class Copies {
   }
 
   public void discard(Discard request, Callback<Done> done) {
+    SegmentId lowestKept = new SegmentId(request.id().topic(), request.lowestKept());
     writers.abandon(request.id());
+    writers.abandonBelow(lowestKept);
     store.delete(request.id());
-    store.deleteBelow(new SegmentId(request.id().topic(), request.lowestKept()));
+    store.deleteBelow(lowestKept);
     flushThen(done);
   }
 

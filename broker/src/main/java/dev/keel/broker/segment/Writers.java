@@ -15,6 +15,7 @@ import dev.keel.runtime.rpc.Links;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The segments that this boot of the broker is writing. */
@@ -81,6 +82,14 @@ public final class Writers implements Links.Listener {
     }
   }
 
+  /** The same for every segment of a topic with a lower number. */
+  void abandonBelow(SegmentId lowestKept) {
+    abandonAll(
+        segment ->
+            segment.id().topic().equals(lowestKept.topic())
+                && segment.id().number() < lowestKept.number());
+  }
+
   public @Nullable Tail tail(SegmentId segment) {
     return writing.get(segment);
   }
@@ -95,10 +104,7 @@ public final class Writers implements Links.Listener {
    */
   @Override
   public void down(DiskId peer) {
-    writing.values().stream()
-        .filter(writer -> isCutOff(writer.segment()))
-        .toList()
-        .forEach(Writer::abandon);
+    abandonAll(this::isCutOff);
   }
 
   Replicator replicatorTo(DiskId disk) {
@@ -111,6 +117,13 @@ public final class Writers implements Links.Listener {
 
   void remove(Writer writer) {
     writing.remove(writer.segment().id());
+  }
+
+  private void abandonAll(Predicate<Segment> test) {
+    writing.values().stream()
+        .filter(writer -> test.test(writer.segment()))
+        .toList()
+        .forEach(Writer::abandon);
   }
 
   private boolean isMine(Segment segment) {
