@@ -5,12 +5,14 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.BetweenBrokers;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Connection;
+import dev.keel.runtime.Network;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +23,8 @@ public final class Caller implements Connection.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
   private static final int MAX_OPEN_CALLS = 100_000;
   private static final long MAX_BACKLOG_BYTES = 128 << 20;
+  private static final Failure ANSWER_TOO_LARGE =
+      Failure.unknown(ErrorCode.TOO_LARGE, "The answer is too large to send.");
 
   private final Connection connection;
   private final DiskId self;
@@ -115,7 +119,11 @@ public final class Caller implements Connection.Handler {
                     new Frame.Answer(id, request.replyCodec().encode(reply));
                 case Result.Failed<R>(var failure) -> new Frame.Refusal(id, failure);
               };
-          connection.send(Frame.CODEC.encode(answer));
+          Bytes frame = Frame.CODEC.encode(answer);
+          connection.send(
+              frame.length() <= Network.MAX_FRAME_BYTES
+                  ? frame
+                  : Frame.CODEC.encode(new Frame.Refusal(id, ANSWER_TOO_LARGE)));
         };
     if (++openCalls > MAX_OPEN_CALLS) {
       done.refuse(ErrorCode.OVERLOADED, "This connection has too many requests in progress.");

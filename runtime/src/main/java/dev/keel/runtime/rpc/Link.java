@@ -29,6 +29,8 @@ final class Link implements Connection.Handler {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
+  private static final Failure REQUEST_TOO_LARGE =
+      Failure.refused(ErrorCode.TOO_LARGE, "The request is too large to send.");
 
   /** What all the links of one {@link Links} have in common. */
   record Shared(
@@ -191,8 +193,12 @@ final class Link implements Connection.Handler {
   }
 
   private void send(Frame frame) {
-    if (connection != null) {
-      connection.send(Frame.CODEC.encode(frame));
+    Bytes bytes = Frame.CODEC.encode(frame);
+    if (frame instanceof Frame.Call call && bytes.length() > Network.MAX_FRAME_BYTES) {
+      // Sending it would cost every other call on this link its connection.
+      shared.loop().execute(() -> calls.fail(new Frame.Refusal(call.id(), REQUEST_TOO_LARGE)));
+    } else if (connection != null) {
+      connection.send(bytes);
       lastSent = now;
       expecting = true;
     }
