@@ -5,3 +5,13 @@
 | Each side of a partition could found a cluster, though all the brokers had met. | Review; 25 seeds of 25 then failed | `FoundingTest.theTwoSidesOfAPartitionDoNotEachFoundACluster` |
 | New brokers that met each other before their seed had answered could found a rival to its cluster. | Review; 25 seeds of 25 then failed | `FoundingTest.newcomersThatMeetEachOtherFirstDoNotFoundARivalToTheirSeed` |
 | After an hour gossip forgot a founder that was down, and a second init made a second cluster. | Review | `FoundingTest.aFounderThatIsCutOffIsRememberedForLongerThanTheDead` |
+| A snapshot's pieces ended only between groups. A group of over 8 MiB, which any client could build by commits, stopped each replica of its vnode at the next snapshot. | Review | `HugeCursorTest.aGroupLargerThanAFrameIsSavedAndRestored` |
+| Forged cursors could cut a committed cursor finer without end, and look-ups and streams took cursors of any size. | Review | `HugeCursorTest.commitsCannotCutTheCommittedCursorEverFiner`, `aCursorCutTooFineIsRefusedWhereverItIsShown` |
+| Streams were limited by their number but not by the size of their cursors, so one connection could fill the heap. | Review | `HugeCursorTest.aConnectionsStreamsAreBoundedByTheSizeOfTheirCursors` |
+| Claims were batched by their number. Large ones outgrew a frame, broke the link to the coordinator, and failed other members' batches. | Review | `HugeCursorTest.largeClaimsDoNotKeepAnotherMembersBatchFromBeingConfirmed` |
+| A join from a cursor sent all of it to each of its topics, over the links that carry Raft. | Review | `HugeCursorTest.aJoinDoesNotSendItsWholeCursorToEveryTopic` |
+| A deletion put every range's producers into one entry. Beyond 4 MiB it was refused for ever, and the topic was left fenced but not deleted. | Review | `ManyProducersTest.aTopicWithManyProducersInEachRangeCanBeDeleted` |
+| A writer asked for a roll at 10,000 producers but went on taking more. Enough of them made its seal too large to commit, and jammed the range for good. | Review | `ManyProducersTest.aCrowdThatArrivesBeforeTheRollDoesNotJamTheRange` |
+| A range's table of producers was limited by its rows, but merges lengthen each row, so it could outgrow the message that opens a segment. | Review | `ProducerTableTest` |
+| A writer that missed its topic's deletion was never stopped, and went on telling readers that they were caught up. | Review | `DeletedTopicTest` |
+| A request or answer that outgrew a frame broke its connection, with every other call on it, at each retry. | Review | `FrameLimitTest` |
