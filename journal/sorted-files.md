@@ -23,7 +23,11 @@ each segment in each file would grow by about a megabyte for every 32 MiB of rec
   whose runs average 128 KiB already read well, so a firehose is written only twice.
 - **Freeing space.** A deletion charges the copy's whole size to every file in its span, which gives
   an upper bound at no cost. Once that reaches half of a file, its index is read for the true
-  figure. The file is then dropped if all is dead, or rewritten if two fifths are.
+  figure. The file is then dropped if all is dead, or rewritten if two fifths are. While any file
+  may be half dead, each sort is followed by up to four times its size in such work, before the next.
+  Without that, a load that never let up kept the deleted records: after 25 short runs flat out on
+  a real, shared disk with tiny settings, about 50 MB lay in 3,000 files, against 3 MB in 170 with
+  it. The writers pay: they got through about half as many records.
 - **Damage** fails the reads that meet it. A merge that meets it is given up, since copying around
   the hole would hide it from a search by time.
 

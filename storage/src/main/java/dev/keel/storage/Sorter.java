@@ -21,6 +21,9 @@ import java.util.Map;
  * which lets the journal's old files go. Between sorts, the archive is tidied in small steps.
  */
 final class Sorter {
+  /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
+  private static final int TIDIED_BYTES_PER_SORTED_BYTE = 4;
+
   private final Disk disk;
   private final Loop loop;
   private final StorageSettings settings;
@@ -72,6 +75,7 @@ final class Sorter {
           if (!busy) {
             spares.discard();
           }
+          keepUpWithDeletions(changes);
           beginTidying();
         });
   }
@@ -88,6 +92,19 @@ final class Sorter {
     }
     archive.add(new Span(firstAppend, catalog.appends()), runs);
     return !runs.isEmpty();
+  }
+
+  /**
+   * Flat out, there is no time between sorts, and what is deleted would stay until the disk was
+   * full. So while space is waiting to be freed, each sort pays for some of that before the next.
+   */
+  private void keepUpWithDeletions(List<Change> sorted) {
+    long owedBytes =
+        TIDIED_BYTES_PER_SORTED_BYTE * sorted.stream().mapToLong(Change::weightBytes).sum();
+    while (owedBytes > 0 && archive.mayFreeSpace()) {
+      archive.tidy();
+      owedBytes -= settings.sorted().stepBytes();
+    }
   }
 
   private void checkpoint(List<SortedFile> retired) {

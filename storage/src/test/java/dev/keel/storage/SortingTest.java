@@ -103,6 +103,21 @@ class SortingTest {
   }
 
   @Test
+  void spaceComesBackEvenUnderALoadThatNeverLetsUp() {
+    SegmentId quiet = segment(2, 0);
+    for (int number = 0; number < 1_500; number++) {
+      rig.world.runUntil(() -> !rig.segments().isOverloaded());
+      rig.append(quiet, 10);
+      rig.append(segment(1, number), 20_000);
+      rig.segments().deleteBelow(segment(1, number - 5));
+    }
+
+    // Of the 30 MB that were written, about 0.2 are live.
+    assertThat(rig.diskBytes()).isLessThan(3_000_000);
+    assertThat(rig.readOn(quiet, 0)).hasSize(1_500);
+  }
+
+  @Test
   void anIdleBrokerFreesDeadRecordsThatAreStillInItsJournal() {
     Bytes entry = Bytes.utf8("entry");
     rig.ledgers().onReplaceWanted(ledger -> rig.ledgers().replace(ledger, List.of(entry)));

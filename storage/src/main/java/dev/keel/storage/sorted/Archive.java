@@ -89,6 +89,11 @@ public final class Archive {
     }
   }
 
+  /** Whether some file may be half dead. */
+  public boolean mayFreeSpace() {
+    return shelf.files().stream().anyMatch(MergePolicy::needsSurvey);
+  }
+
   /** Does a little of whatever needs doing, and says whether there was anything. */
   public boolean tidy() {
     if (merge != null) {
