@@ -2,8 +2,11 @@ package dev.keel.lab.history;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,22 +20,33 @@ final class Ledger {
 
   private final String group;
   private final Key key;
-  private final List<Trail> members;
   private final Findings findings;
   private final List<Stretch> stretches;
+
+  /** The commits, ok or unknown, by the position at which their cursors stand. */
+  private final Map<Integer, List<Call>> commits = new HashMap<>();
+
+  /** The furthest that any ok commit had reached, by the time at which it returned. */
+  private final NavigableMap<Long, Integer> floors = new TreeMap<>();
+
   private final List<Seen> resumes = new ArrayList<>();
   private final List<Seen> queries = new ArrayList<>();
 
   Ledger(String group, Key key, List<Trail> members, Findings findings) {
     this.group = group;
     this.key = key;
-    this.members = members.stream().filter(member -> !member.of(key).isEmpty()).toList();
     this.findings = findings;
     this.stretches =
-        this.members.stream()
-            .flatMap(member -> Stretch.cut(member.of(key), member.covered(Call::isOk)).stream())
+        members.stream()
+            .flatMap(member -> Stretch.cut(member.of(key), member.covered()).stream())
             .sorted(Comparator.comparingLong(Stretch::generation))
             .toList();
+    members.forEach(this::addCommits);
+    int furthest = 0;
+    for (var floor : floors.entrySet()) {
+      furthest = Math.max(furthest, floor.getValue());
+      floor.setValue(furthest);
+    }
   }
 
   void checkHolders() {
@@ -55,9 +69,9 @@ final class Ledger {
   void checkQuery(Beginning.Committed query, int position) {
     findings.reach(HardCase.COMMITTED_CURSOR_SEEN);
     Seen seen = new Seen(query.query(), query.generation().value(), position);
-    int floor = committedBy(commit -> commit.precedes(seen.call()));
-    if (position < floor) {
-      breach(Promise.CURSOR_NEVER_BACK, seen + " is behind an ok commit at " + floor);
+    Map.Entry<Long, Integer> floor = floors.lowerEntry(seen.call().invoked());
+    if (floor != null && position < floor.getValue()) {
+      breach(Promise.CURSOR_NEVER_BACK, seen + " is behind an ok commit at " + floor.getValue());
     }
     for (Seen resume : resumes) {
       checkRises(resume, seen, resume.call().precedes(seen.call()));
@@ -72,7 +86,7 @@ final class Ledger {
   }
 
   void checkBilledUpTo(int end) {
-    int billed = committedBy(Call::isOk);
+    int billed = floors.isEmpty() ? 0 : floors.lastEntry().getValue();
     if (billed < end) {
       breach(Promise.PROGRESS, "the group stuck at " + billed + " of " + end);
     }
@@ -97,22 +111,28 @@ final class Ledger {
   }
 
   private void checkWasCommitted(Seen seen) {
-    List<Call> commits =
-        members.stream()
-            .flatMap(member -> member.commitsAt(key, seen.position()))
+    List<Call> causes =
+        commits.getOrDefault(seen.position(), List.of()).stream()
             .filter(commit -> commit.invoked() <= seen.call().returned())
             .toList();
-    if (commits.isEmpty() && seen.position() > 0) {
+    if (causes.isEmpty() && seen.position() > 0) {
       breach(Promise.ONLY_OWNERS_COMMIT, "no holder had committed " + seen);
-    } else if (!commits.isEmpty() && commits.stream().allMatch(Call::isUnknown)) {
+    } else if (!causes.isEmpty() && causes.stream().allMatch(Call::isUnknown)) {
       findings.reach(HardCase.UNKNOWN_COMMIT_TOOK_EFFECT);
     }
   }
 
-  private int committedBy(Predicate<Call> commits) {
-    return members.stream()
-        .mapToInt(member -> member.positionAfter(member.covered(commits), key).orElse(0))
-        .reduce(0, Math::max);
+  private void addCommits(Trail member) {
+    List<Trail.Receipt> receipts = member.of(key);
+    for (int i = 0; i < receipts.size(); i++) {
+      int position = receipts.get(i).position() + 1;
+      for (Call commit : member.commitsAfter(key, i)) {
+        commits.computeIfAbsent(position, unused -> new ArrayList<>()).add(commit);
+        if (commit.isOk()) {
+          floors.merge(commit.returned(), position, Math::max);
+        }
+      }
+    }
   }
 
   private static Promise brokenBy(Stretch before, Stretch inSameGeneration) {

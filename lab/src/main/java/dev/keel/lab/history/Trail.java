@@ -3,16 +3,12 @@ package dev.keel.lab.history;
 import dev.keel.lab.history.Operation.Commit;
 import dev.keel.lab.history.Operation.Receiving;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** All that one reader or member received and committed, which gives its cursors their meaning. */
 final class Trail {
@@ -28,6 +24,7 @@ final class Trail {
   private final Map<Key, List<Receipt>> receipts = new LinkedHashMap<>();
   private final NavigableMap<Integer, List<Call>> commits = new TreeMap<>();
   private int received;
+  private int covered;
 
   Trail(String client) {
     this.client = client;
@@ -51,6 +48,7 @@ final class Trail {
       commits
           .computeIfAbsent(commit.cursor().received(), n -> new ArrayList<>())
           .add(commit.call());
+      covered = commit.call().isOk() ? Math.max(covered, commit.cursor().received()) : covered;
     }
   }
 
@@ -65,28 +63,18 @@ final class Trail {
     return before == 0 ? OptionalInt.empty() : OptionalInt.of(all.get(before - 1).position() + 1);
   }
 
-  /** How many of the client's records are covered by the commits that pass a test. */
-  int covered(Predicate<Call> test) {
-    for (var commit : commits.descendingMap().entrySet()) {
-      if (commit.getValue().stream().anyMatch(test)) {
-        return commit.getKey();
-      }
-    }
-    return 0;
+  /** How many of the client's records are covered by its ok commits. */
+  int covered() {
+    return covered;
   }
 
-  /** The commits, ok or unknown, whose cursors stand exactly at a position of a key. */
-  Stream<Call> commitsAt(Key key, int position) {
+  /** The commits, ok or unknown, that cover one of a key's receipts and not the next. */
+  List<Call> commitsAfter(Key key, int index) {
     List<Receipt> all = of(key);
-    return IntStream.range(0, all.size())
-        .filter(i -> all.get(i).position() + 1 == position)
-        .mapToObj(
-            i -> {
-              int next = i + 1 < all.size() ? all.get(i + 1).ordinal() : received;
-              return commits.subMap(all.get(i).ordinal(), false, next, true).values();
-            })
-        .flatMap(Collection::stream)
-        .flatMap(List::stream);
+    int next = index + 1 < all.size() ? all.get(index + 1).ordinal() : received;
+    return commits.subMap(all.get(index).ordinal(), false, next, true).values().stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static int countBefore(int ordinal, List<Receipt> all) {
