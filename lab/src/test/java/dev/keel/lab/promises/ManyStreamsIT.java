@@ -1,0 +1,78 @@
+package dev.keel.lab.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.KeelClient;
+import dev.keel.client.admin.Admin;
+import dev.keel.client.group.GroupCalls;
+import dev.keel.client.produce.Producer;
+import dev.keel.lab.process.DevCluster;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.topic.TopicSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Topics and groups cost a broker no thread and no open file. */
+@EnabledOnOs(OS.LINUX)
+class ManyStreamsIT {
+  private static final int TOPICS = 20_000;
+  private static final int GROUPS = 60_000;
+  private static final int IN_FLIGHT = 500;
+
+  @Test
+  void threeBrokersHoldAllOfTidewatersTopicsAndGroups() throws IOException {
+    try (DevCluster cluster = DevCluster.start();
+        KeelClient client = KeelClient.connect(cluster.servers())) {
+      Admin admin = client.admin();
+      GroupCalls groups = client.groupCalls();
+      Producer producer = client.producer();
+
+      make(TOPICS, "topics", i -> admin.createTopic(topic(i), TopicSettings.DEFAULT));
+      make(GROUPS, "groups", i -> groups.join("group-" + i, List.of(topic(i)), Start.EARLIEST));
+      make(TOPICS, "first records", i -> producer.send(topic(i), "ship-7", "docked"));
+
+      assertThat(Await.answer(admin.listTopics())).hasSize(TOPICS);
+      assertThat(Await.answer(admin.listGroups())).hasSize(GROUPS);
+      for (DevCluster.Broker broker : cluster.brokers()) {
+        long threads = count(broker, "task");
+        long files = count(broker, "fd");
+        System.out.printf("%s has %d threads and %d open files%n", broker.id(), threads, files);
+        assertThat(threads).as("threads").isLessThan(60);
+        assertThat(files).as("open files").isLessThan(TOPICS / 50);
+      }
+    }
+  }
+
+  private static String topic(int number) {
+    return "topic-" + number % TOPICS;
+  }
+
+  private static void make(int count, String what, IntFunction<CompletableFuture<?>> call) {
+    long began = System.nanoTime();
+    Deque<CompletableFuture<?>> inFlight = new ArrayDeque<>();
+    for (int i = 0; i < count; i++) {
+      if (inFlight.size() == IN_FLIGHT) {
+        Await.answer(inFlight.removeFirst());
+      }
+      inFlight.add(call.apply(i));
+    }
+    inFlight.forEach(Await::answer);
+    System.out.printf("Made %d %s in %.1f s%n", count, what, (System.nanoTime() - began) / 1e9);
+  }
+
+  private static long count(DevCluster.Broker broker, String directory) throws IOException {
+    try (Stream<Path> entries = Files.list(Path.of("/proc", "" + broker.pid(), directory))) {
+      return entries.count();
+    }
+  }
+}
