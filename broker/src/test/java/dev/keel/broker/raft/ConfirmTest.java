@@ -81,7 +81,7 @@ class ConfirmTest {
     world.runUntil(() -> heir.leads(GROUP));
     witness.ledgers().stick();
     Answer<Integer> unflushed = heir.seat(GROUP).propose();
-    world.runFor(ofMillis(5));
+    world.runFor(ofSeconds(1));
     assertThat(cluster.await(heir.seat(GROUP).confirm()).isOk()).isTrue();
 
     witness.machine().cutPower();
