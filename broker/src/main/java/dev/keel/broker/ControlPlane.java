@@ -17,6 +17,7 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.protocol.wire.Request.Relay;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
@@ -90,6 +91,7 @@ final class ControlPlane implements Service {
       case Request<?> early when view == null -> done.fail(Failure.notLeader(null));
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
       case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
+      case Relay<?> relay -> relay(relay, done);
       case Heartbeat heartbeat -> heartbeat.replyTo(done).ok(vnodes.hear(heartbeat, reply));
       case DataRequest<?> misdirected ->
           done.refuse(ErrorCode.BAD_REQUEST, "Records do not travel on a control connection.");
@@ -106,6 +108,10 @@ final class ControlPlane implements Service {
 
   private <R> void handle(ClusterRequest<R> request, Callback<?> done) {
     membership.handle(request, request.replyTo(done));
+  }
+
+  private <R> void relay(Relay<R> relay, Callback<?> done) {
+    membership.links().call(relay.to(), relay.request(), relay.replyTo(done));
   }
 
   private void update(ClusterView next) {

@@ -1,5 +1,6 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
@@ -15,11 +16,24 @@ import java.util.List;
  * @param <R> its reply
  */
 public sealed interface Request<R>
-    permits ClusterRequest, VnodeRequest, DataRequest, Request.FindLeader, Request.Heartbeat {
+    permits ClusterRequest,
+        VnodeRequest,
+        DataRequest,
+        Request.FindLeader,
+        Request.Relay,
+        Request.Heartbeat {
   /**
    * Asks a replica who leads. It waits briefly for a leader of a later term than {@code doubted}.
    */
   record FindLeader(VnodeId vnode, Term doubted) implements Request<LeaderHint> {}
+
+  /** Has a replica make one attempt at a leader that it can reach and the caller cannot. */
+  record Relay<R>(DiskId to, Request<R> request) implements Request<R>, BetweenBrokers {
+    @Override
+    public Codec<R> replyCodec() {
+      return request.replyCodec();
+    }
+  }
 
   /** Keeps alive all of a client's members that it takes this broker to coordinate. */
   record Heartbeat(List<Beat> beats) implements Request<Heartbeat.Behind> {

@@ -111,6 +111,11 @@ public final class Links {
     all().forEach(Link::close);
   }
 
+  /** Only a broker may have another pass its requests on. */
+  boolean mayRelayThrough(DiskId peer) {
+    return shared.self() != null && !shared.self().equals(peer);
+  }
+
   private Link link(DiskId peer) {
     Link link = byDisk.get(peer);
     if (link == null) {

@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request;
 import java.util.LinkedHashSet;
@@ -22,6 +23,10 @@ final class Route {
   private final Set<RoutedCall<?>> waiting = new LinkedHashSet<>();
   private List<DiskId> replicas = List.of();
   private @Nullable LeaderHint hint;
+
+  /** A replica that still followed the leader, when there was no link to the leader from here. */
+  private @Nullable DiskId relay;
+
   private boolean trusted;
   private boolean searching;
   private int lastAsked;
@@ -37,7 +42,7 @@ final class Route {
   }
 
   @Nullable LeaderHint leader() {
-    return trusted && hint != null && !links.isDown(hint.leader()) ? hint : null;
+    return trusted && hint != null && (relay != null || !links.isDown(hint.leader())) ? hint : null;
   }
 
   /** Sends {@code call} to the leader, as soon as one is known. */
@@ -55,6 +60,23 @@ final class Route {
     }
   }
 
+  /** Makes one attempt: directly if it can, so that a relay is used only while it is needed. */
+  <R> void send(DiskId leader, Request<R> request, Callback<R> done) {
+    if (relay == null || !links.isDown(leader)) {
+      links.call(leader, request, done);
+      return;
+    }
+    links.call(
+        relay,
+        new Request.Relay<>(leader, request),
+        result -> {
+          if (result instanceof Result.Failed<R>(var failure) && failure.isTransient()) {
+            relay = null;
+          }
+          done.complete(result);
+        });
+  }
+
   void abandon(RoutedCall<?> call) {
     waiting.remove(call);
   }
@@ -62,7 +84,7 @@ final class Route {
   /** Takes a hint, if it is newer than what is known. */
   void learn(LeaderHint news) {
     if (hint == null || news.term().isAfter(hint.term())) {
-      trust(news);
+      trust(news, null);
     }
   }
 
@@ -73,8 +95,9 @@ final class Route {
     }
   }
 
-  private void trust(LeaderHint news) {
+  private void trust(LeaderHint news, @Nullable DiskId through) {
     hint = news;
+    relay = through;
     trusted = true;
     if (leader() != null) {
       List<RoutedCall<?>> released = List.copyOf(waiting);
@@ -89,13 +112,15 @@ final class Route {
       return;
     }
     Term doubted = hint == null ? Term.NONE : hint.term();
+    DiskId asked = nextReplica();
     links.call(
-        nextReplica(),
+        asked,
         new Request.FindLeader(vnode, doubted),
         result -> {
           if (result instanceof Result.Ok<LeaderHint>(var found)
               && (hint == null || !hint.term().isAfter(found.term()))) {
-            trust(found);
+            boolean cutOff = links.isDown(found.leader());
+            trust(found, cutOff && links.mayRelayThrough(asked) ? asked : null);
           }
           if (waiting.isEmpty()) {
             searching = false;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class RoutedCall<R> {
   private final Request<R> request;
   private final Route route;
-  private final Links links;
+
   private final Retries retries;
   private final Callback<R> done;
   private final Timer deadline;
@@ -30,13 +30,12 @@ final class RoutedCall<R> {
       Loop loop,
       Request<R> request,
       Route route,
-      Links links,
       Retries retries,
       Duration limit,
       Callback<R> done) {
     this.request = request;
     this.route = route;
-    this.links = links;
+
     this.retries = retries;
     this.done = done;
     this.deadline = loop.schedule(limit, this::expire);
@@ -50,7 +49,7 @@ final class RoutedCall<R> {
 
   void sendTo(LeaderHint leader) {
     inFlight = true;
-    links.call(
+    route.send(
         leader.leader(),
         request,
         result -> {

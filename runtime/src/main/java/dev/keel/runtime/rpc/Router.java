@@ -58,7 +58,7 @@ public final class Router {
 
   /** The same, for any request and any Raft group, the root included. */
   public <R> void call(VnodeId vnode, Request<R> request, Duration limit, Callback<R> done) {
-    new RoutedCall<>(loop, request, route(vnode), links, retries, limit, done).attempt();
+    new RoutedCall<>(loop, request, route(vnode), retries, limit, done).attempt();
   }
 
   private Route route(VnodeId vnode) {
