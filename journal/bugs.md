@@ -17,3 +17,4 @@
 | A request or answer that outgrew a frame broke its connection, with every other call on it, at each retry. | Review | `FrameLimitTest` |
 | Under a load that never let up, sorting left no time to free the space of deleted segments, so the disk filled. | Review, with storage on real threads and a real disk | `SortingTest.spaceComesBackEvenUnderALoadThatNeverLetsUp` |
 | With the link between two brokers cut and every majority standing, deliveries and joins that needed that link stopped for as long as the cut lasted. | Review | `BrokenLinkTest` |
+| An idle segment whose writer had given up was never filled in on a follower that came back. | Review | `AbandonedSegmentTest` |

@@ -131,6 +131,9 @@ final class Writer implements Tail {
       answer(waiting.removeFirst(), Result.failed(GONE.withOutcome(Outcome.UNKNOWN)));
     }
     List.copyOf(listeners).forEach(Listener::abandoned);
+    if (followers.stream().anyMatch(follower -> follower.flushed < end)) {
+      insistOnRoll();
+    }
   }
 
   Load readMeter(Duration period) {
@@ -203,6 +206,20 @@ final class Writer implements Tail {
           .router()
           .call(new Roll(topic, segment.id()), ROLL_LIMIT, result -> rollRequested = false);
     }
+  }
+
+  /** Only a seal can now fill the copies that are behind, and an idle range would get none. */
+  private void insistOnRoll() {
+    context
+        .router()
+        .call(
+            new Roll(topic, segment.id()),
+            ROLL_LIMIT,
+            result -> {
+              if (result instanceof Result.Failed<Done>(var failure) && failure.isTransient()) {
+                insistOnRoll();
+              }
+            });
   }
 
   private void awaitCommit(int heldBytes, Callback<Done> done) {
