@@ -18,3 +18,4 @@
 | Under a load that never let up, sorting left no time to free the space of deleted segments, so the disk filled. | Review, with storage on real threads and a real disk | `SortingTest.spaceComesBackEvenUnderALoadThatNeverLetsUp` |
 | With the link between two brokers cut and every majority standing, deliveries and joins that needed that link stopped for as long as the cut lasted. | Review | `BrokenLinkTest` |
 | An idle segment whose writer had given up was never filled in on a follower that came back. | Review | `AbandonedSegmentTest` |
+| Altering a topic while a writer was being opened left that writer with the old settings. | Review | `AlteringTest` |

@@ -14,6 +14,7 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Load;
@@ -164,10 +165,10 @@ public final class TopicLeader {
                         request.id(),
                         done,
                         topic -> {
-                          // Opening a segment again gives its writer the new settings.
-                          Gather.<Range, Done>each(
+                          // Each such question carries the settings to the writer.
+                          Gather.<Range, Progress>each(
                               List.copyOf(topic.ranges()),
-                              (range, told) -> opener.openOrReplace(topic, range, told),
+                              (range, told) -> opener.progress(topic, range, told),
                               results -> done.ok(topic.describe()));
                         })));
   }
