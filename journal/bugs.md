@@ -19,3 +19,4 @@
 | With the link between two brokers cut and every majority standing, deliveries and joins that needed that link stopped for as long as the cut lasted. | Review | `BrokenLinkTest` |
 | An idle segment whose writer had given up was never filled in on a follower that came back. | Review | `AbandonedSegmentTest` |
 | Altering a topic while a writer was being opened left that writer with the old settings. | Review | `AlteringTest` |
+| A group could have 2,048 members of 1,000 topics each, and sharing it out took time in the square of its topics, on the control loop of every replica. | Review | `HugeGroupTest` |

@@ -14,9 +14,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 
 /**
  * Shares out the topics' current ranges evenly, moving as few as it can. A key is never taken from
@@ -27,11 +28,11 @@ final class Assignor {
   private static final class Slot {
     final TopicName topic;
     final KeyRange range;
-    final List<Integer> subscribers;
+    final Set<Integer> subscribers;
     int target = -1;
     boolean leaving;
 
-    Slot(TopicName topic, KeyRange range, List<Integer> subscribers) {
+    Slot(TopicName topic, KeyRange range, Set<Integer> subscribers) {
       this.topic = topic;
       this.range = range;
       this.subscribers = subscribers;
@@ -40,12 +41,21 @@ final class Assignor {
 
   private final List<Member> members;
   private final List<Slot> slots = new ArrayList<>();
+
+  /** For each topic, its subscribers' holdings, by the index of the member. */
+  private final Map<TopicName, Map<Integer, Holding>> byTopic = new HashMap<>();
+
   private final Map<TopicName, KeySet> held = new HashMap<>();
   private final int[] load;
 
   private Assignor(List<Member> members) {
     this.members = members;
     this.load = new int[members.size()];
+    for (int i = 0; i < members.size(); i++) {
+      for (Holding holding : members.get(i).holdings()) {
+        byTopic.computeIfAbsent(holding.topic(), unused -> new LinkedHashMap<>()).put(i, holding);
+      }
+    }
   }
 
   /** The members with their new holdings. Keys that they gain are held since {@code generation}. */
@@ -62,28 +72,25 @@ final class Assignor {
    */
   private void keepWithHolders(Layout layout) {
     TopicName topic = layout.topic();
-    List<Integer> subscribers =
-        IntStream.range(0, members.size())
-            .filter(i -> members.get(i).holding(topic) != null)
-            .boxed()
-            .toList();
-    if (subscribers.isEmpty()) {
+    Map<Integer, Holding> subscribers = byTopic.get(topic);
+    if (subscribers == null) {
       return;
     }
     Steps holders = Steps.NONE;
-    for (int member : subscribers) {
-      holders = holders.max(holding(member, topic).keys().at(member));
+    for (var subscriber : subscribers.entrySet()) {
+      holders = holders.max(subscriber.getValue().keys().at(subscriber.getKey()));
     }
     held.put(topic, new KeySet(holders));
     for (KeyRange range : layout.ranges()) {
-      Slot slot = new Slot(topic, range, subscribers);
+      Slot slot = new Slot(topic, range, subscribers.keySet());
       slots.add(slot);
       KeySet.of(range).select(holders).present().stream()
           .findFirst()
           .ifPresent(
               first -> {
                 give(slot, (int) first.value());
-                slot.leaving = holding(slot.target, topic).revoking().contains(first.from());
+                slot.leaving =
+                    requireNonNull(subscribers.get(slot.target)).revoking().contains(first.from());
               });
     }
   }
@@ -141,9 +148,5 @@ final class Assignor {
 
   private int leastLoaded(Slot slot) {
     return Collections.min(slot.subscribers, Comparator.comparingInt(member -> load[member]));
-  }
-
-  private Holding holding(int member, TopicName topic) {
-    return requireNonNull(members.get(member).holding(topic));
   }
 }

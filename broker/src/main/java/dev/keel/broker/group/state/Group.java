@@ -33,6 +33,9 @@ public record Group(
     GroupName name, Generation generation, List<Member> members, List<Reading> readings) {
   private static final int MAX_MEMBERS = 2048;
 
+  /** Every replica goes over all of them at each change, on the loop that runs all its vnodes. */
+  private static final int MAX_HOLDINGS = 32_768;
+
   public Result<Member> member(MemberId id) {
     for (Member member : members) {
       if (member.id().equals(id)) {
@@ -87,6 +90,14 @@ public record Group(
     if (members.size() >= MAX_MEMBERS) {
       return Result.refused(
           ErrorCode.CONFLICT, "A group may have at most " + MAX_MEMBERS + " members.");
+    }
+    if (members.stream().mapToInt(member -> member.holdings().size()).sum() + admit.topics().size()
+        > MAX_HOLDINGS) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "A group's members may name at most "
+              + MAX_HOLDINGS
+              + " topics in all, counting each member's.");
     }
     Group next = this;
     List<Holding> holdings = new ArrayList<>();
