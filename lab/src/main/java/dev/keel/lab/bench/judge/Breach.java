@@ -1,0 +1,28 @@
+package dev.keel.lab.bench.judge;
+
+/** The ways in which a history can break a promise. */
+public enum Breach {
+  /** Acknowledged, but not in the audit. */
+  LOST,
+  /** Stored or delivered, but never sent, not yet sent, refused, damaged or not subscribed to. */
+  INVENTED,
+  STORED_TWICE,
+  /** Delivered, but not in the audit. */
+  VANISHED,
+  /**
+   * Stored against its feed's order, or behind a record offered after it was known to be stored.
+   */
+  LOG_OUT_OF_ORDER,
+  /** Given to a member after a later record of its key. */
+  READ_OUT_OF_ORDER,
+  /** A member began or jumped past a record that no earlier commit could have covered. */
+  SKIPPED,
+  /** Two members had a key in one generation, or both committed one record. */
+  TWO_HOLDERS,
+  /** Delivered again after a commit that covered it had succeeded. */
+  REPLAYED,
+  /** Delivered again with no change of owner. */
+  REPEATED,
+  /** Acknowledged in the warm-up, which has no pairs, and never delivered to some group. */
+  WARM_UP_UNDELIVERED
+}

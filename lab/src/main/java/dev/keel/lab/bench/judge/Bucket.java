@@ -1,0 +1,187 @@
+package dev.keel.lab.bench.judge;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.lab.bench.judge.Layout.Rows;
+import dev.keel.lab.bench.system.Answer;
+import dev.keel.protocol.Invariant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Joins one bucket's rows to the schedule, and has each of its keys checked. */
+final class Bucket {
+  /** A hot key with many readers is judged a few subscriptions at a time. */
+  private static final int DELIVERIES_AT_ONCE = 1_000_000;
+
+  // Upper estimates, with the lists and arrays that refer to them.
+  private static final int EVENT_BYTES = 200;
+  private static final int DELIVERY_BYTES = 100;
+
+  private static final List<Answer> ANSWERS = List.of(Answer.values());
+
+  private final Run run;
+  private final int number;
+  private final Tally tally;
+  private final Map<Long, Key> keys = new LinkedHashMap<>();
+  private final List<Event> events = new ArrayList<>();
+  private long[] ids = new long[0];
+
+  Bucket(Run run, int number, Tally tally) {
+    this.run = run;
+    this.number = number;
+    this.tally = tally;
+  }
+
+  /** How much memory {@link #judge} may take. One group's deliveries cannot be taken in parts. */
+  long bytes() {
+    long scheduled = rows(Rows.SCHEDULED);
+    return scheduled * EVENT_BYTES
+        + Math.min(rows(Rows.DELIVERED), DELIVERIES_AT_ONCE + scheduled) * DELIVERY_BYTES;
+  }
+
+  void judge() {
+    read(Rows.SCHEDULED, this::scheduled);
+    ids = events.stream().mapToLong(event -> event.id).toArray();
+    read(Rows.SENT, this::sent);
+    read(Rows.AUDITED, this::audited);
+    int passes = (int) (rows(Rows.DELIVERED) / DELIVERIES_AT_ONCE) + 1;
+    for (int pass = 0; pass < passes; pass++) {
+      judgeReadings(pass, passes);
+    }
+    for (Key key : keys.values()) {
+      new LogCheck(run, key, tally.breaches).check();
+      key.events.forEach(tally::event);
+    }
+  }
+
+  private void judgeReadings(int pass, int passes) {
+    IntPredicate isItsTurn = subscription -> Math.floorMod(subscription, passes) == pass;
+    read(Rows.DELIVERED, row -> delivered(row, isItsTurn));
+    for (Key key : keys.values()) {
+      for (int each = run.subscriptions().first(key.topic);
+          each < run.subscriptions().end(key.topic);
+          each++) {
+        if (isItsTurn.test(each)) {
+          List<Delivery> deliveries =
+              Objects.requireNonNullElseGet(key.deliveries.remove(each), ArrayList::new);
+          deliveries.sort(Delivery.AS_READ);
+          new ReadingCheck(run, key, deliveries, tally.breaches).check();
+          tally.reading(key, each, deliveries);
+        }
+      }
+    }
+  }
+
+  private void scheduled(Block.Numbers row) {
+    long id = row.next();
+    int topic = row.nextInt();
+    int keyNumber = row.nextInt();
+    Key key =
+        keys.computeIfAbsent(
+            (long) topic * run.cast().workload().keysPerTopic() + keyNumber,
+            unused -> new Key(topic, keyNumber));
+    Event event = new Event(id, key, row.nextInt(), row.next());
+    key.events.add(event);
+    events.add(event);
+  }
+
+  private void sent(Block.Numbers row) {
+    Event event = find(Name.read(row));
+    Invariant.check(
+        event != null && event.answer == null, "the generator sends what is scheduled, once");
+    long offeredNanos = row.next();
+    Invariant.check(
+        offeredNanos >= requireNonNull(event).intendedNanos, "the generator offers no event early");
+    tally.lag(event, row.next());
+    long answeredNanos = offeredNanos + row.next();
+    event.offeredNanos = offeredNanos;
+    event.answer = ANSWERS.get(row.nextInt());
+    event.acknowledgedNanos = event.answer == Answer.OK ? answeredNanos : Waits.NEVER;
+  }
+
+  private void audited(Block.Numbers row) {
+    Name name = Name.read(row);
+    Event event = find(name);
+    if (event == null) {
+      tally.breaches.add(Breach.INVENTED, () -> name + " is stored, but was never scheduled");
+    } else if (event.position != Event.NOT_STORED) {
+      tally.breaches.add(Breach.STORED_TWICE, () -> event + " is stored again");
+    } else {
+      event.position = event.key.log.size();
+      event.key.log.add(event);
+    }
+  }
+
+  private void delivered(Block.Numbers row, IntPredicate isItsTurn) {
+    Name name = Name.read(row);
+    int member = row.nextInt();
+    int life = row.nextInt();
+    long ordinal = row.next();
+    long generation = row.next();
+    long polledNanos = row.next();
+    long heldNanos = polledNanos + row.next();
+    int group = run.cast().members().get(member).group();
+    Event event = find(name);
+    int subscription = event == null ? -1 : run.subscriptions().find(name.topic(), group);
+    if (!isItsTurn.test(subscription)) {
+      return;
+    }
+    if (event == null || subscription < 0) {
+      tally.breaches.add(
+          Breach.INVENTED,
+          () -> name + " reached group " + group + ", for which no such event was scheduled");
+      return;
+    }
+    event.seenNanos = Math.min(event.seenNanos, polledNanos);
+    event
+        .key
+        .deliveries
+        .computeIfAbsent(subscription, unused -> new ArrayList<>())
+        .add(
+            new Delivery(
+                event,
+                member,
+                life,
+                ordinal,
+                generation,
+                polledNanos,
+                heldNanos,
+                run.commits().cover(member, life, ordinal)));
+  }
+
+  /** The event, if the schedule has it under that topic and key. */
+  private @Nullable Event find(Name name) {
+    int index = Arrays.binarySearch(ids, name.id());
+    Event event = index < 0 ? null : events.get(index);
+    return event != null && event.key.topic == name.topic() && event.key.number == name.key()
+        ? event
+        : null;
+  }
+
+  private long rows(Rows kind) {
+    return run.traces().rows(run.layout().stream(kind, number));
+  }
+
+  private void read(Rows kind, Consumer<Block.Numbers> reader) {
+    run.traces().read(run.layout().stream(kind, number), reader);
+  }
+
+  /** What a row claims to be about. */
+  private record Name(long id, int topic, int key) {
+    static Name read(Block.Numbers row) {
+      return new Name(row.next(), row.nextInt(), row.nextInt());
+    }
+
+    @Override
+    public String toString() {
+      return "event " + id + " (topic " + topic + ", key " + key + ")";
+    }
+  }
+}

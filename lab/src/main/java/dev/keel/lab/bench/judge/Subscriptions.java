@@ -1,0 +1,44 @@
+package dev.keel.lab.bench.judge;
+
+import dev.keel.lab.workload.Cast;
+import java.util.Arrays;
+
+/** Numbers every pair of a topic and a group that reads it. A topic's numbers follow each other. */
+final class Subscriptions {
+  private final int[] firstOfTopic;
+  private final int[] groups;
+
+  Subscriptions(Cast cast) {
+    firstOfTopic = new int[cast.topics().size() + 1];
+    for (int topic = 0; topic < cast.topics().size(); topic++) {
+      firstOfTopic[topic + 1] = firstOfTopic[topic] + cast.topics().get(topic).groups().size();
+    }
+    groups =
+        cast.topics().stream()
+            .flatMap(topic -> topic.groups().stream().sorted())
+            .mapToInt(Integer::intValue)
+            .toArray();
+  }
+
+  int count() {
+    return groups.length;
+  }
+
+  int first(int topic) {
+    return firstOfTopic[topic];
+  }
+
+  /** One more than the topic's last. */
+  int end(int topic) {
+    return firstOfTopic[topic + 1];
+  }
+
+  int group(int subscription) {
+    return groups[subscription];
+  }
+
+  /** Negative if the group does not read the topic. */
+  int find(int topic, int group) {
+    return Arrays.binarySearch(groups, first(topic), end(topic), group);
+  }
+}

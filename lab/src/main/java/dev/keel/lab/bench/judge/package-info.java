@@ -1,0 +1,10 @@
+/**
+ * Decides what happened in a run. Generator processes only write down what they saw, each through a
+ * {@link dev.keel.lab.bench.judge.Recorder}. Afterwards the {@link dev.keel.lab.bench.judge.Judge}
+ * walks the schedule for itself and holds the traces against it. Every promise is made key by key,
+ * so rows are kept in buckets of keys, and only a few buckets are ever in memory.
+ */
+@NullMarked
+package dev.keel.lab.bench.judge;
+
+import org.jspecify.annotations.NullMarked;
