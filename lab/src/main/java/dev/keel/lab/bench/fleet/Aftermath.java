@@ -1,0 +1,93 @@
+package dev.keel.lab.bench.fleet;
+
+import dev.keel.lab.workload.Fault;
+import dev.keel.lab.workload.Span;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Watches what a system does about one fault: which groups it moves, and when it has repaired. */
+final class Aftermath {
+  private static final long REPAIR_POLL_NANOS = Span.nanos(0.25);
+
+  private final Scene scene;
+  private final Fault fault;
+  private final BitSet moved = new BitSet();
+  private volatile boolean counted;
+  private volatile OptionalDouble repairSeconds = OptionalDouble.empty();
+
+  Aftermath(Scene scene, Fault fault) {
+    this.scene = scene;
+    this.fault = fault;
+  }
+
+  void watch(CompletableFuture<int[]> coordinatorsBefore) {
+    // Groups may move back once the fault is over, or may move only then, so it looks twice.
+    if (fault.forS() > 0) {
+      long end = Span.nanos(fault.atS() + fault.forS());
+      long halfway = Span.nanos(fault.atS() + fault.forS() / 2);
+      compareAt(Math.max(halfway, end - scene.lookUpNanos()), coordinatorsBefore);
+    }
+    compareAt(fault.window().toNanos() - scene.lookUpNanos(), coordinatorsBefore);
+    if (fault.kind() == Fault.Kind.WIPE || (fault.kind() == Fault.Kind.KILL && fault.forS() == 0)) {
+      scene.threads().execute(this::awaitRepair);
+    }
+  }
+
+  synchronized int groupsMoved() {
+    return moved.cardinality();
+  }
+
+  /** Whether the system ever said where the groups were, before and after. */
+  boolean isCounted() {
+    return counted;
+  }
+
+  OptionalDouble repairSeconds() {
+    return repairSeconds;
+  }
+
+  private void compareAt(long nanos, CompletableFuture<int[]> before) {
+    scene
+        .threads()
+        .execute(
+            () -> {
+              scene.timeline().reach(nanos);
+              ask(scene::coordinators)
+                  .ifPresent(after -> ask(before::join).ifPresent(was -> compare(was, after)));
+            });
+  }
+
+  private synchronized void compare(int[] before, int[] after) {
+    IntStream.range(0, before.length)
+        .filter(group -> before[group] >= 0 && after[group] >= 0 && before[group] != after[group])
+        .forEach(moved::set);
+    counted = true;
+  }
+
+  /** A system that has not yet noticed its loss says that all is well, so first it must say no. */
+  private void awaitRepair() {
+    Timeline timeline = scene.timeline();
+    boolean noticed = false;
+    do {
+      Optional<Boolean> whole = ask(scene.operator()::isFullyReplicated);
+      if (noticed && whole.orElse(false)) {
+        repairSeconds = OptionalDouble.of(timeline.now() / 1e9 - fault.atS());
+        return;
+      }
+      noticed |= !whole.orElse(true);
+    } while (timeline.reach(timeline.now() + REPAIR_POLL_NANOS));
+  }
+
+  /** A system under a fault may well fail to answer, which is neither a yes nor a no. */
+  private static <T> Optional<T> ask(Supplier<T> question) {
+    try {
+      return Optional.of(question.get());
+    } catch (RuntimeException unanswered) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.keel.lab.bench.fleet;
+
+import java.time.Duration;
+import java.util.OptionalInt;
+
+/** One process of a server, from its start to its end. What it used is remembered after that. */
+final class Life {
+  record Used(double cpuSeconds, long peakResidentBytes, long bytesWritten) {}
+
+  private final Process process;
+  private final Proc proc;
+  private Used used = new Used(0, 0, 0);
+  private volatile boolean doomed;
+
+  Life(Process process) {
+    this.process = process;
+    this.proc = new Proc(process.pid());
+  }
+
+  Proc proc() {
+    return proc;
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** The exit status, if it ended without having been told to. */
+  OptionalInt unexpectedExit() {
+    return isAlive() || doomed ? OptionalInt.empty() : OptionalInt.of(process.exitValue());
+  }
+
+  /** Linux forgets a process as it ends, so this is as of the last call that found it alive. */
+  synchronized Used measure() {
+    if (isAlive()) {
+      double cpuSeconds = process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1e9;
+      used =
+          new Used(
+              Math.max(used.cpuSeconds(), cpuSeconds),
+              Math.max(used.peakResidentBytes(), proc.peakResidentBytes()),
+              Math.max(used.bytesWritten(), proc.bytesWritten()));
+    }
+    return used;
+  }
+
+  /** Sends SIGKILL. */
+  void kill() {
+    doom();
+    process.destroyForcibly();
+  }
+
+  /** Sends SIGTERM. */
+  void terminate() {
+    doom();
+    process.destroy();
+  }
+
+  /** Sends any other signal. A dead process gets none, as its number may be another's by now. */
+  void signal(String name) {
+    if (isAlive()) {
+      Shell.require("kill -s " + name + " " + process.pid());
+    }
+  }
+
+  private void doom() {
+    measure();
+    if (isAlive()) {
+      doomed = true;
+    }
+  }
+}

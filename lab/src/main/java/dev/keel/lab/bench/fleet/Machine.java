@@ -1,0 +1,107 @@
+package dev.keel.lab.bench.fleet;
+
+import dev.keel.lab.bench.system.Contender;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** One server's place in a fleet: its disk, its log, and each process that has run there. */
+final class Machine {
+  private static final int LAST_LINES = 10;
+  private static final int LAST_BYTES = 4096;
+
+  private final Contender.Site site;
+  private final Contender.Server server;
+  private final Network network;
+  private final Children children;
+  private final Path log;
+  private final List<Life> lives = new CopyOnWriteArrayList<>();
+  private boolean retired;
+
+  Machine(Contender.Site site, Contender.Server server, Network network, Children children) {
+    this.site = site;
+    this.server = server;
+    this.network = network;
+    this.children = children;
+    this.log = Path.of(site.directory() + ".log");
+  }
+
+  /** Gives it an empty disk that is ready to start on. */
+  synchronized void wipe() {
+    if (retired) {
+      throw new IllegalStateException("The run is over, so no disk may be prepared.");
+    }
+    try {
+      deleteData();
+      Files.createDirectories(site.directory());
+      server.prepare();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void start() {
+    lives.add(new Life(children.start(network.enter(site.index(), server.command()), log)));
+  }
+
+  Life life() {
+    return lives.getLast();
+  }
+
+  Stream<Life> lives() {
+    return lives.stream();
+  }
+
+  boolean owns(int port) {
+    return port >= site.firstPort() && port < site.firstPort() + Berth.PORTS;
+  }
+
+  Stream<String> unexpectedExits() {
+    return lives()
+        .flatMapToInt(life -> life.unexpectedExit().stream())
+        .mapToObj(
+            status ->
+                "Server %d exited by itself with status %d, and %s ends:\n%s"
+                    .formatted(site.index(), status, log, lastLines()));
+  }
+
+  /** Deletes its data for good, and keeps its log. */
+  synchronized void retire() {
+    retired = true;
+    try {
+      deleteData();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void deleteData() throws IOException {
+    if (Files.exists(site.directory())) {
+      try (Stream<Path> files = Files.walk(site.directory())) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private String lastLines() {
+    try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "r")) {
+      long length = file.length();
+      byte[] end = new byte[(int) Math.min(LAST_BYTES, length)];
+      file.seek(length - end.length);
+      file.readFully(end);
+      List<String> lines = new String(end, StandardCharsets.UTF_8).lines().toList();
+      return String.join("\n", lines.subList(Math.max(0, lines.size() - LAST_LINES), lines.size()));
+    } catch (IOException e) {
+      return "(it cannot be read: " + e.getMessage() + ")";
+    }
+  }
+}

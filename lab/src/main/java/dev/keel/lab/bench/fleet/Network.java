@@ -1,0 +1,30 @@
+package dev.keel.lab.bench.fleet;
+
+import java.util.List;
+
+/** Where servers listen, and how their traffic reaches each other. */
+sealed interface Network extends AutoCloseable permits Network.Loopback, Namespaces {
+  String host(int server);
+
+  /** A command that becomes {@code command}, at a server's place in the network. */
+  List<String> enter(int server, List<String> command);
+
+  @Override
+  void close();
+
+  /** The machine's own, which costs least and cannot be cut. */
+  record Loopback() implements Network {
+    @Override
+    public String host(int server) {
+      return "127.0.0.1";
+    }
+
+    @Override
+    public List<String> enter(int server, List<String> command) {
+      return command;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

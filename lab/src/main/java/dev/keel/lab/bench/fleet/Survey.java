@@ -1,0 +1,90 @@
+package dev.keel.lab.bench.fleet;
+
+import dev.keel.lab.workload.Fault;
+import dev.keel.lab.workload.Span;
+import dev.keel.lab.workload.Workload;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** What must be known before a fault strikes. It is found out ahead, so the blow is on time. */
+final class Survey {
+  private static final long TRAFFIC_NANOS = Span.nanos(5);
+
+  private final Fault fault;
+  private final Workload workload;
+  private final Supplier<long[]> recordsSent;
+  private final CompletableFuture<int[]> coordinators;
+  private final CompletableFuture<long[]> earlier;
+
+  Survey(Fault fault, Scene scene, Supplier<long[]> recordsSent) {
+    this.fault = fault;
+    this.workload = scene.cast().workload();
+    this.recordsSent = recordsSent;
+    long atNanos = Span.nanos(fault.atS());
+    long aheadNanos = atNanos - scene.lookUpNanos();
+    coordinators = scene.at(aheadNanos, scene::coordinators);
+    earlier =
+        switch (fault.target()) {
+          case MOST_GROUPS -> coordinators.thenApply(this::groupsByBroker);
+          case MOST_TRAFFIC -> scene.at(atNanos - TRAFFIC_NANOS, () -> recordsSent.get().clone());
+          case METADATA -> scene.at(aheadNanos, scene::metadataLed);
+          case PREVIOUS, RANDOM -> CompletableFuture.completedFuture(new long[0]);
+        };
+  }
+
+  /** Each group's coordinator before the fault. */
+  CompletableFuture<int[]> coordinators() {
+    return coordinators;
+  }
+
+  /** The targets of the file's {@code index}th fault, of which none is {@code busy}. */
+  List<Integer> choose(int index, Set<Integer> busy, List<Integer> previous) {
+    return switch (fault.target()) {
+      case MOST_GROUPS, METADATA -> top(earlier(), busy);
+      case MOST_TRAFFIC -> top(traffic(), busy);
+      case RANDOM -> top(workload.random("fault", index).longs(workload.brokers()).toArray(), busy);
+      case PREVIOUS -> previous;
+    };
+  }
+
+  private List<Integer> top(long[] scores, Set<Integer> busy) {
+    if (Arrays.stream(scores).allMatch(score -> score == 0)
+        && fault.target() == Fault.Target.METADATA) {
+      throw new IllegalStateException("No server was known to lead any metadata.");
+    }
+    List<Integer> chosen =
+        IntStream.range(0, scores.length)
+            .boxed()
+            .filter(server -> !busy.contains(server))
+            .sorted(Comparator.<Integer>comparingLong(server -> scores[server]).reversed())
+            .limit(fault.count())
+            .sorted()
+            .toList();
+    if (chosen.size() < fault.count()) {
+      throw new IllegalStateException("Too few brokers were free of other faults.");
+    }
+    return chosen;
+  }
+
+  private long[] earlier() {
+    return earlier.copy().orTimeout(Episode.SLACK_NANOS, TimeUnit.NANOSECONDS).join();
+  }
+
+  private long[] traffic() {
+    long[] before = earlier();
+    long[] now = recordsSent.get();
+    return IntStream.range(0, workload.brokers()).mapToLong(i -> now[i] - before[i]).toArray();
+  }
+
+  private long[] groupsByBroker(int[] coordinatorOfGroup) {
+    long[] groups = new long[workload.brokers()];
+    Arrays.stream(coordinatorOfGroup).filter(broker -> broker >= 0).forEach(i -> groups[i]++);
+    return groups;
+  }
+}
