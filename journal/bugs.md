@@ -20,3 +20,17 @@
 | An idle segment whose writer had given up was never filled in on a follower that came back. | Review | `AbandonedSegmentTest` |
 | Altering a topic while a writer was being opened left that writer with the old settings. | Review | `AlteringTest` |
 | A group could have 2,048 members of 1,000 topics each, and sharing it out took time in the square of its topics, on the control loop of every replica. | Review | `HugeGroupTest` |
+| A poll whose future was cancelled or timed out still took records, and the next commit covered them unseen. Until it ended, it also kept other polls out. | Review of the client | `ConsumerTest.aCommitNeverCoversTheRecordsOfACancelledPoll`, `ReaderTest.aCancelledPollMakesWayForTheNext` |
+| A join whose future was cancelled left a member that held keys and sent heartbeats for ever. | Review of the client | `ConsumerTest.aCancelledJoinLeavesNoMemberHoldingKeys` |
+| Committing another member's cursor succeeded, though it committed nothing. | Review of the client | `ConsumerTest.aMemberCannotCommitAnothersCursor` |
+| Closing a consumer and then its client dropped a leave that was under way, so the keys were stuck for 10 s. | Review of the client | `ConsumerTest.closingTheClientWaitsForAMemberThatHasBegunToLeave` |
+| After a new generation each of a member's streams caused a sync of its own, each backing off for longer, up to 400 ms. | Review of the client | `ConsumerTest.aNewGenerationDoesNotDelayTheRecordsOfAMemberWhoseKeysStay` |
+| While other records kept arriving, polls never reported that some keys had stopped, as when their topic was deleted. | Review of the client | `ConsumerTest.aBusyTopicDoesNotHideThatAnotherHasFailed` |
+| A late "no such topic" also failed records that were sent after the topic had been made. | Review of the client | `ProducerTest.aRecordSentAfterItsTopicWasMadeIsNotToldThatThereIsNone` |
+| Headers were read after `send` returned, so a sender that reused its map stored the wrong ones. | Review of the client | `ProducerTest.headersAreStoredAsTheyWereWhenSent` |
+| A send to a named producer that was closed or full failed the records that it had already taken. | Review of the client | `ProducerTest.whatWasSentBeforeACloseCarriesOnAndWhatComesAfterIsRefused` |
+| A producer kept an outbox for every topic that it had found not to exist. | Review of the client | `ProducerTest.nothingIsKeptOfATopicThatDoesNotExist` |
+| A call that raced with closing the client was lost with the loop's queue, and its future never completed. | Review of the client | `ClientTest.aCallThatRacesWithTheEndOfTheLoopStillFails` |
+| A reader outlived its client, and on a shared loop went on retrying for ever. | Review of the client | `ClientTest.aClientThatIsShutDownInAnOutageFailsWhatRemainsAndLeavesItsLoopIdle` |
+| A null argument threw on the client's thread, which stopped the client for all its users. | Review of the client | `ClientTest.aNullIsThrownBackAtItsCallerAndHarmsNobodyElse` |
+| Each success in a healthy range reset the backoff of an unreachable one, so retries kept pace with the traffic. | Review of the client; counting frames | `ClientTest.trafficToOtherRangesDoesNotHurryTheRetriesOfOneThatCannotBeReached` |

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The way in to a cluster. One client carries any number of producers, readers and consumers on one
- * thread, with one connection to each broker that it needs. Any thread may use it and all its
- * parts.
+ * thread, with one connection to each broker that it needs (and for half a minute another, to the
+ * one that it asked about the cluster). Any thread may use it and all its parts.
  *
  * <p>Futures complete on the client's thread, so code chained to them must not block. They fail
  * with a {@link KeelException}, whose outcome says whether the operation was refused, and so had no

@@ -48,6 +48,7 @@ final class Lane {
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
   private final List<Outgoing> unacknowledged = new ArrayList<>();
   private @Nullable Failure broken;
+  private boolean proven;
 
   Lane(Session session, Outbox outbox, ProducerId producer, Leg leg) {
     this.session = session;
@@ -129,7 +130,8 @@ final class Lane {
         broken = broken == null ? failure : broken;
         takeBack(oldest.records, !failure.isRefusal());
       } else if (unacknowledged.isEmpty()) {
-        outbox.acknowledged(oldest.records);
+        outbox.acknowledged(oldest.records, !proven);
+        proven = true;
       } else {
         takeBack(oldest.records, true);
       }

@@ -68,8 +68,9 @@ final class Outbox {
     }
   }
 
-  void acknowledged(List<Outgoing> records) {
-    failures = 0;
+  /** Only a new lane's success ends the backing off: that of others says nothing of what failed. */
+  void acknowledged(List<Outgoing> records, boolean firstOfLane) {
+    failures = firstOfLane ? 0 : failures;
     records.forEach(owner::succeed);
   }
 

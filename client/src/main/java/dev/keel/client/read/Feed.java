@@ -77,8 +77,11 @@ final class Feed {
     inflows.clear();
   }
 
-  void received(Parcel parcel) {
-    failures = 0;
+  /**
+   * Only a new stream's success ends the backing off: that of others says nothing of what failed.
+   */
+  void received(Parcel parcel, boolean firstOfStream) {
+    failures = firstOfStream ? 0 : failures;
     bufferedBytes += parcel.weight();
     inbox.add(parcel);
   }

@@ -25,6 +25,7 @@ final class Inflow {
   private long number;
   private long next;
   private int consumedBytes;
+  private boolean proven;
   private boolean caughtUp;
   private boolean open;
 
@@ -92,7 +93,8 @@ final class Inflow {
   void receive(Notice.Deliver delivery) {
     next = delivery.next();
     caughtUp |= delivery.caughtUp();
-    feed.received(new Parcel(feed, this, delivery));
+    feed.received(new Parcel(feed, this, delivery), !proven);
+    proven = true;
   }
 
   /** Opens the window again by what the application has taken. */

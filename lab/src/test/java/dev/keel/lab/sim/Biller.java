@@ -69,6 +69,7 @@ final class Biller {
   private final Map<String, Integer> lastByKey = new HashMap<>();
   private int batch = 50;
   private Duration pause = Duration.ofMillis(20);
+  private @Nullable Duration patience;
   private long billed;
   private int restarts;
   private boolean leaving;
@@ -87,6 +88,11 @@ final class Biller {
   void slowTo(int recordsPerSecond) {
     batch = recordsPerSecond / 10;
     pause = Duration.ofMillis(100);
+  }
+
+  /** From now on, cancels each poll that takes longer than this. */
+  void cancelPollsAfter(Duration limit) {
+    patience = limit;
   }
 
   long billed() {
@@ -110,8 +116,18 @@ final class Biller {
       consumer.close();
       return;
     }
+    CompletableFuture<Delivery> polled = consumer.poll(batch, Duration.ofMillis(500));
+    if (patience != null) {
+      cluster
+          .world()
+          .after(
+              patience,
+              () ->
+                  polled.completeExceptionally(
+                      KeelException.refused(ErrorCode.UNAVAILABLE, "It took too long.")));
+    }
     then(
-        consumer.poll(batch, Duration.ofMillis(500)),
+        polled,
         (delivery, failure) -> {
           if (failure != null) {
             assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE);

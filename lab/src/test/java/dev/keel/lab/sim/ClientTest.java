@@ -20,11 +20,13 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.topic.TopicSettings;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,6 +84,31 @@ class ClientTest {
   }
 
   @Test
+  void trafficToOtherRangesDoesNotHurryTheRetriesOfOneThatCannotBeReached() {
+    cluster.createTopic("departures", TopicSettings.DEFAULT.withMinRanges(16));
+    var producer = keel.producer();
+    var reader = cluster.await(keel.read("departures", Start.EARLIEST));
+    var unreachable = cluster.othersThan(cluster.leaderFor("departures")).getFirst();
+    Runnable traffic =
+        () -> {
+          for (int i = 0; i < 1000; i++) {
+            var unused = producer.send("departures", "key-" + i, "value");
+            cluster.await(reader.poll(100, Duration.ZERO));
+            cluster.runFor(Duration.ofMillis(5));
+          }
+        };
+    long start = client.machine().framesSent();
+    traffic.run();
+    long healthy = client.machine().framesSent() - start;
+
+    cluster.world().partition(List.of(client.machine()), List.of(unreachable.machine()));
+    cluster.runFor(Duration.ofSeconds(2));
+    traffic.run();
+
+    assertThat(client.machine().framesSent() - start - healthy).isLessThan(healthy);
+  }
+
+  @Test
   void shuttingDownFinishesRecordsAndLeavesGroups() {
     joinGroups(1);
     var sent = keel.producer().send("arrivals", "a", "a1");
@@ -125,6 +152,27 @@ class ClientTest {
     assertThat(cluster.awaitFailure(late))
         .extracting(Failure::code, Failure::outcome)
         .containsExactly(ErrorCode.CLOSED, Outcome.REFUSED);
+  }
+
+  @Test
+  void onRealThreadsEveryCallThatRacesWithCloseIsAnswered() {
+    for (int round = 0; round < 20; round++) {
+      var real = KeelClient.connect("127.0.0.1:1");
+      var producer = real.producer();
+      List<CompletableFuture<Done>> calls =
+          IntStream.range(0, 4000)
+              .parallel()
+              .mapToObj(
+                  i -> {
+                    if (i == 2100) {
+                      real.close();
+                    }
+                    return producer.send("no such name, so nothing is dialled", "a", "a1");
+                  })
+              .toList();
+
+      assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
   }
 
   @Test
