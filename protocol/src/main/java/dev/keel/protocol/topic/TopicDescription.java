@@ -10,6 +10,7 @@ import java.util.List;
  * A topic as operators see it.
  *
  * @param ranges the active segment of each range, in the order of their keys
+ * @param splits how many there have been in the topic's life
  */
 public record TopicDescription(
     TopicName name,
@@ -17,7 +18,7 @@ public record TopicDescription(
     TopicSettings settings,
     List<Segment> ranges,
     int sealedSegments,
-    long sealedBytes) {
+    long sealedBytes, long splits) {
   public KeyRange rangeOf(Bytes key) {
     long hash = KeyRange.hash(key);
     return ranges.stream()

@@ -17,7 +17,7 @@ public sealed interface SavedTopics {
       TopicSettings settings,
       long layoutVersion,
       long nextNumber,
-      Steps floor)
+      Steps floor, long splits)
       implements SavedTopics {}
 
   record Active(TopicName topic, Range range) implements SavedTopics {}

@@ -40,7 +40,7 @@ public final class Topic {
   private TopicSettings settings;
   private long layoutVersion;
   private long nextNumber;
-  private Steps floor;
+  private Steps floor; private long splits;
 
   Topic(SavedTopics.Head head) {
     this.name = head.name();
@@ -48,7 +48,7 @@ public final class Topic {
     this.settings = head.settings();
     this.layoutVersion = head.layoutVersion();
     this.nextNumber = head.nextNumber();
-    this.floor = head.floor();
+    this.floor = head.floor(); this.splits = head.splits();
   }
 
   public TopicName name() {
@@ -95,7 +95,7 @@ public final class Topic {
 
   public TopicDescription describe() {
     List<Segment> active = ranges.values().stream().map(Range::segment).toList();
-    return new TopicDescription(name, id, settings, active, history.all().size(), history.bytes());
+    return new TopicDescription(name, id, settings, active, history.all().size(), history.bytes(), splits);
   }
 
   /**
@@ -158,7 +158,7 @@ public final class Topic {
     }
   }
 
-  void setLayoutVersion(long version) {
+  void noteReshaped(long version, boolean split) { splits += split ? 1 : 0;
     layoutVersion = version;
   }
 
@@ -178,7 +178,7 @@ public final class Topic {
   }
 
   void save(Consumer<SavedTopics> out) {
-    out.accept(new SavedTopics.Head(name, id, settings, layoutVersion, nextNumber, floor));
+    out.accept(new SavedTopics.Head(name, id, settings, layoutVersion, nextNumber, floor, splits));
     ranges.values().forEach(range -> out.accept(new SavedTopics.Active(name, range)));
     history.all().forEach(segment -> out.accept(new SavedTopics.Sealed(name, segment)));
   }

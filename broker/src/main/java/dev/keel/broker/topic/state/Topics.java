@@ -98,7 +98,7 @@ public final class Topics {
     Topic topic =
         new Topic(
             new SavedTopics.Head(
-                create.topic(), create.id(), create.settings(), ++layoutVersion, 1, Steps.ZERO));
+                create.topic(), create.id(), create.settings(), ++layoutVersion, 1, Steps.ZERO, 0));
     topic.open(
         new Plan(KeyRange.ALL, KeyRange.cut(create.placements().size())),
         create.placements(),
@@ -161,7 +161,7 @@ public final class Topics {
     }
     topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
     if (plan.successors().size() != ending.size()) {
-      topic.setLayoutVersion(++layoutVersion);
+      topic.noteReshaped(++layoutVersion, plan.successors().size() > ending.size());
     }
     return APPLIED;
   }
