@@ -1,0 +1,7 @@
+# Milestones
+
+| Commit | What it was the first to do |
+|---|---|
+| 2a7156b | The main job from start to finish: publish, acknowledge, deliver, commit, on a simulated cluster (`MainJobTest`). |
+| 5d0bde4 | The same on real processes, from `bin/keel dev`. |
+| 719a81c | Split, merge and expire with no operator. |
