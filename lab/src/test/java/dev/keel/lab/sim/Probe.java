@@ -38,10 +38,19 @@ final class Probe implements Links.Listener {
   private final ClusterView view;
 
   Probe(SimCluster cluster) {
+    this(cluster, null);
+  }
+
+  /** One that may make the requests that only brokers may. */
+  static Probe posingAsBroker(SimCluster cluster) {
+    return new Probe(cluster, new DiskId(0));
+  }
+
+  private Probe(SimCluster cluster, @Nullable DiskId self) {
     this.cluster = cluster;
     this.client = cluster.newClient();
     this.view = cluster.await(cluster.admin().view());
-    this.links = new Links(client.loop(), client.network(), Plane.DATA, null, view::addressOf);
+    this.links = new Links(client.loop(), client.network(), Plane.DATA, self, view::addressOf);
     links.listen(this);
   }
 

@@ -18,7 +18,8 @@ public record TopicDescription(
     TopicSettings settings,
     List<Segment> ranges,
     int sealedSegments,
-    long sealedBytes, long splits) {
+    long sealedBytes,
+    long splits) {
   public KeyRange rangeOf(Bytes key) {
     long hash = KeyRange.hash(key);
     return ranges.stream()

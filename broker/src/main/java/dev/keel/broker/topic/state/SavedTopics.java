@@ -17,7 +17,8 @@ public sealed interface SavedTopics {
       TopicSettings settings,
       long layoutVersion,
       long nextNumber,
-      Steps floor, long splits)
+      Steps floor,
+      long splits)
       implements SavedTopics {}
 
   record Active(TopicName topic, Range range) implements SavedTopics {}

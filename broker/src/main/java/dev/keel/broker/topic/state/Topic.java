@@ -40,7 +40,8 @@ public final class Topic {
   private TopicSettings settings;
   private long layoutVersion;
   private long nextNumber;
-  private Steps floor; private long splits;
+  private Steps floor;
+  private long splits;
 
   Topic(SavedTopics.Head head) {
     this.name = head.name();
@@ -48,7 +49,8 @@ public final class Topic {
     this.settings = head.settings();
     this.layoutVersion = head.layoutVersion();
     this.nextNumber = head.nextNumber();
-    this.floor = head.floor(); this.splits = head.splits();
+    this.floor = head.floor();
+    this.splits = head.splits();
   }
 
   public TopicName name() {
@@ -95,7 +97,8 @@ public final class Topic {
 
   public TopicDescription describe() {
     List<Segment> active = ranges.values().stream().map(Range::segment).toList();
-    return new TopicDescription(name, id, settings, active, history.all().size(), history.bytes(), splits);
+    return new TopicDescription(
+        name, id, settings, active, history.all().size(), history.bytes(), splits);
   }
 
   /**
@@ -158,7 +161,8 @@ public final class Topic {
     }
   }
 
-  void noteReshaped(long version, boolean split) { splits += split ? 1 : 0;
+  void noteReshaped(long version, boolean split) {
+    splits += split ? 1 : 0;
     layoutVersion = version;
   }
 

@@ -1,0 +1,116 @@
+package dev.keel.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.wire.DataRequest.Fence;
+import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.protocol.wire.VnodeRequest.Confirm;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One story for each rule of sealing and serving that random faults proved too blunt to test. */
+class FencingRulesTest {
+  private final SimCluster cluster = new SimCluster(12, 5, StorageSettings.DEFAULT);
+  private final Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
+  private final SimBroker writer = cluster.writerOf("arrivals");
+  private final List<SimBroker> followers =
+      segment.placement().followers().stream().map(cluster::withDisk).toList();
+  private final Probe peer = Probe.posingAsBroker(cluster);
+
+  @Test
+  void aFenceThatWasAnsweredOutlivesAPowerCutAndRefusesTheWriter() {
+    var follower = followers.getFirst();
+    var batch = new Batch(0, 1, 0, new ProducerId(1), 1, Bytes.wrap(new byte[3]));
+    // A power cut may spare a write that was not flushed, so this is tried on many segments.
+    for (long number = 100; number < 120; number++) {
+      var each =
+          new Segment(
+              new SegmentId(segment.id().topic(), number), KeyRange.ALL, 0, segment.placement());
+      var append = new Replicate(List.of(new Replicate.Append(each.id(), 0, List.of(batch))));
+
+      cluster.await(peer.send(follower, new Fence(each)));
+      follower.machine().cutPower();
+      follower.start();
+
+      var answer = cluster.awaitAnswer(() -> peer.send(follower, append), any -> true);
+      assertThat(answer.byIndex()).containsEntry(0, new Replicate.Shortfall(true, 0));
+    }
+  }
+
+  @Test
+  void aRecordThatOnlyTheWriterHasIsShownToNobody() {
+    cluster.publish("arrivals", "a1");
+    var reader = cluster.await(cluster.client().read("arrivals", Start.EARLIEST));
+    cluster.await(reader.poll(10, Duration.ofSeconds(1)));
+
+    followers.forEach(follower -> cluster.world().cut(writer.machine(), follower.machine()));
+    var unacknowledged = peer.produce(segment, 0, 1, "a2");
+    cluster.runFor(Duration.ofMillis(100));
+    var late = peer.read(writer, segment, Leg.OPEN);
+
+    assertThat(cluster.await(late).next()).isEqualTo(1);
+    assertThat(unacknowledged).isNotDone();
+  }
+
+  @Test
+  void aSealIsNotCommittedUntilAMajorityHoldsAllOfIt() {
+    var behind = followers.get(0);
+    var ahead = followers.get(1);
+    cluster.world().cut(writer.machine(), behind.machine());
+    cluster.publish("arrivals", "a1");
+    writer.machine().cutPower();
+    cluster.world().breakConnections(writer.machine(), behind.machine());
+    cluster.world().cut(ahead.machine(), behind.machine());
+
+    var split = cluster.admin().split("arrivals", Bytes.EMPTY);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(split).isNotCompleted();
+    cluster.world().heal();
+
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
+  }
+
+  @Test
+  void anActiveRangeIsNotServedToAMemberThatHoldsOnlyAPartOfIt() {
+    var calls = cluster.client().groupCalls();
+    cluster.await(cluster.admin().split("arrivals", Bytes.EMPTY));
+    var first =
+        new Seat(
+            new GroupName("billing"),
+            cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST)).member());
+    cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST));
+    cluster.await(calls.commit(first, cluster.await(calls.heartbeat(first)).token(), null, true));
+    var half = cluster.await(calls.heartbeat(first));
+    var claim =
+        new Claim(
+            first,
+            half.token(),
+            segment.id().topic(),
+            half.shares().getFirst().holding().keys(),
+            KeyRange.ALL);
+    var vnode = cluster.await(cluster.admin().view()).map().ring().ownerOf("billing");
+
+    var verdicts =
+        cluster.await(
+            peer.send(cluster.coordinatorOf("billing"), new Confirm(vnode, List.of(claim))));
+
+    assertThat(verdicts.refusals().values())
+        .extracting(Failure::code)
+        .containsExactly(ErrorCode.NOT_OWNER);
+  }
+}
