@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  * calls at once, but one on the way tells nobody.
  *
  * <p>The namespaces have no names. Each is held by a process that waits on a pipe from this JVM, so
- * however the JVM ends they vanish, with their links and routes.
+ * however the JVM ends they vanish, with their links and routes. Their addresses are taken from
+ * loopback's range, so a client that is still calling by then sends nothing out of the machine.
  */
 final class Namespaces implements Network {
   private static final int TIMED_OUT = 124;
@@ -32,12 +33,13 @@ final class Namespaces implements Network {
 
   /** No other run on this machine may have the same {@code subnet}. */
   Namespaces(int subnet, int servers) {
-    prefix = "10.213." + subnet + ".";
+    prefix = "127.213." + subnet + ".";
     try {
       Shell.require(in(router) + "bash -c 'echo 1 > /proc/sys/net/ipv4/ip_forward'");
       wire("", link, prefix + CLIENTS);
       for (int server = 0; server < servers; server++) {
         holders.add(hold());
+        Shell.require(in(holders.get(server)) + "ip link set lo up");
         wire(in(holders.get(server)), "server" + server, host(server));
       }
     } catch (RuntimeException e) {
@@ -113,19 +115,26 @@ final class Namespaces implements Network {
     Shell.require(in(router) + "ip -batch - <<< '" + rules + "'");
   }
 
-  /** The links carry packets as large as loopback's, so that they cost about as little. */
+  /**
+   * The links carry packets as large as loopback's, so that they cost about as little. Routes to
+   * the router go in the local table, to beat the one there for all of loopback's range.
+   */
   private void wire(String inside, String name, String address) {
     Shell.require(
         """
-        %1$s ip -batch - <<< 'link add %3$s mtu 65535 type veth peer name %3$s mtu 65535 netns %7$d
-          address add %4$s peer %5$s dev %3$s
-          link set %3$s up
-          route add %6$s via %5$s dev %3$s'
-        %2$s ip -batch - <<< 'address add %5$s peer %4$s dev %3$s
-          link set %3$s up'
+        link=%s near=%s router=%s subnet=%s
+        %s ip link add $link mtu 65535 type veth peer name $link mtu 65535 netns %d
+        up="echo 1 > /proc/sys/net/ipv4/conf/$link/route_localnet; ip link set $link up"
+        %7$s bash -ec "$up
+          ip address add $router/32 dev $link
+          ip route add $near dev $link src $router"
+        %5$s bash -ec "$up
+          ip address add $near/32 dev $link
+          ip route add table local $router dev $link src $near
+          ip route add table local $subnet via $router dev $link src $near"
         """
             .formatted(
-                inside, in(router), name, address, prefix + ROUTER, prefix + "0/24", router.pid()));
+                name, address, prefix + ROUTER, prefix + "0/24", inside, router.pid(), in(router)));
   }
 
   private static String in(Process holder) {
@@ -133,7 +142,7 @@ final class Namespaces implements Network {
   }
 
   private static Process hold() {
-    String script = "ip link set lo up && echo ready && read";
+    String script = "echo ready && read";
     Process holder = Shell.start(new ProcessBuilder("unshare", "--net", "bash", "-c", script));
     try (BufferedReader output = holder.inputReader(StandardCharsets.UTF_8)) {
       Invariant.check("ready".equals(output.readLine()), "a namespace can be made");

@@ -46,7 +46,8 @@ final class Survey {
   /** The targets of the file's {@code index}th fault, of which none is {@code busy}. */
   List<Integer> choose(int index, Set<Integer> busy, List<Integer> previous) {
     return switch (fault.target()) {
-      case MOST_GROUPS, METADATA -> top(earlier(), busy);
+      case MOST_GROUPS -> top(earlier(), busy);
+      case METADATA -> top(requireKnown(earlier()), busy);
       case MOST_TRAFFIC -> top(traffic(), busy);
       case RANDOM -> top(workload.random("fault", index).longs(workload.brokers()).toArray(), busy);
       case PREVIOUS -> previous;
@@ -54,10 +55,6 @@ final class Survey {
   }
 
   private List<Integer> top(long[] scores, Set<Integer> busy) {
-    if (Arrays.stream(scores).allMatch(score -> score == 0)
-        && fault.target() == Fault.Target.METADATA) {
-      throw new IllegalStateException("No server was known to lead any metadata.");
-    }
     List<Integer> chosen =
         IntStream.range(0, scores.length)
             .boxed()
@@ -85,6 +82,14 @@ final class Survey {
   private long[] groupsByBroker(int[] coordinatorOfGroup) {
     long[] groups = new long[workload.brokers()];
     Arrays.stream(coordinatorOfGroup).filter(broker -> broker >= 0).forEach(i -> groups[i]++);
-    return groups;
+    return coordinatorOfGroup.length == 0 ? groups : requireKnown(groups);
+  }
+
+  /** A system that gives no answer must not have the blow fall on a broker that does nothing. */
+  private static long[] requireKnown(long[] scores) {
+    if (Arrays.stream(scores).allMatch(score -> score == 0)) {
+      throw new IllegalStateException("The system named no server in that role.");
+    }
+    return scores;
   }
 }

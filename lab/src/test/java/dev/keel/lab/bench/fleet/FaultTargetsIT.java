@@ -63,6 +63,18 @@ class FaultTargetsIT {
   }
 
   @Test
+  void noBrokerIsHitOnAGuess(@TempDir Path directory) {
+    var operator = new ScriptedOperator(List.of(new int[] {-1, -1}), List.of(true));
+    String faults = KILL + ", {'at_s': 0, 'kind': 'pause', 'target': 'metadata'}";
+    try (Stage stage = Stage.play(directory, faults, operator, () -> new long[3])) {
+      Toy.await("the second strikes", () -> stage.isStopped(3));
+
+      assertThat(stage.runner().finish().getFirst().applied()).isFalse();
+      assertThat(stage.firstPids()).allMatch(Toy::isRunning);
+    }
+  }
+
+  @Test
   void movedGroupsAndRepairAreReported(@TempDir Path directory) {
     var operator =
         new ScriptedOperator(
