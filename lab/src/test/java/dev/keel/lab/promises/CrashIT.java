@@ -37,6 +37,7 @@ class CrashIT {
       }
       killAllAndRestart(cluster, load);
       crashWithCallsInFlight(cluster, load, billing);
+      leaveAndTryToCommit(load, billing);
 
       Verdict verdict = load.audit(load.heal()).check();
       System.out.println("Reached " + verdict.reached());
@@ -75,5 +76,13 @@ class CrashIT {
 
     assertThat(sleeper.fetch()).isInstanceOf(Result.Failed.class);
     assertThat(sleeper.commit()).isInstanceOf(Result.Failed.class);
+  }
+
+  /** Churn does this too, but a slow machine has little time for churn. */
+  private static void leaveAndTryToCommit(Workload load, Team team) {
+    Sleeper leaver = Sleeper.in(team, load.newClient().groupCalls());
+    Await.answer(leaver.member().leave());
+    leaver.commit();
+    load.awaitProgress();
   }
 }
