@@ -51,12 +51,17 @@ final class Weights {
     return point - column < keep[column] ? column : alias[column];
   }
 
-  /** Shares out whole items by largest remainder, ties to the lower rank. */
+  /**
+   * Shares out whole items by largest remainder, ties to the lower rank. Remainders are rounded, so
+   * that an error in the last digit breaks no tie.
+   */
   int[] apportion(int items) {
     int[] counts = Arrays.stream(shares).mapToInt(share -> (int) (share * items)).toArray();
     IntStream.range(0, shares.length)
         .boxed()
-        .sorted(Comparator.comparingDouble(rank -> counts[rank] - shares[rank] * items))
+        .sorted(
+            Comparator.comparingLong(
+                rank -> Math.round((counts[rank] - shares[rank] * items) * 1e9)))
         .limit(items - Arrays.stream(counts).sum())
         .toList()
         .forEach(rank -> counts[rank]++);

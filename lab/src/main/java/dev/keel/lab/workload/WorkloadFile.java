@@ -2,6 +2,7 @@ package dev.keel.lab.workload;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +19,10 @@ public final class WorkloadFile {
   public static Workload parse(String json) {
     try {
       JsonMapper mapper =
-          JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+          JsonMapper.builder()
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+              .build();
       return new Fields(mapper.readTree(json), "").readAll(WorkloadFile::workload);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(
