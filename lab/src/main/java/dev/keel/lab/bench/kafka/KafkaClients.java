@@ -1,0 +1,115 @@
+package dev.keel.lab.bench.kafka;
+
+import dev.keel.lab.bench.system.Answer;
+import dev.keel.lab.bench.system.Clients;
+import dev.keel.lab.bench.system.GroupMember;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+
+/** A client's feeds share one producer. Members can share nothing: each needs a whole consumer. */
+final class KafkaClients implements Clients {
+  private final List<String> addresses;
+  private final LongAdder[] recordsSent;
+  private final ExtraRequests extraRequests = new ExtraRequests();
+  private final Map<Integer, Producer<byte[], byte[]>> producers = new ConcurrentHashMap<>();
+  private final Queue<KafkaMember> members = new ConcurrentLinkedQueue<>();
+
+  private record KafkaFeed(Producer<byte[], byte[]> producer) implements Feed {
+    @Override
+    public boolean hasRoom() {
+      return true;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback is told the same.
+    public void send(String topic, byte[] key, byte[] value, Consumer<Answer> answered) {
+      producer.send(
+          new ProducerRecord<>(topic, key, value),
+          (position, failure) -> answered.accept(failure == null ? Answer.OK : Answer.UNKNOWN));
+    }
+  }
+
+  KafkaClients(List<String> addresses) {
+    this.addresses = addresses;
+    this.recordsSent =
+        Stream.generate(LongAdder::new).limit(addresses.size()).toArray(LongAdder[]::new);
+  }
+
+  @Override
+  public Feed newFeed(int client) {
+    return new KafkaFeed(producers.computeIfAbsent(client, unused -> newProducer()));
+  }
+
+  @Override
+  public GroupMember join(
+      int client, String group, List<String> topics, GroupMember.Witness witness) {
+    var settings = settings(Tuning.CONSUMER);
+    settings.put("group.id", group);
+    var consumer =
+        new KafkaConsumer<ByteBuffer, ByteBuffer>(
+            settings, extraRequests.new KeyDeserializer(), new ByteBufferDeserializer());
+    extraRequests.watch(consumer);
+    var member = new KafkaMember(consumer, witness, extraRequests);
+    members.add(member);
+    member.join(topics);
+    return member;
+  }
+
+  @Override
+  public void audit(String topic, Sink sink) {
+    WholeTopic.read(settings(Map.of()), topic, sink);
+  }
+
+  @Override
+  public long extraRequests() {
+    return extraRequests.total();
+  }
+
+  @Override
+  public long[] recordsSent() {
+    return Arrays.stream(recordsSent).mapToLong(LongAdder::sum).toArray();
+  }
+
+  @Override
+  public void close() {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      producers.values().forEach(producer -> threads.execute(() -> producer.close(Duration.ZERO)));
+      members.forEach(member -> threads.execute(member::drop));
+    }
+  }
+
+  private Producer<byte[], byte[]> newProducer() {
+    var settings = settings(Tuning.PRODUCER);
+    settings.put("partitioner.class", KeyPartitioner.class);
+    settings.put(KeyPartitioner.COUNTS, recordsSent);
+    var producer =
+        new KafkaProducer<byte[], byte[]>(
+            settings, extraRequests.new KeySerializer(), new ByteArraySerializer());
+    extraRequests.watch(producer);
+    return producer;
+  }
+
+  private Map<String, Object> settings(Map<String, String> own) {
+    var settings = new HashMap<String, Object>(Tuning.CLIENT);
+    settings.putAll(own);
+    settings.put("bootstrap.servers", addresses);
+    return settings;
+  }
+}

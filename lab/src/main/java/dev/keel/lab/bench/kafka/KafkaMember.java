@@ -1,0 +1,152 @@
+package dev.keel.lab.bench.kafka;
+
+import dev.keel.lab.bench.system.Clients;
+import dev.keel.lab.bench.system.GroupMember;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.errors.WakeupException;
+import org.jspecify.annotations.Nullable;
+
+/** One consumer as a member of a group. */
+final class KafkaMember implements GroupMember {
+  private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+  private final Witness witness;
+  private final Progress progress = new Progress();
+  private final Commits commits;
+  private final Place place;
+
+  /** Lets another thread {@link #drop} the member between its own thread's calls. */
+  private final Lock inUse = new ReentrantLock(true);
+
+  /** The consumer is not polled until these are handed over, so their place cannot change. */
+  private Iterator<ConsumerRecord<ByteBuffer, ByteBuffer>> fetched = Collections.emptyIterator();
+
+  private int epochOfFetched;
+  private @Nullable Gag gag;
+  private boolean isClosed;
+
+  KafkaMember(
+      KafkaConsumer<ByteBuffer, ByteBuffer> consumer,
+      Witness witness,
+      ExtraRequests extraRequests) {
+    this.consumer = consumer;
+    this.witness = witness;
+    this.commits = new Commits(consumer, progress, extraRequests);
+    this.place = new Place(consumer, witness, progress, commits);
+  }
+
+  void join(List<String> topics) {
+    whileOpen(() -> consumer.subscribe(topics, place));
+  }
+
+  @Override
+  public void poll(int max, Duration wait, Clients.Sink sink) {
+    whileOpen(
+        () -> {
+          fetch(wait);
+          if (fetched.hasNext()) {
+            witness.generation(epochOfFetched);
+          }
+          for (int given = 0; given < max && fetched.hasNext(); given++) {
+            var record = fetched.next();
+            progress.handedOver(record);
+            sink.accept(record.topic(), record.key(), record.value());
+          }
+        });
+  }
+
+  @Override
+  public void commit(boolean await) {
+    whileOpen(
+        () -> {
+          commits.begin(witness.commitBegins());
+          if (await) {
+            commits.finish(Place.COMMIT_LIMIT);
+          }
+        });
+  }
+
+  @Override
+  public boolean isAssigned() {
+    return place.isAssigned();
+  }
+
+  @Override
+  public void fallSilent() {
+    whileOpen(this::gag);
+  }
+
+  @Override
+  public void wake() {
+    whileOpen(
+        () -> {
+          gag().release();
+          gag = null;
+        });
+  }
+
+  @Override
+  public void leave() {
+    whileOpen(gag == null ? this::sayGoodbye : this::vanish);
+  }
+
+  /** Frees the member without a word to any broker. Any thread may call it. */
+  void drop() {
+    consumer.wakeup();
+    whileOpen(this::vanish);
+  }
+
+  private void fetch(Duration wait) {
+    long deadline = System.nanoTime() + wait.toNanos();
+    for (long left = wait.toNanos();
+        left >= 0 && !fetched.hasNext();
+        left = deadline - System.nanoTime()) {
+      commits.retry();
+      // The consumer counts whole milliseconds, and would spin through the last part of one.
+      fetched = consumer.poll(commits.shorten(Duration.ofNanos(left + 999_999))).iterator();
+      // A member that has just been put out has no epoch, but what it fetched before had one.
+      int epoch = consumer.groupMetadata().generationId();
+      epochOfFetched = epoch > 0 ? epoch : epochOfFetched;
+    }
+  }
+
+  private Gag gag() {
+    if (gag == null) {
+      gag = new Gag(consumer);
+    }
+    return gag;
+  }
+
+  private void sayGoodbye() {
+    isClosed = true;
+    consumer.close(CloseOptions.timeout(Place.COMMIT_LIMIT));
+    commits.giveUp();
+  }
+
+  private void vanish() {
+    isClosed = true;
+    place.drop();
+    gag().closeInSilence();
+  }
+
+  private void whileOpen(Runnable action) {
+    inUse.lock();
+    try {
+      if (!isClosed) {
+        action.run();
+      }
+    } catch (WakeupException beingDropped) {
+      // The thread that woke it is waiting for the lock.
+    } finally {
+      inUse.unlock();
+    }
+  }
+}
