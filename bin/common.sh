@@ -1,4 +1,4 @@
-# What the scripts here share: finding a JDK, and building. The caller sets $root first.
+# What the scripts here share: finding a JDK, and building. The caller sets $root and $module first.
 # Nothing on the way to an existing build starts a process but one find, so it costs milliseconds.
 
 die() {
@@ -43,14 +43,15 @@ maven() {
   (cd "$root" && MAVEN_OPTS="${quiet_flags[*]} ${MAVEN_OPTS:-}" mvn -B "$@")
 }
 
-# Every build writes this jar anew, and last. A folder's time tells of a file deleted from it.
-jar=$root/cli/target/keel-cli.jar
+# Every build of the caller's $module writes this jar anew, and last. A folder's time tells of a file
+# deleted from it.
+jar=$root/$module/target/keel-$module.jar
 lock=$root/target/build.lock
 
 sources_precede() {
   local path sources=("$root/pom.xml")
   for path in "$root"/*/{pom.xml,src/main,src/build,patches}; do
-    [[ ! -e $path || $path == "$root"/lab/* ]] || sources+=("$path")
+    [[ ! -e $path || ($module != lab && $path == "$root"/lab/*) ]] || sources+=("$path")
   done
   [[ -f $1 && -z $(find "${sources[@]}" -newer "$1" -print -quit) ]]
 }
@@ -80,7 +81,7 @@ build_if_stale() {
     echo "Building Keel..." >&2
     local log=$root/target/build.log began=$root/target/build.began
     touch "$began"
-    if ! maven -q -T 1C -Dmaven.test.skip -pl cli -am package >"$log" 2>&1 </dev/null; then
+    if ! maven -q -T 1C -Dmaven.test.skip -pl "$module" -am package >"$log" 2>&1 </dev/null; then
       cat "$log" >&2
       die "Keel could not be built: see the errors above."
     fi

@@ -52,7 +52,9 @@
     </dependency>
   </dependencies>
 
+  <!-- bin/keel-lab runs target/keel-lab.jar with target/lib, as bin/keel does with its own. -->
   <build>
+    <finalName>keel-lab</finalName>
     <plugins>
       <!-- Simulated storms would fill the build's output with their brokers' warnings. -->
       <plugin>
@@ -60,6 +62,44 @@
         <configuration>
           <classpathDependencyExcludes>org.slf4j:slf4j-simple</classpathDependencyExcludes>
         </configuration>
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>remove-last-build</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}</directory>
+                  <includes>
+                    <include>keel-lab.jar</include>
+                    <include>lib/*</include>
+                  </includes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <!-- Tests named *IT start real processes, with the bin/keel that is under keel.home. -->
       <plugin>

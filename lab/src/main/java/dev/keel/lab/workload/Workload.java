@@ -49,17 +49,30 @@ public record Workload(
     return spanOfPhase(phases.size() - 1);
   }
 
-  /** The same workload under another seed, with every rate multiplied. */
-  public Workload varied(long otherSeed, double rateFactor) {
+  /**
+   * The same under another seed, with every rate multiplied, and every phase and fault time too.
+   */
+  public Workload varied(long otherSeed, double rateFactor, double timeFactor) {
     List<Phase> scaled =
         phases.stream()
             .map(
                 phase ->
                     new Phase(
-                        phase.seconds(),
+                        phase.seconds() * timeFactor,
                         phase.rate() * rateFactor,
                         phase.hotShare(),
                         phase.splitsPerHour()))
+            .toList();
+    List<Fault> moved =
+        faults.stream()
+            .map(
+                fault ->
+                    new Fault(
+                        fault.atS() * timeFactor,
+                        fault.kind(),
+                        fault.target(),
+                        fault.count(),
+                        fault.forS() * timeFactor))
             .toList();
     return new Workload(
         about,
@@ -84,7 +97,7 @@ public record Workload(
         lateShare,
         churnPerS,
         scaled,
-        faults);
+        moved);
   }
 
   /** A source of chance for one purpose, so that no choice depends on how many others were made. */

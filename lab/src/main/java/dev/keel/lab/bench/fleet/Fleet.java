@@ -20,7 +20,16 @@ public final class Fleet implements AutoCloseable {
    * @param openConnections that servers have accepted, from clients and from each other
    */
   public record Usage(
-      double cpuSeconds, long peakResidentBytes, long bytesWritten, int openConnections) {}
+      double cpuSeconds, long peakResidentBytes, long bytesWritten, int openConnections) {
+    /** What has been used since an earlier reading. */
+    public Usage since(Usage earlier) {
+      return new Usage(
+          cpuSeconds - earlier.cpuSeconds,
+          peakResidentBytes,
+          bytesWritten - earlier.bytesWritten,
+          openConnections);
+    }
+  }
 
   private final Children children = new Children();
   private final List<Berth> berths = new ArrayList<>();

@@ -1,0 +1,153 @@
+package dev.keel.lab.bench.crew;
+
+import dev.keel.lab.bench.fleet.Children;
+import dev.keel.lab.bench.generator.Counts;
+import dev.keel.lab.bench.generator.Share;
+import dev.keel.protocol.cluster.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/** The conductor's hold on a run's generator processes. */
+public final class Crew implements AutoCloseable {
+  private static final Duration ARRIVAL_LIMIT = Duration.ofMinutes(5);
+  private static final int CLOCK_SAMPLES = 20;
+
+  /** Where generator processes come from. */
+  public sealed interface Source {
+    /** They are started here, by a command that ends with the conductor's address. */
+    record Local(int count, List<String> command) implements Source {}
+
+    /** They are started by hand, on any hosts, and dial {@code listen}. */
+    record Remote(int count, Address listen) implements Source {}
+
+    int count();
+  }
+
+  /** How far a generator's clock is ahead of the conductor's, give or take {@code errorNanos}. */
+  private record Offset(long nanos, long errorNanos) {}
+
+  private final Source source;
+  private final Children children = new Children();
+  private final List<Intercom> hands = new ArrayList<>();
+  private long clockErrorNanos;
+
+  public Crew(Source source) {
+    this.source = source;
+  }
+
+  /** Waits for every process, and has each begin to set up its share. */
+  public void setUp(Script script, List<String> brokers, Path logs) throws IOException {
+    try (ServerSocket door = openDoor(logs)) {
+      door.setSoTimeout((int) ARRIVAL_LIMIT.toMillis());
+      while (hands.size() < source.count()) {
+        hands.add(new Intercom(door.accept()));
+      }
+    }
+
+    tell(hand -> new Cue.SetUp(script, brokers, new Share(hand, hands.size())));
+  }
+
+  public Counts counts() throws IOException {
+    return tell(hand -> new Cue.Report());
+  }
+
+  /**
+   * Has the first phase begin after {@code notice}, and gives that moment on this process's clock.
+   */
+  public long begin(Duration notice) throws IOException {
+    List<Offset> offsets = new ArrayList<>();
+    for (Intercom hand : hands) {
+      offsets.add(
+          source instanceof Source.Local
+              ? new Offset(0, 0)
+              : measureOffset(hand)); // One machine has one clock.
+    }
+    clockErrorNanos = 2 * offsets.stream().mapToLong(Offset::errorNanos).max().orElse(0);
+    long zero = System.nanoTime() + notice.toNanos();
+    tell(hand -> new Cue.Begin(zero + offsets.get(hand).nanos()));
+    return zero;
+  }
+
+  /** How far apart two generators' clocks may have been, when the run began. */
+  public long clockErrorNanos() {
+    return clockErrorNanos;
+  }
+
+  public void endDrain() throws IOException {
+    tell(hand -> new Cue.EndDrain());
+  }
+
+  public Counts audit() throws IOException {
+    return tell(hand -> new Cue.Audit());
+  }
+
+  public List<Path> collectTraces(Path directory) throws IOException {
+    tell(hand -> new Cue.HandIn());
+    List<Path> traces = new ArrayList<>();
+    for (Intercom hand : hands) {
+      traces.add(directory.resolve("trace-" + traces.size()));
+      hand.receiveFile(traces.getLast());
+    }
+    return traces;
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Intercom hand : hands) {
+      hand.close();
+    }
+    children.close();
+  }
+
+  private ServerSocket openDoor(Path logs) throws IOException {
+    return switch (source) {
+      case Source.Remote(int count, Address listen) ->
+          new ServerSocket(listen.port(), count, InetAddress.getByName(listen.host()));
+      case Source.Local(int count, List<String> command) -> {
+        ServerSocket door = new ServerSocket(0, count, InetAddress.getLoopbackAddress());
+        String address =
+            new Address(door.getInetAddress().getHostAddress(), door.getLocalPort()).toString();
+        for (int i = 0; i < count; i++) {
+          children.start(
+              Stream.concat(command.stream(), Stream.of(address)).toList(),
+              logs.resolve("generator-" + i + ".log"));
+        }
+        yield door;
+      }
+    };
+  }
+
+  /** Cues all before hearing any, so that they work side by side. */
+  private Counts tell(IntFunction<Cue> cue) throws IOException {
+    for (int i = 0; i < hands.size(); i++) {
+      hands.get(i).write(Cue.class, cue.apply(i));
+    }
+    List<Counts> all = new ArrayList<>();
+    for (Intercom hand : hands) {
+      all.add(hand.read(Cue.Status.class).counts());
+    }
+    return all.stream().reduce(Counts::plus).orElseThrow();
+  }
+
+  /** The quickest of several round trips bounds the error best. */
+  private static Offset measureOffset(Intercom hand) throws IOException {
+    List<Offset> samples = new ArrayList<>();
+    for (int i = 0; i < CLOCK_SAMPLES; i++) {
+      long asked = System.nanoTime();
+      hand.write(Cue.class, new Cue.Report());
+      long theirs = hand.read(Cue.Status.class).nanoTime();
+      long half = (System.nanoTime() - asked) / 2;
+      samples.add(new Offset(theirs - (asked + half), half));
+    }
+    return Collections.min(samples, Comparator.comparingLong(Offset::errorNanos));
+  }
+}

@@ -1,0 +1,164 @@
+package dev.keel.lab.bench.generator;
+
+import dev.keel.lab.bench.system.Answer;
+import dev.keel.lab.bench.system.GroupMember;
+import dev.keel.lab.workload.Cast;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One member's application, from its join to its exit or the end of the run. */
+final class MemberPart implements Stage.Part, GroupMember.Witness {
+  private static final int BATCH = 5000;
+  private static final long LONGEST_POLL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** By then a crashed member has timed out, and what it holds in this process can be freed. */
+  private static final Duration BURIAL = Duration.ofSeconds(15);
+
+  private final Stage stage;
+  private final int index;
+  private final Cast.Member member;
+  private final Cast.Group group;
+  private final Cast.@Nullable Replacement replacement;
+  private final Commits commits;
+  private final int batch;
+  private final List<Payloads.Event> polled = new ArrayList<>();
+  private int life;
+  private long ordinal;
+  private long generation;
+  private boolean assigned;
+
+  /** {@code replacement} is the one that ends this member, if any does. */
+  MemberPart(Stage stage, int index, Cast.@Nullable Replacement replacement) {
+    this.stage = stage;
+    this.index = index;
+    this.member = stage.cast.members().get(index);
+    this.group = stage.cast.groups().get(member.group());
+    this.replacement = replacement;
+    this.commits = new Commits(stage, index);
+    // A slow member takes about half a second of events at a time, so that it still polls often.
+    double rate =
+        group.topics().stream()
+                .mapToDouble(topic -> stage.cast.topics().get(topic).warmUpRate())
+                .sum()
+            / group.size();
+    this.batch = group.pace() == Cast.Pace.SLOW ? (int) Math.clamp(rate / 2, 1, BATCH) : BATCH;
+    this.assigned = member.joinNanos() != Cast.Member.DURING_SETUP;
+    stage.unassigned.add(assigned ? 0 : 1);
+  }
+
+  Commits commits() {
+    return commits;
+  }
+
+  @Override
+  public void play() throws InterruptedException {
+    if (member.joinNanos() != Cast.Member.DURING_SETUP) {
+      stage.clock.sleepUntil(member.joinNanos());
+    }
+    List<String> topics =
+        group.topics().stream().map(topic -> stage.cast.topics().get(topic).name()).toList();
+    GroupMember self = stage.clients.join(member.client(), group.name(), topics, this);
+    long exitNanos = replacement == null ? Long.MAX_VALUE : replacement.atNanos();
+    while (!stage.isOver() && stage.clock.now() < exitNanos) {
+      step(self, Math.min(exitNanos, commits.nextDueNanos()));
+    }
+    if (replacement == null) {
+      commitIfWanted(self, true);
+    } else {
+      exit(self, replacement);
+    }
+  }
+
+  private void step(GroupMember self, long untilNanos) throws InterruptedException {
+    long now = stage.clock.now();
+    poll(
+        self,
+        Duration.ofNanos(
+            Math.clamp(
+                Math.min(untilNanos, now + LONGEST_POLL_NANOS) - now, 0, LONGEST_POLL_NANOS)));
+    boolean afterEachBatch = stage.cast.workload().commitMs() == 0;
+    now = stage.clock.now();
+    if (afterEachBatch || now >= commits.nextDueNanos()) {
+      commitIfWanted(self, afterEachBatch);
+      commits.passDueTimes(now);
+    }
+    if (!stage.clock.isStarted() && assigned != self.isAssigned()) {
+      assigned = !assigned;
+      stage.unassigned.add(assigned ? -1 : 1);
+    }
+  }
+
+  private void poll(GroupMember self, Duration wait) throws InterruptedException {
+    self.poll(
+        batch,
+        wait,
+        (topic, key, value) ->
+            Optional.ofNullable(stage.recognise(topic, key, value)).ifPresent(polled::add));
+    long polledNanos = stage.clock.now();
+    for (Payloads.Event event : polled) {
+      long heldNanos = group.pace() == Cast.Pace.SLOW ? dawdle(event) : polledNanos;
+      stage.recorder.delivered(
+          event.id(),
+          event.topic(),
+          event.key(),
+          index,
+          life,
+          ordinal++,
+          generation,
+          polledNanos,
+          heldNanos);
+      stage.delivered.increment();
+    }
+    polled.clear();
+  }
+
+  /** Half speed: an event intended for t is handled at 2t, or when the drain begins. */
+  private long dawdle(Payloads.Event event) throws InterruptedException {
+    stage.clock.sleepUntil(
+        Math.min(2 * event.intendedNanos(), stage.cast.workload().lastPhase().toNanos()));
+    return stage.clock.now();
+  }
+
+  private void commitIfWanted(GroupMember self, boolean await) {
+    if (commits.isWanted(ordinal)) {
+      self.commit(await);
+    }
+  }
+
+  private void exit(GroupMember self, Cast.Replacement how) throws InterruptedException {
+    switch (how.exit()) {
+      case LEAVE -> self.commit(true);
+      case CRASH -> {
+        self.fallSilent();
+        stage.clock.sleepUntil(how.atNanos() + BURIAL.toNanos());
+      }
+      case FREEZE -> {
+        self.fallSilent();
+        stage.clock.sleepUntil(how.atNanos() + Cast.Replacement.FROZEN.toNanos());
+        self.wake();
+        self.commit(true);
+        poll(self, Duration.ZERO);
+      }
+    }
+    self.leave();
+  }
+
+  @Override
+  public void generation(long current) {
+    generation = current;
+  }
+
+  @Override
+  public Consumer<Answer> commitBegins() {
+    return commits.begin(life, ordinal);
+  }
+
+  @Override
+  public void restarted() {
+    life++;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.keel.lab.bench.generator;
+
+import dev.keel.lab.bench.judge.Recorder;
+import dev.keel.lab.bench.system.Clients;
+import dev.keel.lab.workload.Cast;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** What all of one process's feeds and members share. */
+final class Stage {
+  /** A part that a thread plays. */
+  interface Part {
+    void play() throws InterruptedException;
+  }
+
+  final Cast cast;
+  final Clients clients;
+  final Recorder recorder;
+  final Payloads payloads;
+  final RunClock clock = new RunClock();
+
+  // Running counts, for showing progress and for seeing when the drain may end. No figure rests on
+  // them.
+  final LongAdder unassigned = new LongAdder();
+  final LongAdder due = new LongAdder();
+  final LongAdder answered = new LongAdder();
+  final LongAdder pairsDue = new LongAdder();
+  final LongAdder delivered = new LongAdder();
+
+  private final Queue<String> problems = new ConcurrentLinkedQueue<>();
+  private volatile boolean over;
+
+  Stage(Cast cast, Clients clients, Recorder recorder) {
+    this.cast = cast;
+    this.clients = clients;
+    this.recorder = recorder;
+    this.payloads = new Payloads(cast);
+  }
+
+  /** A part that throws spoils the run, since its share of the load is then missing. */
+  Thread start(Thread.Builder threads, String name, Part part) {
+    return threads
+        .name(name)
+        .start(
+            () -> {
+              try {
+                part.play();
+              } catch (InterruptedException | RuntimeException | Error e) {
+                problems.add(name + " failed: " + e);
+              }
+            });
+  }
+
+  List<String> problems() {
+    return problems.stream().limit(5).toList();
+  }
+
+  /** Whether the drain has ended. */
+  boolean isOver() {
+    return over;
+  }
+
+  void end() {
+    over = true;
+  }
+
+  /** The event in a record. If there is none, the record is noted as invented. */
+  Payloads.@Nullable Event recognise(String topic, ByteBuffer key, ByteBuffer value) {
+    Payloads.Event event = payloads.recognise(topic, key, value);
+    if (event == null) {
+      recorder.invented(
+          "A record of "
+              + value.remaining()
+              + " bytes in "
+              + topic
+              + " is not one that was sent there.");
+    }
+    return event;
+  }
+}

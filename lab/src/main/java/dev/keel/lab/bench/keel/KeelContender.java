@@ -1,0 +1,98 @@
+package dev.keel.lab.bench.keel;
+
+import dev.keel.lab.bench.system.Clients;
+import dev.keel.lab.bench.system.Contender;
+import dev.keel.lab.bench.system.Operator;
+import dev.keel.lab.workload.Cast;
+import dev.keel.lab.workload.Workload;
+import dev.keel.protocol.cluster.Address;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Keel, with nothing set that a user would not get by default but each topic's first ranges. */
+public final class KeelContender implements Contender {
+  private static final int SEEDS = 3;
+
+  private final Path home;
+
+  /** {@code home} is the directory that holds {@code bin/keel}. */
+  public KeelContender(Path home) {
+    this.home = home;
+  }
+
+  @Override
+  public int serverCount(int brokers) {
+    return brokers;
+  }
+
+  @Override
+  public Server server(Site site, List<Site> all, int brokers) {
+    String seeds = all.stream().limit(SEEDS).map(this::address).collect(Collectors.joining(","));
+    return new Server() {
+      @Override
+      public void prepare() {}
+
+      @Override
+      public List<String> command() {
+        return List.of(
+            home.resolve("bin/keel").toString(),
+            "broker",
+            "--id",
+            "broker-" + site.index(),
+            "--data",
+            site.directory().resolve("data").toString(),
+            "--listen",
+            address(site),
+            "--seeds",
+            seeds);
+      }
+    };
+  }
+
+  @Override
+  public String address(Site site) {
+    return new Address(site.host(), site.firstPort()).toString();
+  }
+
+  @Override
+  public Operator operate(List<String> addresses) {
+    return new KeelOperator(addresses);
+  }
+
+  @Override
+  public Clients connect(List<String> addresses, int threads) {
+    return new KeelClients(addresses.stream().map(Address::parse).toList(), threads);
+  }
+
+  /** A client reaches at most every broker, and a lone feed or member only a few. */
+  @Override
+  public long connections(Cast cast) {
+    Workload workload = cast.workload();
+    long clients =
+        Math.ceilDiv(workload.feeds(), workload.perClient())
+            + Math.ceilDiv(cast.members().size(), workload.perClient());
+    return clients * (1 + Math.min(workload.brokers(), 4L * workload.perClient()));
+  }
+
+  @Override
+  public Map<String, String> settings() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    settings.put(
+        "brokers and clients",
+        "all defaults; every record is flushed on a majority before it is acknowledged");
+    settings.put(
+        "first ranges",
+        "one for each "
+            + KeelOperator.EVENTS_A_RANGE
+            + " events/s of warm-up, at most "
+            + KeelOperator.RANGES_A_BROKER
+            + " a broker");
+    settings.put(
+        "extra requests",
+        "look-ups of the cluster, a leader, a segment or an assignment; refusals; streams that failed; calls cut off");
+    return settings;
+  }
+}

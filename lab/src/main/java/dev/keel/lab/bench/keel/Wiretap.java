@@ -1,0 +1,180 @@
+package dev.keel.lab.bench.keel;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.protocol.wire.GroupRequest.Leave;
+import dev.keel.protocol.wire.GroupRequest.Sync;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.Request.FindLeader;
+import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.protocol.wire.TopicRequest.Locate;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sits between one client and the network. It counts requests without trusting the client to, and
+ * it can silence one member of many that share the client, which the client has no switch for.
+ */
+final class Wiretap implements Network {
+  /** The counts of all the taps in a process. */
+  static final class Totals {
+    private final List<Address> brokers;
+    private final AtomicLongArray records;
+    private final LongAdder extra = new LongAdder();
+
+    Totals(List<Address> brokers) {
+      this.brokers = brokers;
+      this.records = new AtomicLongArray(brokers.size());
+    }
+
+    long extraRequests() {
+      return extra.sum();
+    }
+
+    long[] recordsSent() {
+      return IntStream.range(0, records.length()).mapToLong(records::get).toArray();
+    }
+  }
+
+  private final Loop loop;
+  private final Network network;
+  private final Totals totals;
+
+  /** For each silent member, the sending of what it has tried to say. */
+  private final Map<Seat, List<Runnable>> heldBack = new HashMap<>();
+
+  Wiretap(Loop loop, Network network, Totals totals) {
+    this.loop = loop;
+    this.network = network;
+    this.totals = totals;
+  }
+
+  void silence(Seat seat) {
+    loop.execute(() -> heldBack.put(seat, new ArrayList<>()));
+  }
+
+  void release(Seat seat) {
+    loop.execute(() -> requireNonNull(heldBack.remove(seat)).forEach(Runnable::run));
+  }
+
+  @Override
+  public void listen(Address address, Map<Plane, Acceptor> acceptors) {
+    network.listen(address, acceptors);
+  }
+
+  @Override
+  public Connection connect(Loop owner, Address address, Plane plane, Connection.Handler handler) {
+    return new Line(address, plane, handler);
+  }
+
+  private static @Nullable Seat speakerOf(Frame frame) {
+    return switch (frame instanceof Frame.Call call ? call.request() : frame) {
+      case Sync sync -> new Seat(sync.group(), sync.member());
+      case Commit commit -> new Seat(commit.group(), commit.member());
+      case Leave leave -> new Seat(leave.group(), leave.member());
+      case Notice.Subscribe subscribe when subscribe.pass() != null -> subscribe.pass().seat();
+      default -> null;
+    };
+  }
+
+  private final class Line implements Connection, Connection.Handler {
+    private final int broker;
+    private final Connection.Handler client;
+    private final Connection wire;
+    private long unanswered;
+
+    Line(Address address, Plane plane, Connection.Handler client) {
+      this.broker = totals.brokers.indexOf(address);
+      this.client = client;
+      this.wire = network.connect(loop, address, plane, this);
+    }
+
+    @Override
+    public void send(Bytes bytes) {
+      Frame frame = Frame.CODEC.decode(bytes);
+      List<Runnable> held = heldBack.isEmpty() ? null : heldBack.get(speakerOf(frame));
+      if (held != null) {
+        held.add(() -> send(bytes));
+      } else if (frame instanceof Frame.Call(long id, Request<?> request)) {
+        count(request);
+        wire.send(
+            request instanceof Heartbeat heartbeat
+                ? Frame.CODEC.encode(new Frame.Call(id, withoutTheSilent(heartbeat)))
+                : bytes);
+      } else {
+        wire.send(bytes);
+      }
+    }
+
+    @Override
+    public void onFrame(Bytes bytes) {
+      switch (Frame.CODEC.decode(bytes)) {
+        case Frame.Answer answer -> unanswered--;
+        case Frame.Refusal refusal -> {
+          unanswered--;
+          totals.extra.increment();
+        }
+        case Notice.End end when end.failure() != null -> totals.extra.increment();
+        default -> {}
+      }
+      client.onFrame(bytes);
+    }
+
+    @Override
+    public void onClosed() {
+      cutOff();
+      client.onClosed();
+    }
+
+    @Override
+    public void close() {
+      cutOff();
+      wire.close();
+    }
+
+    @Override
+    public long backlogBytes() {
+      return wire.backlogBytes();
+    }
+
+    private void count(Request<?> request) {
+      unanswered++;
+      if (request instanceof Produce produce && broker >= 0) {
+        totals.records.addAndGet(broker, produce.sequences().length);
+      } else if (request instanceof FindLeader
+          || request instanceof Locate
+          || request instanceof Sync
+          || request instanceof ClusterRequest.View) {
+        totals.extra.increment();
+      }
+    }
+
+    private Heartbeat withoutTheSilent(Heartbeat heartbeat) {
+      return new Heartbeat(
+          heartbeat.beats().stream().filter(beat -> !heldBack.containsKey(beat.seat())).toList());
+    }
+
+    private void cutOff() {
+      totals.extra.add(unanswered);
+      unanswered = 0;
+    }
+  }
+}

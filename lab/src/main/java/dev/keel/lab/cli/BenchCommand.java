@@ -1,0 +1,160 @@
+package dev.keel.lab.cli;
+
+import dev.keel.lab.bench.CapacitySearch;
+import dev.keel.lab.bench.Conductor;
+import dev.keel.lab.bench.Venue;
+import dev.keel.lab.bench.crew.Script;
+import dev.keel.lab.bench.result.ResultJson;
+import dev.keel.lab.bench.result.ResultTable;
+import dev.keel.lab.bench.result.RunResult;
+import dev.keel.lab.workload.Phase;
+import dev.keel.lab.workload.WorkloadFile;
+import dev.keel.protocol.cluster.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description =
+        "Start a cluster, run a workload on it, and check every event. Exits 1 if the run is not correct.",
+    footer = "%nExample:%n  keel-lab bench workloads/smoke.json --system kafka --json")
+final class BenchCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "A workload, as workloads/README.md describes.")
+  Path file;
+
+  @Option(
+      names = "--system",
+      paramLabel = "NAME",
+      description = "keel (the default), kafka or kafka-flush.")
+  String system = "keel";
+
+  @Option(names = "--seed", paramLabel = "N", description = "In place of the file's.")
+  @Nullable Long seed;
+
+  @Option(
+      names = "--rate-factor",
+      paramLabel = "X",
+      description = "Multiplies every rate. A capacity search starts here.")
+  double rateFactor = 1;
+
+  @Option(
+      names = "--time-factor",
+      paramLabel = "X",
+      description = "Multiplies the length of every phase, and the times of faults.")
+  double timeFactor = 1;
+
+  @Option(names = "--capacity", description = "Search for the highest rate that meets the target.")
+  boolean capacity;
+
+  @Option(names = "--json", description = "Print one JSON object in place of the table.")
+  boolean json;
+
+  @Option(
+      names = "--server",
+      paramLabel = "ADDRS",
+      split = ",",
+      description =
+          "All the brokers of a cluster that is running already, and has not had this file and seed.")
+  List<String> servers = new ArrayList<>();
+
+  @Option(
+      names = "--generators",
+      paramLabel = "N",
+      description = "How many generator processes. By default, as many as are needed.")
+  int generators;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDR",
+      description = "Start no generators: wait here for 'keel-lab generate' from any hosts.")
+  @Nullable String listen;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "On the disk that brokers should use.")
+  Path directory = Workspace.temporary();
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "Where to keep traces. By default, in memory if there is room.")
+  Path scratch = Workspace.forTraces();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Script script = script();
+    Venue venue =
+        new Venue(
+            servers,
+            generators,
+            listen == null ? null : Address.parse(listen),
+            Workspace.within(directory),
+            Workspace.within(scratch));
+    RunResult result = capacity ? searchCapacity(script, venue) : run(script, venue);
+    System.out.println(json ? ResultJson.print(result) : ResultTable.print(result).stripTrailing());
+    return result.correct() ? 0 : 1;
+  }
+
+  private Script script() throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new IllegalArgumentException("There is no workload file at " + file + ".");
+    }
+    if (!(rateFactor > 0 && timeFactor > 0)
+        || (listen != null && generators < 1)
+        || (capacity && (listen != null || !servers.isEmpty()))) {
+      throw new IllegalArgumentException(
+          "Factors must be above 0; --listen needs --generators; and --capacity needs brokers and generators of its own.");
+    }
+    String text = Files.readString(file);
+    long ownSeed = WorkloadFile.parse(text).seed();
+    return new Script(
+        system,
+        text,
+        seed == null ? ownSeed : seed,
+        Double.toString(rateFactor),
+        Double.toString(timeFactor));
+  }
+
+  private RunResult run(Script script, Venue venue) throws IOException, InterruptedException {
+    String name = file.getFileName().toString().replaceFirst("\\.json$", "");
+    return new Conductor(name, script, Contenders.named(system), venue, System.err::println).run();
+  }
+
+  /**
+   * Gives the fastest run that met the target. But overload excuses no breach, so one ends the
+   * search.
+   */
+  private RunResult searchCapacity(Script script, Venue venue)
+      throws IOException, InterruptedException {
+    List<RunResult> runs = new ArrayList<>();
+    double factor =
+        CapacitySearch.search(
+            rateFactor,
+            trial -> {
+              if (runs.isEmpty() || runs.getLast().scores().violations().isEmpty()) {
+                runs.add(run(script.atRate(trial), venue));
+                System.err.println(ResultTable.print(runs.getLast()));
+              }
+              return runs.getLast().meetsTarget();
+            });
+    if (!runs.getLast().scores().violations().isEmpty()) {
+      return runs.getLast();
+    }
+    double peakRate =
+        WorkloadFile.parse(script.file()).phases().stream()
+            .mapToDouble(Phase::rate)
+            .max()
+            .orElseThrow();
+    return runs.stream()
+        .filter(RunResult::meetsTarget)
+        .reduce((earlier, faster) -> faster)
+        .orElse(runs.getLast())
+        .withCapacity(factor * peakRate);
+  }
+}

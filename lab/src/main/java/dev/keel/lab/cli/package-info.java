@@ -1,0 +1,5 @@
+/** The {@code keel-lab} command. */
+@NullMarked
+package dev.keel.lab.cli;
+
+import org.jspecify.annotations.NullMarked;
