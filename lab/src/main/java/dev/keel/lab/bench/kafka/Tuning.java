@@ -55,7 +55,9 @@ record Tuning(boolean flushEveryAppend) {
           "group.protocol", "consumer",
           "enable.auto.commit", "false",
           "auto.offset.reset", "earliest",
-          "max.poll.records", "2000");
+          "max.poll.records", "2000",
+          // A slow member may take minutes over one poll's records, and must keep its place.
+          "max.poll.interval.ms", "3600000");
 
   /**
    * Each partition costs its own batches, fetches and flushes, so a quiet topic gets only one, even
