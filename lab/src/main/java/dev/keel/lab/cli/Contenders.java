@@ -12,7 +12,9 @@ final class Contenders {
   static Contender named(String name) {
     return switch (name) {
       case "keel" -> new KeelContender(Path.of(System.getProperty("keel.home", ".")));
-      case "kafka" -> new KafkaContender(false); case "kafka-flush" -> new KafkaContender(true); default ->
+      case "kafka" -> new KafkaContender(false);
+      case "kafka-flush" -> new KafkaContender(true);
+      default ->
           throw new IllegalArgumentException(
               "There is no system '" + name + "': choose keel, kafka or kafka-flush.");
     };

@@ -79,8 +79,10 @@ final class KeelClients implements Clients {
         if (!producer.hasRoom()) {
           producer.room().join();
         }
-        var unused = report(producer.send(topic, new NewRecord(Bytes.wrap(key), Bytes.wrap(value), Map.of())),
-            answered);
+        var unused =
+            report(
+                producer.send(topic, new NewRecord(Bytes.wrap(key), Bytes.wrap(value), Map.of())),
+                answered);
       }
     };
   }
