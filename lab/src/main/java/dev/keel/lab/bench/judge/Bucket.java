@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins one bucket's rows to the schedule, and has each of its keys checked. */
 final class Bucket {
-  /** A hot key with many readers is judged a few subscriptions at a time. */
-  private static final int DELIVERIES_AT_ONCE = 1_000_000;
+  private static final int LEAST_DELIVERIES_AT_ONCE = 1_000_000;
 
   // Upper estimates, with the lists and arrays that refer to them.
   private static final int EVENT_BYTES = 200;
@@ -39,11 +38,11 @@ final class Bucket {
     this.tally = tally;
   }
 
-  /** How much memory {@link #judge} may take. One group's deliveries cannot be taken in parts. */
+  /** How much memory {@link #judge} may take. */
   long bytes() {
     long scheduled = rows(Rows.SCHEDULED);
     return scheduled * EVENT_BYTES
-        + Math.min(rows(Rows.DELIVERED), DELIVERIES_AT_ONCE + scheduled) * DELIVERY_BYTES;
+        + Math.min(rows(Rows.DELIVERED), LEAST_DELIVERIES_AT_ONCE + scheduled) * DELIVERY_BYTES;
   }
 
   void judge() {
@@ -51,7 +50,8 @@ final class Bucket {
     ids = events.stream().mapToLong(event -> event.id).toArray();
     read(Rows.SENT, this::sent);
     read(Rows.AUDITED, this::audited);
-    int passes = (int) (rows(Rows.DELIVERED) / DELIVERIES_AT_ONCE) + 1;
+    // A hot key with many readers is judged a few subscriptions at a time, and at least one.
+    int passes = (int) (rows(Rows.DELIVERED) / Math.max(LEAST_DELIVERIES_AT_ONCE, ids.length)) + 1;
     for (int pass = 0; pass < passes; pass++) {
       judgeReadings(pass, passes);
     }
@@ -128,11 +128,11 @@ final class Bucket {
     long polledNanos = row.next();
     long heldNanos = polledNanos + row.next();
     int group = run.cast().members().get(member).group();
-    Event event = find(name);
-    int subscription = event == null ? -1 : run.subscriptions().find(name.topic(), group);
+    int subscription = run.subscriptions().find(name.topic(), group);
     if (!isItsTurn.test(subscription)) {
       return;
     }
+    Event event = find(name);
     if (event == null || subscription < 0) {
       tally.breaches.add(
           Breach.INVENTED,

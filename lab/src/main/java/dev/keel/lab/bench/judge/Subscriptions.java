@@ -37,8 +37,9 @@ final class Subscriptions {
     return groups[subscription];
   }
 
-  /** Negative if the group does not read the topic. */
+  /** Negative if the group does not read the topic, or there is no such topic. */
   int find(int topic, int group) {
-    return Arrays.binarySearch(groups, first(topic), end(topic), group);
+    boolean exists = topic >= 0 && topic < firstOfTopic.length - 1;
+    return exists ? Arrays.binarySearch(groups, first(topic), end(topic), group) : -1;
   }
 }
