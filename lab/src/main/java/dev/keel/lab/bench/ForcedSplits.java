@@ -4,12 +4,16 @@ import dev.keel.lab.bench.generator.Payloads;
 import dev.keel.lab.bench.result.RunResult;
 import dev.keel.lab.bench.system.Operator;
 import dev.keel.lab.workload.Cast;
+import dev.keel.lab.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Asks for each of a cast's splits at its time, without waiting for those before it. */
+/**
+ * Asks for each of a cast's splits at its time, without waiting for those before it. One that is
+ * made only after the longest drain has not completed.
+ */
 final class ForcedSplits {
   private final Cast cast;
   private final Operator operator;
@@ -42,7 +46,9 @@ final class ForcedSplits {
   private void ask(Cast.Split split, byte[] key, long zeroNanoTime) {
     try {
       Thread.sleep(Duration.ofNanos(zeroNanoTime + split.atNanos() - System.nanoTime()));
-      completed.addAndGet(operator.split(cast.topics().get(split.topic()).name(), key) ? 1 : 0);
+      boolean made = operator.split(cast.topics().get(split.topic()).name(), key);
+      long drainEndNanos = cast.workload().lastPhase().toNanos() + Workload.DRAIN.toNanos();
+      completed.addAndGet(made && System.nanoTime() - zeroNanoTime <= drainEndNanos ? 1 : 0);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

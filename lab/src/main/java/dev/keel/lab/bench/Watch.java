@@ -22,10 +22,13 @@ import java.util.stream.Stream;
 final class Watch {
   private static final long SECOND = Span.nanos(1);
 
-  /**
-   * Deliveries must have stood still this long, since those made twice can make up the count early.
-   */
+  /** Deliveries must have stood still this long for the drain to end early. */
   private static final int QUIET_SECONDS = 2;
+
+  /**
+   * Those made twice can make up the count while others are only stalled, so it then takes longer.
+   */
+  private static final int QUIET_SECONDS_AFTER_REPEATS = 12;
 
   private final Crew crew;
   private final Cast cast;
@@ -85,7 +88,9 @@ final class Watch {
   }
 
   private boolean isDrained() {
-    Counts before = bySecond.get(bySecond.size() - 1 - QUIET_SECONDS);
+    int quiet =
+        latest.delivered() > latest.pairsDue() ? QUIET_SECONDS_AFTER_REPEATS : QUIET_SECONDS;
+    Counts before = bySecond.get(Math.max(0, bySecond.size() - 1 - quiet));
     return latest.answered() == latest.due()
         && latest.delivered() >= latest.pairsDue()
         && latest.delivered() == before.delivered();

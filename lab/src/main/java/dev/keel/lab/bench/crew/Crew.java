@@ -38,6 +38,7 @@ public final class Crew implements AutoCloseable {
   private final Source source;
   private final Children children = new Children();
   private final List<Intercom> hands = new ArrayList<>();
+  private final List<Offset> offsets = new ArrayList<>();
   private long clockErrorNanos;
 
   public Crew(Source source) {
@@ -64,26 +65,28 @@ public final class Crew implements AutoCloseable {
    * Has the first phase begin after {@code notice}, and gives that moment on this process's clock.
    */
   public long begin(Duration notice) throws IOException {
-    List<Offset> offsets = new ArrayList<>();
     for (Intercom hand : hands) {
-      offsets.add(
-          source instanceof Source.Local
-              ? new Offset(0, 0)
-              : measureOffset(hand)); // One machine has one clock.
+      offsets.add(offsetOf(hand));
     }
-    clockErrorNanos = 2 * offsets.stream().mapToLong(Offset::errorNanos).max().orElse(0);
     long zero = System.nanoTime() + notice.toNanos();
     tell(hand -> new Cue.Begin(zero + offsets.get(hand).nanos()));
     return zero;
   }
 
-  /** How far apart two generators' clocks may have been, when the run began. */
+  /** How far apart two generators' clocks may have been. It is known once the drain has ended. */
   public long clockErrorNanos() {
     return clockErrorNanos;
   }
 
+  /** Clocks drift, so they are compared again. */
   public void endDrain() throws IOException {
     tell(hand -> new Cue.EndDrain());
+    for (int i = 0; i < hands.size(); i++) {
+      Offset first = offsets.get(i);
+      Offset last = offsetOf(hands.get(i));
+      long errorAtLast = Math.abs(last.nanos() - first.nanos()) + last.errorNanos();
+      clockErrorNanos = Math.max(clockErrorNanos, 2 * Math.max(first.errorNanos(), errorAtLast));
+    }
   }
 
   public Counts audit() throws IOException {
@@ -136,6 +139,11 @@ public final class Crew implements AutoCloseable {
       all.add(hand.read(Cue.Status.class).counts());
     }
     return all.stream().reduce(Counts::plus).orElseThrow();
+  }
+
+  /** One machine has one clock. */
+  private Offset offsetOf(Intercom hand) throws IOException {
+    return source instanceof Source.Local ? new Offset(0, 0) : measureOffset(hand);
   }
 
   /** The quickest of several round trips bounds the error best. */

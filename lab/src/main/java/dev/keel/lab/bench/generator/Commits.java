@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One member's commits: when the next is due, what it would cover, and what became of each. */
 final class Commits {
@@ -16,8 +17,8 @@ final class Commits {
   private final long intervalNanos;
   private final Set<Begun> unanswered = ConcurrentHashMap.newKeySet();
   private long nextDueNanos;
-  private long lastBegunOrdinal;
-  private volatile boolean lastFailed;
+  private volatile Begun latest = new Begun(0, 0, 0, 0);
+  private volatile @Nullable Begun failed;
 
   Commits(Stage stage, int member) {
     Workload workload = stage.cast.workload();
@@ -37,7 +38,7 @@ final class Commits {
 
   /** Whether a member that has had {@code ordinal} deliveries has any that still need a commit. */
   boolean isWanted(long ordinal) {
-    return ordinal > lastBegunOrdinal || lastFailed;
+    return ordinal > latest.ordinal() || latest.equals(failed);
   }
 
   /** Lets the times that have come go by. */
@@ -51,8 +52,7 @@ final class Commits {
   Consumer<Answer> begin(int life, long ordinal) {
     long now = stage.clock.now();
     Begun begun = new Begun(life, ordinal, Math.min(now, nextDueNanos), now);
-    lastBegunOrdinal = ordinal;
-    lastFailed = false;
+    latest = begun;
     unanswered.add(begun);
     return answer -> end(begun, stage.clock.now(), answer);
   }
@@ -67,7 +67,10 @@ final class Commits {
 
   private void end(Begun begun, long endNanos, Answer answer) {
     if (unanswered.remove(begun)) {
-      lastFailed = answer != Answer.OK;
+      // Commits end out of order, and only the latest covers everything.
+      if (answer != Answer.OK && begun.equals(latest)) {
+        failed = begun;
+      }
       stage.recorder.committed(
           member,
           begun.life(),

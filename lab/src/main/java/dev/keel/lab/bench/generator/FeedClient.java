@@ -2,6 +2,7 @@ package dev.keel.lab.bench.generator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.lab.bench.system.Answer;
 import dev.keel.lab.bench.system.Clients;
 import dev.keel.lab.workload.Arrivals;
 import java.util.HashMap;
@@ -62,7 +63,8 @@ final class FeedClient implements Stage.Part {
                   offered,
                   offered - earliest,
                   stage.clock.now(),
-                  answer);
+                  // The audit may have passed by now, and must not be held to this answer.
+                  stage.isOver() ? Answer.UNKNOWN : answer);
               stage.answered.increment();
             });
     idealNanos = earliest + (stage.clock.now() - offered);

@@ -76,8 +76,10 @@ public final class Generator {
   public void stop() throws InterruptedException {
     stage.end();
     long deadline = System.nanoTime() + LAST_COMMITS.toNanos();
-    for (Thread thread : memberThreads) {
-      var unused = thread.join(Duration.ofNanos(deadline - System.nanoTime()));
+    for (int i = 0; i < members.size(); i++) {
+      if (!memberThreads.get(i).join(Duration.ofNanos(deadline - System.nanoTime()))) {
+        members.get(i).abandon();
+      }
     }
     for (MemberPart member : members) {
       while (!member.commits().areAllAnswered() && deadline - System.nanoTime() > 0) {

@@ -54,6 +54,15 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     return commits;
   }
 
+  /**
+   * The run ends with this member stuck in its library, so a commit that it owes never succeeds.
+   */
+  void abandon() {
+    if (commits.isWanted(ordinal)) {
+      commits.begin(life, ordinal).accept(Answer.UNKNOWN);
+    }
+  }
+
   @Override
   public void play() throws InterruptedException {
     if (member.joinNanos() != Cast.Member.DURING_SETUP) {

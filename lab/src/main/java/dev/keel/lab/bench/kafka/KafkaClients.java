@@ -33,11 +33,6 @@ final class KafkaClients implements Clients {
 
   private record KafkaFeed(Producer<byte[], byte[]> producer) implements Feed {
     @Override
-    public boolean hasRoom() {
-      return true;
-    }
-
-    @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The callback is told the same.
     public void send(String topic, byte[] key, byte[] value, Consumer<Answer> answered) {
       producer.send(

@@ -1,6 +1,7 @@
 package dev.keel.lab.bench.keel;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
@@ -99,7 +100,9 @@ final class Wiretap implements Network {
     private final int broker;
     private final Connection.Handler client;
     private final Connection wire;
-    private long unanswered;
+
+    /** For each call, what it adds to the extra requests if it is refused or cut off. */
+    private final Map<Long, Integer> unanswered = new HashMap<>();
 
     Line(Address address, Plane plane, Connection.Handler client) {
       this.broker = totals.brokers.indexOf(address);
@@ -114,11 +117,14 @@ final class Wiretap implements Network {
       if (held != null) {
         held.add(() -> send(bytes));
       } else if (frame instanceof Frame.Call(long id, Request<?> request)) {
-        count(request);
-        wire.send(
-            request instanceof Heartbeat heartbeat
-                ? Frame.CODEC.encode(new Frame.Call(id, withoutTheSilent(heartbeat)))
-                : bytes);
+        if (request instanceof Heartbeat heartbeat) {
+          Heartbeat spoken = withoutTheSilent(heartbeat);
+          count(id, spoken);
+          wire.send(Frame.CODEC.encode(new Frame.Call(id, spoken)));
+        } else {
+          count(id, request);
+          wire.send(bytes);
+        }
       } else {
         wire.send(bytes);
       }
@@ -127,11 +133,9 @@ final class Wiretap implements Network {
     @Override
     public void onFrame(Bytes bytes) {
       switch (Frame.CODEC.decode(bytes)) {
-        case Frame.Answer answer -> unanswered--;
-        case Frame.Refusal refusal -> {
-          unanswered--;
-          totals.extra.increment();
-        }
+        case Frame.Answer answer -> unanswered.remove(answer.id());
+        case Frame.Refusal refusal ->
+            totals.extra.add(requireNonNullElse(unanswered.remove(refusal.id()), 0));
         case Notice.End end when end.failure() != null -> totals.extra.increment();
         default -> {}
       }
@@ -155,15 +159,21 @@ final class Wiretap implements Network {
       return wire.backlogBytes();
     }
 
-    private void count(Request<?> request) {
-      unanswered++;
+    /** A look-up counts at once, and so not again. A batch counts for each group in it. */
+    private void count(long id, Request<?> request) {
       if (request instanceof Produce produce && broker >= 0) {
         totals.records.addAndGet(broker, produce.sequences().length);
-      } else if (request instanceof FindLeader
+      }
+      if (request instanceof FindLeader
           || request instanceof Locate
           || request instanceof Sync
           || request instanceof ClusterRequest.View) {
         totals.extra.increment();
+      } else if (request instanceof Heartbeat(var beats)) {
+        unanswered.put(
+            id, (int) beats.stream().map(beat -> beat.seat().group()).distinct().count());
+      } else {
+        unanswered.put(id, 1);
       }
     }
 
@@ -173,8 +183,8 @@ final class Wiretap implements Network {
     }
 
     private void cutOff() {
-      totals.extra.add(unanswered);
-      unanswered = 0;
+      unanswered.values().forEach(totals.extra::add);
+      unanswered.clear();
     }
   }
 }

@@ -13,10 +13,9 @@ public interface Clients extends AutoCloseable {
 
   /** One producer. It is used by one thread. */
   interface Feed {
-    /** Whether {@link #send} would return at once. It may always say yes, and block instead. */
-    boolean hasRoom();
-
-    /** Hands over a record, which the library retries for as long as the run lasts. */
+    /**
+     * Hands over a record, which the library retries for as long as the run lasts. It may block.
+     */
     void send(String topic, byte[] key, byte[] value, Consumer<Answer> answered);
   }
 
