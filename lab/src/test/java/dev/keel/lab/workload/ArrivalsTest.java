@@ -32,7 +32,7 @@ class ArrivalsTest {
   @Test
   void theSeedFixesEveryEvent() {
     assertThat(walk(WORKLOAD)).isEqualTo(events);
-    assertThat(walk(WORKLOAD.varied(2, 1)).getFirst()).isNotEqualTo(events.getFirst());
+    assertThat(walk(WORKLOAD.varied(2, 1, 1)).getFirst()).isNotEqualTo(events.getFirst());
     assertThat(events).extracting(Event::nanos).isSorted();
     assertThat(events.getLast().id()).isEqualTo(events.size() - 1);
   }
@@ -42,7 +42,7 @@ class ArrivalsTest {
     assertThat(inPhase(0).size()).isCloseTo(100_000, withinPercentage(2));
     assertThat(inPhase(1)).isEmpty();
     assertThat(inPhase(2).size()).isCloseTo(150_000, withinPercentage(2));
-    assertThat(walk(WORKLOAD.varied(1, 0.5)).size()).isCloseTo(125_000, withinPercentage(2));
+    assertThat(walk(WORKLOAD.varied(1, 0.5, 1)).size()).isCloseTo(125_000, withinPercentage(2));
   }
 
   @Test

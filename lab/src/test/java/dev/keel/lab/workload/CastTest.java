@@ -27,8 +27,8 @@ class CastTest {
   @Test
   void theSeedFixesEveryChoice() {
     assertThat(Cast.of(WORKLOAD)).isEqualTo(cast);
-    assertThat(Cast.of(WORKLOAD.varied(2, 1)).groups()).isNotEqualTo(cast.groups());
-    assertThat(Cast.of(WORKLOAD.varied(1, 3)).groups()).isEqualTo(cast.groups());
+    assertThat(Cast.of(WORKLOAD.varied(2, 1, 1)).groups()).isNotEqualTo(cast.groups());
+    assertThat(Cast.of(WORKLOAD.varied(1, 3, 1)).groups()).isEqualTo(cast.groups());
   }
 
   @Test

@@ -81,7 +81,7 @@ class RecorderTest {
   void aTraceOfAnotherSeedIsRefused() {
     new Recorder(trace(), history.cast).close();
 
-    assertRefused(Cast.of(history.cast.workload().varied(2, 1)));
+    assertRefused(Cast.of(history.cast.workload().varied(2, 1, 1)));
   }
 
   @Test
