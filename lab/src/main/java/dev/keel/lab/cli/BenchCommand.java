@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -56,6 +57,8 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--json", description = "Print one JSON object in place of the table.")
   boolean json;
+
+  @Mixin HtmlOption html = new HtmlOption();
 
   @Option(
       names = "--server",
@@ -98,6 +101,7 @@ final class BenchCommand implements Callable<Integer> {
             Workspace.within(scratch));
     RunResult result = capacity ? searchCapacity(script, venue) : run(script, venue);
     System.out.println(json ? ResultJson.print(result) : ResultTable.print(result).stripTrailing());
+    html.write(List.of(result));
     return result.correct() ? 0 : 1;
   }
 

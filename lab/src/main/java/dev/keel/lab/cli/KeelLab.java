@@ -12,7 +12,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     sortOptions = false,
     scope = ScopeType.INHERIT,
-    subcommands = {BenchCommand.class, GenerateCommand.class})
+    subcommands = {BenchCommand.class, GenerateCommand.class, ReportCommand.class})
 public final class KeelLab {
   @Option(
       names = {"-h", "--help"},

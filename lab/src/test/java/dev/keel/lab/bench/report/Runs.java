@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Made-up results of a minute's run, in which a broker is killed for good at 30 s. */
-final class Runs {
+public final class Runs {
   private static final MachineLimits MACHINE =
       new MachineLimits(8, 32L << 30, "Abacus", "Linux", "A JVM", "ext4", 0.5, 2, 5e8, 0.02, 0.1);
   private static final Fault KILL = new Fault(30, Fault.Kind.KILL, Fault.Target.RANDOM, 1, 0);
@@ -18,7 +18,7 @@ final class Runs {
   private Runs() {}
 
   /** Its stall is a hundred times its steady p99. */
-  static RunResult run(String system, long seed, double p99Ms, String... errors) {
+  public static RunResult run(String system, long seed, double p99Ms, String... errors) {
     return atRate(1, system, seed, p99Ms, errors);
   }
 
