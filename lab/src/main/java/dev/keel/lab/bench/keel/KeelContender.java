@@ -72,7 +72,7 @@ public final class KeelContender implements Contender {
   public long connections(Cast cast) {
     Workload workload = cast.workload();
     long clients =
-        Math.ceilDiv(workload.feeds(), workload.perClient())
+        Math.ceilDiv((long) workload.feeds(), workload.perClient())
             + Math.ceilDiv(cast.members().size(), workload.perClient());
     return clients * (1 + Math.min(workload.brokers(), 4L * workload.perClient()));
   }
