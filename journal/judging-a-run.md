@@ -29,7 +29,9 @@ garbage would become part of the waits that it measures. That option was not bui
 - *A jump in a member's reading* is not always a skip, since it may lose a key and regain it. It is
   one unless every record before the jump was covered by a commit that had begun and was not refused.
 - *One feed's order* binds only acknowledged events. One of unknown outcome may land at any time.
-- The warm-up has no pairs, but is checked: an event acknowledged in it must reach every group.
+- *An event of the warm-up that never reaches a group* counts as `undelivered`, though it makes no
+  pair. It was a violation at first, but mere overload can cause it, and a violation ends a capacity
+  search.
 
 The judge does not check that stale fetches are refused, because Kafka does not promise that. Nor can
 it see that a commit was forgotten, unless that group later changes hands.

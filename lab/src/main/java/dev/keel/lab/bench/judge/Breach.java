@@ -22,7 +22,5 @@ public enum Breach {
   /** Delivered again after a commit that covered it had succeeded. */
   REPLAYED,
   /** Delivered again with no change of owner. */
-  REPEATED,
-  /** Acknowledged in the warm-up, which has no pairs, and never delivered to some group. */
-  WARM_UP_UNDELIVERED
+  REPEATED
 }

@@ -54,7 +54,7 @@ record Figures(Cast cast, Windows windows, Subscriptions subscriptions, Tally ta
         tally.scheduled,
         tally.acknowledged,
         tally.pairs,
-        tally.pairs - tally.undelivered,
+        tally.delivered,
         timeline);
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * that never ended is infinite, and a figure that does not apply is null.
  *
  * @param violations only the kinds that occurred
+ * @param undelivered also those of the warm-up, which is checked though it is not scored
  * @param stallMaxMs the greater of the two that follow it
  * @param steadyP50Ms like the two that follow it, that of the phase in which it is worst
  * @param worstTopics up to ten, of those in which any steady pair waited over 100 ms

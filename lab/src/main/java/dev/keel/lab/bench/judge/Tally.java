@@ -1,6 +1,5 @@
 package dev.keel.lab.bench.judge;
 
-import dev.keel.lab.bench.system.Answer;
 import dev.keel.lab.workload.Cast;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,6 +30,7 @@ final class Tally {
   long scheduled;
   long acknowledged;
   long pairs;
+  long delivered;
   long undelivered;
   long redelivered;
 
@@ -96,10 +96,9 @@ final class Tally {
       if (isLate && event.intendedNanos < windows.lateJoinNanos()) {
         catchingUp.add(wait(windows.lateJoinNanos(), heldNanos[event.index]));
       }
+      undelivered += wait == Waits.NEVER ? 1 : 0;
       if (windows.isScored(event.intendedNanos)) {
         pair(subscription, group, event.intendedNanos, wait);
-      } else if (wait == Waits.NEVER && event.answer == Answer.OK) {
-        breaches.add(Breach.WARM_UP_UNDELIVERED, () -> event + " never reached group " + group);
       }
     }
   }
@@ -119,13 +118,14 @@ final class Tally {
     scheduled += other.scheduled;
     acknowledged += other.acknowledged;
     pairs += other.pairs;
+    delivered += other.delivered;
     undelivered += other.undelivered;
     redelivered += other.redelivered;
   }
 
   private void pair(int subscription, int group, long intendedNanos, long wait) {
     pairs++;
-    undelivered += wait == Waits.NEVER ? 1 : 0;
+    delivered += wait == Waits.NEVER ? 0 : 1;
     Cast.Replacement churn = windows.churn(group, intendedNanos);
     if (churn != null) {
       longestHandover.merge(churn, wait, Math::max);

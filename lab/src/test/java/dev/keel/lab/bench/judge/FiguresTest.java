@@ -117,7 +117,7 @@ class FiguresTest {
   }
 
   @Test
-  void whatFirstArrivesAfterTheDrainIsUndelivered() {
+  void whatFirstArrivesAfterTheDrainIsUndeliveredEvenIfItIsOfTheWarmUp() {
     Map<Planned, Long> heldNanos =
         Map.of(
             history.events.getFirst(),
@@ -131,9 +131,9 @@ class FiguresTest {
 
     Scores scores = history.judge(folder);
 
-    assertThat(scores.undelivered()).isEqualTo(2);
-    assertThat(History.breaches(scores)).isEqualTo(Map.of(Breach.WARM_UP_UNDELIVERED, 2L));
-    assertThat(shortfalls(scores)).contains("violations is 2, not 0", "undelivered is 2, not 0");
+    assertThat(scores.undelivered()).isEqualTo(4);
+    assertThat(scores.deliveries()).isEqualTo(scores.pairs() - 2);
+    assertThat(shortfalls(scores)).contains("undelivered is 4, not 0");
   }
 
   @Test
@@ -196,7 +196,10 @@ class FiguresTest {
         .readerOf(11)
         .reads(scored.stream().filter(event -> event.topic() == 0).limit(1).toList(), 30);
 
-    assertThat(History.breaches(history.judge(folder))).containsEntry(Breach.INVENTED, 1L);
+    Scores scores = history.judge(folder);
+
+    assertThat(History.breaches(scores)).isEqualTo(Map.of(Breach.INVENTED, 1L));
+    assertThat(shortfalls(scores)).contains("violations is 1, not 0");
   }
 
   @Test
