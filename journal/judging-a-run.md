@@ -52,3 +52,11 @@ The first guess for a hot key was a pass for each million deliveries. One reader
 divided, so most of those 25 passes read everything and judged nothing.
 
 Four threads recorded 5.6 million rows a second, at 18 bytes a row.
+
+## The first catch
+
+With heavy churn and a paused coordinator, the judge accused Kafka of replaying 32 records behind a
+frozen member's commit. Two more runs, with every commit logged, had no breach, but one showed a likely
+cause in the lab's own Kafka member: once the newest commit had ended, an older one that had failed
+passed for the newest and was sent again, which can move a group backwards. That is fixed and has a
+test. The trace of the first run was gone by then, so that this was its cause is inferred.

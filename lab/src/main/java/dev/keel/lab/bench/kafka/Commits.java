@@ -7,9 +7,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.CommitFailedException;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.RetriableCommitFailedException;
 import org.apache.kafka.common.TopicPartition;
@@ -27,31 +26,36 @@ final class Commits {
 
   private static final class Commit {
     private final Map<TopicPartition, OffsetAndMetadata> offsets;
-    private final Consumer<Answer> ended;
+    private final java.util.function.Consumer<Answer> ended;
     private long sentNanos;
     private boolean isInFlight;
     private boolean mayHaveTakenEffect;
 
-    Commit(Map<TopicPartition, OffsetAndMetadata> offsets, Consumer<Answer> ended) {
+    Commit(
+        Map<TopicPartition, OffsetAndMetadata> offsets, java.util.function.Consumer<Answer> ended) {
       this.offsets = offsets;
       this.ended = ended;
     }
   }
 
-  private final KafkaConsumer<?, ?> consumer;
+  private final Consumer<?, ?> consumer;
   private final Progress progress;
   private final ExtraRequests extraRequests;
   private final Deque<Commit> open = new ArrayDeque<>();
 
-  Commits(KafkaConsumer<?, ?> consumer, Progress progress, ExtraRequests extraRequests) {
+  /** It stays the newest once it has ended, though older ones may still be open. */
+  private @Nullable Commit newest;
+
+  Commits(Consumer<?, ?> consumer, Progress progress, ExtraRequests extraRequests) {
     this.consumer = consumer;
     this.progress = progress;
     this.extraRequests = extraRequests;
   }
 
-  void begin(Consumer<Answer> ended) {
+  void begin(java.util.function.Consumer<Answer> ended) {
     var commit = new Commit(progress.offsets(), ended);
     open.add(commit);
+    newest = commit;
     send(commit);
   }
 
@@ -61,7 +65,7 @@ final class Commits {
       if (commit.isInFlight) {
         continue;
       }
-      if (!commit.equals(open.peekLast())) {
+      if (!commit.equals(newest)) {
         end(commit, Answer.UNKNOWN);
       } else if (System.nanoTime() - commit.sentNanos >= BACKOFF.toNanos()) {
         send(commit);

@@ -1,0 +1,42 @@
+package dev.keel.lab.bench.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.lab.bench.system.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.clients.consumer.RetriableCommitFailedException;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+class CommitsTest {
+  private final List<OffsetCommitCallback> sent = new ArrayList<>();
+
+  private final MockConsumer<byte[], byte[]> consumer =
+      new MockConsumer<>("earliest") {
+        @Override
+        public synchronized void commitAsync(
+            Map<TopicPartition, OffsetAndMetadata> offsets, OffsetCommitCallback callback) {
+          sent.add(callback);
+        }
+      };
+
+  @Test
+  void aFailedCommitIsNotSentAgainBehindANewerOneThatHasEnded() {
+    Commits commits = new Commits(consumer, new Progress(), new ExtraRequests());
+    List<Answer> older = new ArrayList<>();
+    commits.begin(older::add);
+    commits.begin(answer -> {});
+
+    sent.get(0).onComplete(Map.of(), new RetriableCommitFailedException("cut off"));
+    sent.get(1).onComplete(Map.of(), null);
+    commits.retry();
+
+    assertThat(older).containsExactly(Answer.UNKNOWN);
+    assertThat(sent).hasSize(2);
+  }
+}
