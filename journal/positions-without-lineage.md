@@ -7,7 +7,7 @@ their number.
 
 ## What was built
 
-The design has a reader walk down a lineage of ranges. It turned out that no lineage need be stored. A key's positions rise for
+The first plan had a reader walk down a lineage of ranges. It turned out that no lineage need be stored. A key's positions rise for
 life, so the segments that cover it are ordered by their ends, and "what comes next" is simply the first of them that ends beyond
 the cursor. A range exists only while it is active. Dead ranges are never dropped from the metadata, because they are never in it.
 A segment that ended empty is dropped at once.
