@@ -49,7 +49,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--time-factor",
       paramLabel = "X",
-      description = "Multiplies the length of every phase, and the times of faults.")
+      description =
+          "Multiplies the length of every phase, and the time at which each fault starts.")
   double timeFactor = 1;
 
   @Option(names = "--capacity", description = "Search for the highest rate that meets the target.")
@@ -148,7 +149,7 @@ final class BenchCommand implements Callable<Integer> {
               return runs.getLast().meetsTarget();
             });
     if (!runs.getLast().scores().violations().isEmpty()) {
-      return runs.getLast();
+      return runs.getLast().withCapacity(0);
     }
     double peakRate =
         WorkloadFile.parse(script.file()).phases().stream()

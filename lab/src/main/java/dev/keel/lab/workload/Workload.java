@@ -50,7 +50,8 @@ public record Workload(
   }
 
   /**
-   * The same under another seed, with every rate multiplied, and every phase and fault time too.
+   * The same under another seed, with every rate multiplied, and every phase and start of a fault
+   * too.
    */
   public Workload varied(long otherSeed, double rateFactor, double timeFactor) {
     List<Phase> scaled =
@@ -72,7 +73,7 @@ public record Workload(
                         fault.kind(),
                         fault.target(),
                         fault.count(),
-                        fault.forS() * timeFactor))
+                        fault.forS()))
             .toList();
     return new Workload(
         about,

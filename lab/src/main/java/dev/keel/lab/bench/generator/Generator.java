@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 public final class Generator {
   private static final Duration LAST_COMMITS = Duration.ofSeconds(15);
   private static final int AUDITORS = 8;
+  private static final int MOST_PLATFORM_FEEDS = 1000;
 
   private final Stage stage;
   private final Share share;
@@ -39,8 +40,14 @@ public final class Generator {
             .addFeed(feed, clients.newFeed(client));
       }
     }
+    // Virtual threads are not preempted, so busy members could keep virtual feeds from sending on
+    // time.
+    Thread.Builder feedThreads =
+        feedClients.size() <= MOST_PLATFORM_FEEDS
+            ? Thread.ofPlatform().daemon()
+            : Thread.ofVirtual();
     feedClients.forEach(
-        (number, client) -> stage.start(Thread.ofVirtual(), "feed client " + number, client));
+        (number, client) -> stage.start(feedThreads, "feed client " + number, client));
     Map<Integer, Cast.Replacement> exits =
         cast.churn().stream().collect(Collectors.toMap(Cast.Replacement::oldMember, exit -> exit));
     for (int index = 0; index < cast.members().size(); index++) {
