@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -31,6 +32,9 @@ final class KafkaClients implements Clients {
   private final Map<Integer, Producer<byte[], byte[]>> producers = new ConcurrentHashMap<>();
   private final Queue<KafkaMember> members = new ConcurrentLinkedQueue<>();
 
+  /** Thousands that join at once starve each other's heartbeats until they are put out again. */
+  private final Semaphore joining;
+
   private record KafkaFeed(Producer<byte[], byte[]> producer) implements Feed {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The callback is told the same.
@@ -41,7 +45,8 @@ final class KafkaClients implements Clients {
     }
   }
 
-  KafkaClients(List<String> addresses) {
+  KafkaClients(List<String> addresses, int threads) {
+ this.joining = new Semaphore(2 * threads);
     this.addresses = addresses;
     this.recordsSent =
         Stream.generate(LongAdder::new).limit(addresses.size()).toArray(LongAdder[]::new);
@@ -55,16 +60,15 @@ final class KafkaClients implements Clients {
   @Override
   public GroupMember join(
       int client, String group, List<String> topics, GroupMember.Witness witness) {
-    var settings = settings(Tuning.CONSUMER);
-    settings.put("group.id", group);
-    var consumer =
-        new KafkaConsumer<ByteBuffer, ByteBuffer>(
-            settings, extraRequests.new KeyDeserializer(), new ByteBufferDeserializer());
-    extraRequests.watch(consumer);
-    var member = new KafkaMember(consumer, witness, extraRequests);
-    members.add(member);
-    member.join(topics);
-    return member;
+    joining.acquireUninterruptibly();
+    try {
+      var member = new KafkaMember(newConsumer(group), witness, extraRequests);
+      members.add(member);
+      member.join(topics);
+      return member;
+    } finally {
+      joining.release();
+    }
   }
 
   @Override
@@ -99,6 +103,16 @@ final class KafkaClients implements Clients {
             settings, extraRequests.new KeySerializer(), new ByteArraySerializer());
     extraRequests.watch(producer);
     return producer;
+  }
+
+  private KafkaConsumer<ByteBuffer, ByteBuffer> newConsumer(String group) {
+    var settings = settings(Tuning.CONSUMER);
+    settings.put("group.id", group);
+    var consumer =
+        new KafkaConsumer<ByteBuffer, ByteBuffer>(
+            settings, extraRequests.new KeyDeserializer(), new ByteBufferDeserializer());
+    extraRequests.watch(consumer);
+    return consumer;
   }
 
   private Map<String, Object> settings(Map<String, String> own) {

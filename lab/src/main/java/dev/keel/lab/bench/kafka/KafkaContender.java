@@ -45,7 +45,7 @@ public final class KafkaContender implements Contender {
 
   @Override
   public Clients connect(List<String> addresses, int threads) {
-    return new KafkaClients(addresses);
+    return new KafkaClients(addresses, threads);
   }
 
   @Override

@@ -12,11 +12,16 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.errors.StaleMemberEpochException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.jspecify.annotations.Nullable;
 
 /** One consumer as a member of a group. */
 final class KafkaMember implements GroupMember {
+  private static final Duration JOIN_LOOK = Duration.ofMillis(5);
+  private static final int JOIN_LOOKS = 400;
+
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private final Witness witness;
   private final Progress progress = new Progress();
@@ -43,8 +48,15 @@ final class KafkaMember implements GroupMember {
     this.place = new Place(consumer, witness, progress, commits);
   }
 
+  /** Returns once the coordinator has let it in, or has been given fair time to. */
   void join(List<String> topics) {
-    whileOpen(() -> consumer.subscribe(topics, place));
+    whileOpen(
+        () -> {
+          consumer.subscribe(topics, place);
+          for (int look = 0; look < JOIN_LOOKS && epochOfFetched == 0; look++) {
+            fetch(JOIN_LOOK);
+          }
+        });
   }
 
   @Override
@@ -111,11 +123,20 @@ final class KafkaMember implements GroupMember {
         left = deadline - System.nanoTime()) {
       commits.retry();
       // The consumer counts whole milliseconds, and would spin through the last part of one.
-      fetched = consumer.poll(commits.shorten(Duration.ofNanos(left + 999_999))).iterator();
-      // A member that has just been put out has no epoch, but what it fetched before had one.
-      int epoch = consumer.groupMetadata().generationId();
-      epochOfFetched = epoch > 0 ? epoch : epochOfFetched;
+      fetchOnce(commits.shorten(Duration.ofNanos(left + 999_999)));
     }
+  }
+
+  private void fetchOnce(Duration wait) {
+    try {
+      fetched = consumer.poll(wait).iterator();
+    } catch (UnknownMemberIdException | StaleMemberEpochException putOutWhileAskingForOffsets) {
+      // It joins again by itself, and its place is told of the loss.
+      return;
+    }
+    // A member that has just been put out has no epoch, but what it fetched before had one.
+    int epoch = consumer.groupMetadata().generationId();
+    epochOfFetched = epoch > 0 ? epoch : epochOfFetched;
   }
 
   private Gag gag() {

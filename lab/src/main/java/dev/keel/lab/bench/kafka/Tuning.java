@@ -32,7 +32,6 @@ record Tuning(boolean flushEveryAppend) {
       Map.of(
           // A request to a stopped broker is only given up, and its leader looked up, after this.
           "request.timeout.ms", "5000",
-          "retry.backoff.ms", "50",
           "retry.backoff.max.ms", "250",
           "send.buffer.bytes", "-1",
           "receive.buffer.bytes", "-1",
@@ -44,6 +43,7 @@ record Tuning(boolean flushEveryAppend) {
           "acks", "all",
           "enable.idempotence", "true",
           "compression.type", "none",
+          "retry.backoff.ms", "50",
           "linger.ms", "5",
           "batch.size", "65536",
           "buffer.memory", "67108864",
@@ -55,6 +55,8 @@ record Tuning(boolean flushEveryAppend) {
           "group.protocol", "consumer",
           "enable.auto.commit", "false",
           "auto.offset.reset", "earliest",
+          // A waiting consumer also wakes its two threads this often, for nothing.
+          "retry.backoff.ms", "250",
           "max.poll.records", "2000",
           // A slow member may take minutes over one poll's records, and must keep its place.
           "max.poll.interval.ms", "3600000");
