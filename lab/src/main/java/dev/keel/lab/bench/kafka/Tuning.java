@@ -44,7 +44,7 @@ record Tuning(boolean flushEveryAppend) {
           "enable.idempotence", "true",
           "compression.type", "none",
           "retry.backoff.ms", "50",
-          "linger.ms", "5",
+          "linger.ms", "10",
           "batch.size", "65536",
           "buffer.memory", "67108864",
           "delivery.timeout.ms", "86400000",
@@ -78,12 +78,15 @@ record Tuning(boolean flushEveryAppend) {
     settings.put("unclean.leader.election.enable", "false");
     settings.put("auto.create.topics.enable", "false");
     settings.put("log.retention.ms", "-1");
+    // Indexes are mapped, and the first write to each has the kernel read ahead through it.
+    settings.put("log.index.size.max.bytes", "131072");
+    settings.put("log.index.interval.bytes", "32768");
     settings.put("offsets.topic.replication.factor", String.valueOf(REPLICAS));
     settings.put("offsets.topic.num.partitions", "12");
     settings.put("group.consumer.session.timeout.ms", "10000");
     settings.put("group.consumer.min.session.timeout.ms", "10000");
     // Members learn of a new assignment from a heartbeat, so these four decide a handover's time.
-    settings.put("group.consumer.heartbeat.interval.ms", "1000");
+    settings.put("group.consumer.heartbeat.interval.ms", "1500");
     settings.put("group.consumer.min.heartbeat.interval.ms", "1000");
     settings.put("group.consumer.assignment.interval.ms", "0");
     settings.put("group.consumer.assignor.offload.enable", "false");
