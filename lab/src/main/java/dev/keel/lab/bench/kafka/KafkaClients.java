@@ -46,7 +46,7 @@ final class KafkaClients implements Clients {
   }
 
   KafkaClients(List<String> addresses, int threads) {
- this.joining = new Semaphore(2 * threads);
+    this.joining = new Semaphore(2 * threads);
     this.addresses = addresses;
     this.recordsSent =
         Stream.generate(LongAdder::new).limit(addresses.size()).toArray(LongAdder[]::new);

@@ -71,6 +71,7 @@ public final class KafkaContender implements Contender {
     settings.put("forced splits", "skipped, because adding partitions breaks key order");
     settings.put("clients", "a producer for each client of feeds, a consumer for each member");
     settings.put("commits", "asynchronous, and retried after a retriable error");
+    settings.put("polls", Pace.RULE);
     settings.put("extra requests", ExtraRequests.COUNTED);
     settings.put("records sent", KeyPartitioner.COUNTED);
     settings.put("broker JVM", String.join(" ", Tuning.brokerFlags()));

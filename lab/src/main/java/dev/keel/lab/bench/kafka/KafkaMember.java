@@ -25,6 +25,7 @@ final class KafkaMember implements GroupMember {
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private final Witness witness;
   private final Progress progress = new Progress();
+  private final Pace pace = new Pace();
   private final Commits commits;
   private final Place place;
 
@@ -121,6 +122,9 @@ final class KafkaMember implements GroupMember {
     for (long left = wait.toNanos();
         left >= 0 && !fetched.hasNext();
         left = deadline - System.nanoTime()) {
+      if (!pace.rest(Duration.ofNanos(left))) {
+        continue;
+      }
       commits.retry();
       // The consumer counts whole milliseconds, and would spin through the last part of one.
       fetchOnce(commits.shorten(Duration.ofNanos(left + 999_999)));
@@ -129,7 +133,9 @@ final class KafkaMember implements GroupMember {
 
   private void fetchOnce(Duration wait) {
     try {
-      fetched = consumer.poll(wait).iterator();
+      var records = consumer.poll(wait);
+      pace.fetched(records);
+      fetched = records.iterator();
     } catch (UnknownMemberIdException | StaleMemberEpochException putOutWhileAskingForOffsets) {
       // It joins again by itself, and its place is told of the loss.
       return;

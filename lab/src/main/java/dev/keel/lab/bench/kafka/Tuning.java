@@ -10,6 +10,7 @@ import java.util.TreeMap;
 /** Every setting that differs from Kafka's default. See journal/tuning-kafka.md for the trials. */
 record Tuning(boolean flushEveryAppend) {
   static final short REPLICAS = 3;
+  static final int RECORDS_PER_POLL = 2000;
 
   /**
    * Controllers have processes of their own. A broker that was also the active controller would
@@ -57,7 +58,7 @@ record Tuning(boolean flushEveryAppend) {
           "auto.offset.reset", "earliest",
           // A waiting consumer also wakes its two threads this often, for nothing.
           "retry.backoff.ms", "250",
-          "max.poll.records", "2000",
+          "max.poll.records", String.valueOf(RECORDS_PER_POLL),
           // A slow member may take minutes over one poll's records, and must keep its place.
           "max.poll.interval.ms", "3600000");
 

@@ -1,0 +1,44 @@
+package dev.keel.lab.bench.kafka;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+
+/**
+ * Has a member fetch less often while its records come late. A fetch costs much the same for one
+ * record as for a hundred, and no fixed wait suits both an idle machine and a full one.
+ */
+final class Pace {
+  static final String RULE =
+      "after a short batch whose newest record is over 50 ms old, a member rests for half that"
+          + " age, 400 ms at most, before it polls again";
+
+  private static final long LATE_MS = 50;
+  private static final long LONGEST_REST_MS = 400;
+
+  private long restUntilNanos = System.nanoTime();
+
+  void fetched(ConsumerRecords<?, ?> records) {
+    if (records.isEmpty() || records.count() >= Tuning.RECORDS_PER_POLL) {
+      return;
+    }
+    long newestMs = 0;
+    for (var record : records) {
+      newestMs = Math.max(newestMs, record.timestamp());
+    }
+    long ageMs = System.currentTimeMillis() - newestMs;
+    if (ageMs > LATE_MS) {
+      var rest = Duration.ofMillis(Math.min(ageMs / 2, LONGEST_REST_MS));
+      restUntilNanos = System.nanoTime() + rest.toNanos();
+    }
+  }
+
+  /** Rests for at most {@code limit}, and says whether no rest was due. */
+  boolean rest(Duration limit) {
+    long leftNanos = restUntilNanos - System.nanoTime();
+    if (leftNanos > 0) {
+      LockSupport.parkNanos(Math.min(leftNanos, limit.toNanos()));
+    }
+    return leftNanos <= 0;
+  }
+}
