@@ -75,10 +75,11 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     while (!stage.isOver() && stage.clock.now() < exitNanos) {
       step(self, Math.min(exitNanos, commits.nextDueNanos()));
     }
-    if (replacement == null) {
-      commitIfWanted(self, true);
-    } else {
+    if (replacement != null) {
       exit(self, replacement);
+    } else if (commits.isWanted(ordinal) || !commits.areAllAnswered()) {
+      // Kafka's client tells of a commit's end only to a thread that calls it again.
+      self.commit(true);
     }
   }
 
