@@ -34,3 +34,6 @@
 | A reader outlived its client, and on a shared loop went on retrying for ever. | Review of the client | `ClientTest.aClientThatIsShutDownInAnOutageFailsWhatRemainsAndLeavesItsLoopIdle` |
 | A null argument threw on the client's thread, which stopped the client for all its users. | Review of the client | `ClientTest.aNullIsThrownBackAtItsCallerAndHarmsNobodyElse` |
 | Each success in a healthy range reset the backoff of an unreachable one, so retries kept pace with the traffic. | Review of the client; counting frames | `ClientTest.trafficToOtherRangesDoesNotHurryTheRetriesOfOneThatCannotBeReached` |
+| A writer whose clock jumped a day ahead made its range forget every earlier producer, so a resent record could be stored twice. | Review | `ProducerTableTest.aProducerIsForgottenAfterADayOfSegmentsButNotByOneJumpOfAClock` |
+| A split of a range that had been merged away could halve its ancestors, meet the limit on ranges, and say `refused`. | Review | none |
+| A leader that knew of no broker as up threw when it placed a segment. | Review | none |

@@ -1,8 +1,7 @@
 package dev.keel.broker.topic;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.broker.topic.state.Range;
+import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -37,7 +36,7 @@ final class Placer {
     List<DiskId> roster = view.map().roster().stream().map(Broker::disk).toList();
     List<DiskId> writers = new ArrayList<>(roster.stream().filter(context::isUsable).toList());
     if (writers.isEmpty()) {
-      writers.addAll(roster.stream().filter(view::isUp).toList());
+      writers.addAll(roster); // A segment whose writer turns out to be away is simply replaced.
     }
     Collections.shuffle(writers, context.loop().random());
     Map<DiskId, Integer> writing = new HashMap<>();
@@ -47,11 +46,10 @@ final class Placer {
       DiskId writer =
           Collections.min(writers, Comparator.comparing(disk -> writing.getOrDefault(disk, 0)));
       writing.merge(writer, 1, Integer::sum);
+      Presence seen = view.presence().get(writer);
       placements.add(
           new Placement(
-              writer,
-              requireNonNull(view.presence().get(writer)).boot(),
-              followersOf(writer, roster)));
+              writer, seen == null ? new Boot(0) : seen.boot(), followersOf(writer, roster)));
     }
     return placements;
   }

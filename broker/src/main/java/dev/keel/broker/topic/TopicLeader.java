@@ -13,6 +13,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.SegmentId;
@@ -201,7 +202,14 @@ public final class TopicLeader {
             done.refuse(
                 ErrorCode.CONFLICT, "That range has a single key hash, so it cannot be split.");
           } else {
-            sealer.replace(topic, Plan.split(present), done.after(changed -> split(request, done)));
+            // If the range has been merged away, it takes several splits, and the first is not
+            // undone.
+            Callback<TopicDescription> rest =
+                present.equals(request.range())
+                    ? done
+                    : Callback.of(
+                        done::ok, failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
+            sealer.replace(topic, Plan.split(present), done.after(changed -> split(request, rest)));
           }
         });
   }

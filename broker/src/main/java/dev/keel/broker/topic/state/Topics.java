@@ -157,7 +157,8 @@ public final class Topics {
       start = Math.max(start, Math.max(range.segment().start(), tally.end()));
       notBeforeMillis =
           Math.max(notBeforeMillis, Math.max(range.notBeforeMillis(), tally.lastTimestampMillis()));
-      producers = producers.plus(range.producers()).plus(ProducerTable.of(range.keys(), tally));
+      long tookMillis = tally.lastTimestampMillis() - range.notBeforeMillis();
+      producers = producers.plus(range.producers().after(range.keys(), tally, tookMillis));
     }
     topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
     if (plan.successors().size() != ending.size()) {
