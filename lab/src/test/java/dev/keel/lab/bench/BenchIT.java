@@ -72,7 +72,7 @@ class BenchIT {
 
     assertThat(result.required("stall_max_ms").asDouble()).isGreaterThan(2500);
     assertThat(result.required("worst_second_p99_ms").asDouble()).isGreaterThan(2000);
-    assertThat(result.required("settle_s").asDouble()).isPositive();
+    assertThat(result.required("settle_s").asDouble()).isGreaterThanOrEqualTo(2);
     assertThat(result.required("extra_requests").asLong()).isPositive();
     assertThat(List.of("leave", "crash", "freeze"))
         .allMatch(exit -> result.at("/handover_max_ms/" + exit).isNumber());

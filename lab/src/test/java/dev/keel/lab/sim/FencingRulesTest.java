@@ -21,6 +21,7 @@ import dev.keel.protocol.wire.VnodeRequest.Confirm;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One story for each rule of sealing and serving that random faults proved too blunt to test. */
@@ -69,20 +70,24 @@ class FencingRulesTest {
 
   @Test
   void aSealIsNotCommittedUntilAMajorityHoldsAllOfIt() {
-    var behind = followers.get(0);
-    var ahead = followers.get(1);
-    cluster.world().cut(writer.machine(), behind.machine());
-    cluster.publish("arrivals", "a1");
-    writer.machine().cutPower();
-    cluster.world().breakConnections(writer.machine(), behind.machine());
-    cluster.world().cut(ahead.machine(), behind.machine());
+    var topic = topicWhoseLeaderHoldsNoCopy();
+    var placement = cluster.describe(topic).ranges().getFirst().placement();
+    var dead = cluster.withDisk(placement.writer()).machine();
+    var behind = cluster.withDisk(placement.followers().get(0)).machine();
+    var ahead = cluster.withDisk(placement.followers().get(1)).machine();
+    cluster.world().cut(dead, behind);
+    cluster.publish(topic, "a1");
+    dead.cutPower();
+    cluster.world().breakConnections(dead, behind);
+    cluster.world().cut(ahead, behind);
 
-    var split = cluster.admin().split("arrivals", Bytes.EMPTY);
+    var split = cluster.admin().split(topic, Bytes.EMPTY);
     cluster.runFor(Duration.ofSeconds(5));
-    assertThat(split).isNotCompleted();
+    assertThat(cluster.describe(topic).sealedSegments()).isZero();
     cluster.world().heal();
 
-    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
+    assertThat(cluster.await(split).sealedSegments()).isOne();
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1");
   }
 
   @Test
@@ -112,5 +117,17 @@ class FencingRulesTest {
     assertThat(verdicts.refusals().values())
         .extracting(Failure::code)
         .containsExactly(ErrorCode.NOT_OWNER);
+  }
+
+  private String topicWhoseLeaderHoldsNoCopy() {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "topic-" + i)
+        .filter(
+            name ->
+                cluster.createTopic(name).ranges().getFirst().placement().replicas().stream()
+                    .map(cluster::withDisk)
+                    .noneMatch(cluster.leaderFor(name)::equals))
+        .findFirst()
+        .orElseThrow();
   }
 }
