@@ -32,6 +32,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--enable-native-access=ALL-UNNAMED -Dslf4j.internal.verbosity=ERROR</argLine>
     <unit.forks>1</unit.forks>
+    <process.forks>1</process.forks>
   </properties>
 
   <dependencyManagement>

@@ -5,3 +5,4 @@
 | 2a7156b | The main job from start to finish: publish, acknowledge, deliver, commit, on a simulated cluster (`MainJobTest`). |
 | 5d0bde4 | The same on real processes, from `bin/keel dev`. |
 | 719a81c | Split, merge and expire with no operator. |
+| 4871260 | The **baseline**: the load generator and the Kafka driver as `docs/performance.md` first ran them, before any tuning of Keel. |

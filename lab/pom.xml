@@ -106,6 +106,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <forkCount>${process.forks}</forkCount>
           <systemPropertyVariables>
             <keel.home>${maven.multiModuleProjectDirectory}</keel.home>
           </systemPropertyVariables>
