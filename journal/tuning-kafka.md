@@ -42,3 +42,10 @@ with no events, the slice's consumers kept 8 or more cores busy. Generators on o
 A consumer sends heartbeats from a thread of its own, and has no switch to stop it. `Gag` holds that thread where it
 records a metric. Closing such a consumer hung at first, because closing waits for the thread and for the lock that it
 holds. `KafkaMemberIT` will fail if a release of Kafka lets the thread escape.
+
+## Pace, as first written, was unfair
+
+It had not been tried on `firehose`. There a fetch holds more records than one poll returns, so its last poll is short, and once a
+member was 50 ms behind it rested after every fetch and never caught up. All six of Kafka's baseline runs of that file left 13 million
+records undelivered. A member now rests only after a fetch that was small as a whole. One run of `firehose` since, on the Xeon, was
+correct, with a p99 of 212 ms and limited by the generator. The slices have not been run again.

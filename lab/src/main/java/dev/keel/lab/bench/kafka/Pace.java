@@ -10,24 +10,31 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
  */
 final class Pace {
   static final String RULE =
-      "after a short batch whose newest record is over 50 ms old, a member rests for half that"
+      "after a small fetch whose newest record is over 50 ms old, a member rests for half that"
           + " age, 400 ms at most, before it polls again";
 
+  private static final long SMALL_BYTES = 128 << 10;
   private static final long LATE_MS = 50;
   private static final long LONGEST_REST_MS = 400;
 
   private long restUntilNanos = System.nanoTime();
+  private boolean lastWasFull;
 
   void fetched(ConsumerRecords<?, ?> records) {
-    if (records.isEmpty() || records.count() >= Tuning.RECORDS_PER_POLL) {
+    // What is left over from a large fetch looks like a short batch, but more is waiting behind it.
+    boolean leftOver = lastWasFull;
+    lastWasFull = records.count() >= Tuning.RECORDS_PER_POLL;
+    if (records.isEmpty() || lastWasFull || leftOver) {
       return;
     }
     long newestMs = 0;
+    long bytes = 0;
     for (var record : records) {
       newestMs = Math.max(newestMs, record.timestamp());
+      bytes += record.serializedValueSize();
     }
     long ageMs = System.currentTimeMillis() - newestMs;
-    if (ageMs > LATE_MS) {
+    if (ageMs > LATE_MS && bytes < SMALL_BYTES) {
       var rest = Duration.ofMillis(Math.min(ageMs / 2, LONGEST_REST_MS));
       restUntilNanos = System.nanoTime() + rest.toNanos();
     }
