@@ -25,6 +25,9 @@ public interface Disk {
 
   void flushDirectory();
 
+  /** How much more the files may grow, just now. Others may be using the same device. */
+  long freeBytes();
+
   /** The whole of a small file. */
   default Optional<Bytes> readAll(String name) {
     if (!list().contains(name)) {

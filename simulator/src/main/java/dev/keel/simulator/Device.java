@@ -18,6 +18,8 @@ final class Device {
   private final Timeline timeline;
   private final ArrayDeque<Change> ahead = new ArrayDeque<>();
   private long busyUntilNanos;
+  private long mostExtraFlushNanos;
+  private boolean nextFlushFails;
 
   Device(Timeline timeline) {
     this.timeline = timeline;
@@ -37,7 +39,26 @@ final class Device {
 
   void flush(Runnable undo) {
     boolean slow = timeline.random().nextInt(FLUSHES_PER_SLOW_ONE) == 0;
-    record(slow ? SLOW_FLUSH : FLUSH, undo);
+    record((slow ? SLOW_FLUSH : FLUSH).stretchedBy(mostExtraFlushNanos), undo);
+  }
+
+  void slowFlushesBy(long mostNanos) {
+    mostExtraFlushNanos = mostNanos;
+  }
+
+  void failNextFlush() {
+    nextFlushFails = true;
+  }
+
+  /** Answers true once for each {@link #failNextFlush}. */
+  boolean takeFlushFailure() {
+    boolean fails = nextFlushFails;
+    nextFlushFails = false;
+    return fails;
+  }
+
+  boolean isBusy() {
+    return busyUntilNanos > timeline.nowNanos();
   }
 
   /** Takes back every call whose time has not come. */

@@ -39,6 +39,10 @@ final class Fabric {
     retryStalled();
   }
 
+  void clearDelays() {
+    cards.values().forEach(NetworkCard::clearDelays);
+  }
+
   void retryStalled() {
     stalled.forEach(Pipe::retry);
     stalled.clear();

@@ -1,10 +1,15 @@
 package dev.keel.simulator;
 
+import static dev.keel.protocol.Invariant.check;
+
+import java.io.SyncFailedException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A file's contents, and what they were before each change that has not been flushed. */
 final class Inode {
@@ -15,8 +20,40 @@ final class Inode {
   /** For each unflushed change of a sector or of the size, oldest first, the way to lose it. */
   private List<Runnable> unflushed = new ArrayList<>();
 
+  /** The same for the changes that a failed flush gave up on. */
+  private final List<Runnable> forsaken = new ArrayList<>();
+
   Inode(Device device) {
     this.device = device;
+  }
+
+  Inode copyOnto(Device other) {
+    var copy = new Inode(other);
+    copy.sectors.copyFrom(sectors);
+    copy.size = size;
+    return copy;
+  }
+
+  /** The size, to an onlooker who does not wait for the device. */
+  long length() {
+    return size;
+  }
+
+  long filledLength() {
+    return Math.min(size, sectors.filledLength());
+  }
+
+  void rot(long offset, int bit) {
+    check(offset < size, "only what a file holds can rot");
+    sectors.flipBit(offset, bit);
+  }
+
+  /** Shortens the file behind its owner's back. */
+  void amputate(long newSize) {
+    size = Math.min(size, newSize);
+    for (int index = Sectors.indexOf(size); index < sectors.count(); index++) {
+      sectors.set(index, sectors.clipped(index, size));
+    }
   }
 
   long size() {
@@ -55,7 +92,26 @@ final class Inode {
   void flush() {
     List<Runnable> flushed = unflushed;
     unflushed = new ArrayList<>();
+    if (device.takeFlushFailure()) {
+      forsaken.addAll(flushed);
+      device.flush(
+          () -> {
+            forsaken.clear();
+            unflushed = flushed;
+          });
+      throw new UncheckedIOException(
+          "Cannot flush: Input/output error", new SyncFailedException(""));
+    }
     device.flush(() -> unflushed = flushed);
+  }
+
+  /** Tears what a failed flush did not save, now that no process has it in memory. */
+  void dropForsaken(Supplier<BooleanSupplier> losses) {
+    if (!forsaken.isEmpty()) {
+      unflushed.addAll(0, forsaken);
+      forsaken.clear();
+      losePower(losses.get());
+    }
   }
 
   /** Leaves each sector, and the size, as it was at some moment since the last flush. */

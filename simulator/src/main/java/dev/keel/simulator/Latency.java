@@ -8,6 +8,10 @@ record Latency(long leastNanos, long mostNanos) {
     return new Latency(least * 1_000, most * 1_000);
   }
 
+  Latency stretchedBy(long extraNanos) {
+    return new Latency(leastNanos, mostNanos + extraNanos);
+  }
+
   long drawNanos(RandomGenerator random) {
     return random.nextLong(leastNanos, mostNanos + 1);
   }

@@ -1,9 +1,13 @@
 package dev.keel.simulator;
 
 import static dev.keel.protocol.Invariant.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Host;
+import java.time.Duration;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A computer with a disk, which runs one process at a time, and the faults that can befall it. */
@@ -12,13 +16,20 @@ public final class Machine {
   private final Timeline timeline;
   private final NetworkCard card;
   private final SimulatedDisk disk;
+  private final Drive drive;
+  private final Clock clock;
   private @Nullable SimulatedHost process;
+  private @Nullable Consumer<RuntimeException> crashListener;
+  private long mostTaskNanos;
 
   Machine(String name, Timeline timeline, Fabric fabric) {
     this.name = name;
     this.timeline = timeline;
     this.card = fabric.attach(name);
-    this.disk = new SimulatedDisk(timeline);
+    var device = new Device(timeline);
+    this.disk = new SimulatedDisk(device, timeline.random());
+    this.drive = new Drive(this, disk, device, timeline.random());
+    this.clock = new Clock(timeline);
   }
 
   public String name() {
@@ -30,11 +41,19 @@ public final class Machine {
     return disk;
   }
 
+  public Drive drive() {
+    return drive;
+  }
+
+  public Clock clock() {
+    return clock;
+  }
+
   /** Starts a new process, turning the power on first if it was cut. */
   public Host start() {
     check(process == null, "a machine runs one process at a time");
     card.powerOn();
-    process = new SimulatedHost(name, timeline, card);
+    process = new SimulatedHost(this, timeline, card);
     return process;
   }
 
@@ -69,7 +88,7 @@ public final class Machine {
   /** Kills the process, if there is one, and empties the disk. */
   public void wipe() {
     kill();
-    disk.wipe();
+    disk.replaceAll(new TreeMap<>());
   }
 
   /** Stops the process as SIGSTOP does. Connections are still accepted, and input queues up. */
@@ -84,6 +103,19 @@ public final class Machine {
     if (process != null) {
       process.resume();
     }
+  }
+
+  /** Makes each task take up to this long, as on a machine that limps. Zero ends the fault. */
+  public void slowTasksBy(Duration most) {
+    mostTaskNanos = most.toNanos();
+  }
+
+  /**
+   * From now on, an exception that escapes a task kills only this machine's process, and the
+   * listener hears of it afterwards. Without a listener it ends the whole run.
+   */
+  public void onCrash(Consumer<RuntimeException> listener) {
+    crashListener = listener;
   }
 
   public int pendingTimers() {
@@ -106,6 +138,28 @@ public final class Machine {
   /** How many bytes those frames held. */
   public long bytesSent() {
     return card.bytesSent();
+  }
+
+  long mostTaskNanos() {
+    return mostTaskNanos;
+  }
+
+  void crash(RuntimeException cause) {
+    Consumer<RuntimeException> listener = crashListener;
+    if (listener == null) {
+      throw cause;
+    }
+    SimulatedHost doomed = requireNonNull(process);
+    doomed.pause();
+    // The task may have run ahead, and all that it did on the way did happen.
+    timeline.at(
+        requireNonNull(timeline.running()).nowNanos(),
+        () -> {
+          if (doomed.isAlive()) {
+            kill();
+            listener.accept(cause);
+          }
+        });
   }
 
   NetworkCard card() {

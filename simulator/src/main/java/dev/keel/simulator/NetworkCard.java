@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** One machine's place on the network: its ports, its connections, and its paths to the others. */
 final class NetworkCard implements Network {
   private static final Latency USUAL_LATENCY = Latency.micros(30, 300);
+  private static final long FIRST_RESEND_NANOS = 200_000_000;
+  private static final int MOST_RESENDS = 5;
 
   private final Timeline timeline;
   private final Fabric fabric;
@@ -26,6 +28,7 @@ final class NetworkCard implements Network {
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final Set<NetworkCard> cutFrom = new LinkedHashSet<>();
   private final Map<NetworkCard, Latency> latencies = new LinkedHashMap<>();
+  private final Map<NetworkCard, Double> losses = new LinkedHashMap<>();
   private boolean powered = true;
   private long framesSent;
   private long bytesSent;
@@ -105,8 +108,23 @@ final class NetworkCard implements Network {
     latencies.put(other, latency);
   }
 
-  Latency latencyTo(NetworkCard other) {
-    return latencies.getOrDefault(other, USUAL_LATENCY);
+  void setLoss(NetworkCard other, double share) {
+    losses.put(other, share);
+  }
+
+  void clearDelays() {
+    latencies.clear();
+    losses.clear();
+  }
+
+  /** A packet that is lost is sent again, after twice as long each time. */
+  long drawDelayNanos(NetworkCard other) {
+    long nanos = latencies.getOrDefault(other, USUAL_LATENCY).drawNanos(timeline.random());
+    double loss = losses.getOrDefault(other, 0.0);
+    for (int i = 0; i < MOST_RESENDS && loss > 0 && timeline.random().nextDouble() < loss; i++) {
+      nanos += FIRST_RESEND_NANOS << i;
+    }
+    return nanos;
   }
 
   void countSent(Bytes frame) {

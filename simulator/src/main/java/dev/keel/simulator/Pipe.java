@@ -69,7 +69,7 @@ final class Pipe {
   }
 
   private long drawArrivalNanos() {
-    return timeline.nowNanos() + from.latencyTo(to).drawNanos(timeline.random());
+    return timeline.nowNanos() + from.drawDelayNanos(to);
   }
 
   private void deliver() {

@@ -32,6 +32,29 @@ final class Sectors {
     sectors.set(index, sector);
   }
 
+  void copyFrom(Sectors other) {
+    sectors.addAll(other.sectors);
+  }
+
+  /** The offset just past the last byte that is not zero. */
+  long filledLength() {
+    for (int index = sectors.size() - 1; index >= 0; index--) {
+      byte[] sector = sectors.get(index);
+      for (int within = BYTES - 1; within >= 0; within--) {
+        if (sector[within] != 0) {
+          return (long) index * BYTES + within + 1;
+        }
+      }
+    }
+    return 0;
+  }
+
+  void flipBit(long offset, int bit) {
+    byte[] sector = get(indexOf(offset)).clone();
+    sector[(int) (offset % BYTES)] ^= (byte) (1 << bit);
+    set(indexOf(offset), sector);
+  }
+
   void read(long offset, long end, ByteBuffer into) {
     for (long at = offset; at < end; ) {
       int within = (int) (at % BYTES);

@@ -2,6 +2,7 @@ package dev.keel.simulator;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -17,6 +18,8 @@ import java.util.random.RandomGenerator;
 
 /** A directory: the names that would survive a power cut, and the edits made to them since. */
 final class SimulatedDisk implements Disk {
+  static final long AMPLE_BYTES = 1L << 40;
+
   private interface Edit {
     void applyTo(SortedMap<String, Inode> names);
   }
@@ -27,10 +30,11 @@ final class SimulatedDisk implements Disk {
   private SortedMap<String, Inode> flushed = new TreeMap<>();
   private List<Edit> edits = new ArrayList<>();
   private SortedMap<String, Inode> current = new TreeMap<>();
+  private long capacityBytes = AMPLE_BYTES;
 
-  SimulatedDisk(Timeline timeline) {
-    this.random = timeline.random();
-    this.device = new Device(timeline);
+  SimulatedDisk(Device device, RandomGenerator random) {
+    this.random = random;
+    this.device = device;
   }
 
   @Override
@@ -84,6 +88,23 @@ final class SimulatedDisk implements Disk {
         });
   }
 
+  @Override
+  public long freeBytes() {
+    return Math.max(0, capacityBytes - usedBytes());
+  }
+
+  long usedBytes() {
+    return current.values().stream().mapToLong(Inode::length).sum();
+  }
+
+  void limitTo(long bytes) {
+    capacityBytes = bytes;
+  }
+
+  SortedMap<String, Inode> files() {
+    return current;
+  }
+
   int openFiles() {
     return open.size();
   }
@@ -93,6 +114,7 @@ final class SimulatedDisk implements Disk {
     open.clear();
     device.rewind();
     replay(() -> false);
+    current.values().forEach(inode -> inode.dropForsaken(this::drawLosses));
   }
 
   void losePower() {
@@ -101,8 +123,8 @@ final class SimulatedDisk implements Disk {
     current.values().forEach(inode -> inode.losePower(drawLosses()));
   }
 
-  void wipe() {
-    current.clear();
+  void replaceAll(SortedMap<String, Inode> files) {
+    current = files;
     settle();
   }
 
@@ -151,6 +173,14 @@ final class SimulatedDisk implements Disk {
 
     @Override
     public void write(long offset, ByteBuffer from) {
+      long growth = offset + from.remaining() - inode.length();
+      long excess = growth > 0 ? growth - freeBytes() : 0;
+      if (excess > 0) {
+        int fitting = (int) Math.max(0, from.remaining() - excess);
+        inode().write(offset, from.slice(from.position(), fitting));
+        throw new UncheckedIOException(
+            "Cannot write: No space left on device", new IOException("No space left on device"));
+      }
       inode().write(offset, from);
     }
 

@@ -11,7 +11,7 @@ final class SimulatedHost implements Host {
   /** Far enough either way that code which compares two hosts' clocks, or one with zero, fails. */
   private static final long MAX_CLOCK_OFFSET_NANOS = 1L << 60;
 
-  private final String machine;
+  private final Machine machine;
   private final Timeline timeline;
   private final Network network;
   private final long clockOffsetNanos;
@@ -19,7 +19,7 @@ final class SimulatedHost implements Host {
   private boolean alive = true;
   private boolean paused;
 
-  SimulatedHost(String machine, Timeline timeline, Network network) {
+  SimulatedHost(Machine machine, Timeline timeline, Network network) {
     this.machine = machine;
     this.timeline = timeline;
     this.network = network;
@@ -37,6 +37,10 @@ final class SimulatedHost implements Host {
   @Override
   public Network network() {
     return network;
+  }
+
+  Machine machine() {
+    return machine;
   }
 
   long clockOffsetNanos() {

@@ -16,7 +16,8 @@ final class SimulatedLoop implements Loop {
   /** Waking takes a moment, so that loops race differently in each seed, and work forms batches. */
   private static final Latency WAKING = Latency.micros(1, 20);
 
-  private static final long FIRST_WALL_MILLIS = 1_800_000_000_000L;
+  /** How often, at most, a timer looks again at a clock that is slow or has stopped. */
+  private static final long RECHECK_NANOS = 1_000_000;
 
   private final String name;
   private final SimulatedHost host;
@@ -27,6 +28,7 @@ final class SimulatedLoop implements Loop {
   private int leftInTurn;
   private boolean awake;
   private long blockedUntilNanos;
+  private long lastReadingNanos;
   private int pendingTimers;
 
   SimulatedLoop(String name, SimulatedHost host, Timeline timeline) {
@@ -51,25 +53,36 @@ final class SimulatedLoop implements Loop {
   @Override
   public Timer schedule(Duration delay, Runnable task) {
     checkCaller();
-    var alarm = new Alarm(task);
-    timeline.at(nowNanos() + Math.max(0, delay.toNanos()), alarm::comeDue);
+    long delayNanos = Math.max(0, delay.toNanos());
+    var alarm = new Alarm(task, machine().clock().readingAt(nowNanos()) + delayNanos);
+    timeline.at(nowNanos() + machine().clock().leastWaitNanos(delayNanos), alarm::comeDue);
     pendingTimers++;
     return alarm;
   }
 
   @Override
   public long nanoTime() {
-    return host.clockOffsetNanos() + nowNanos();
+    return host.clockOffsetNanos() + readClock();
   }
 
   @Override
   public long wallMillis() {
-    return FIRST_WALL_MILLIS + nowNanos() / 1_000_000;
+    return machine().clock().wallMillisAt(readClock());
   }
 
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  Machine machine() {
+    return host.machine();
+  }
+
+  /** A loop that ran ahead may have seen a reading that a slowed clock has yet to reach. */
+  private long readClock() {
+    lastReadingNanos = Math.max(lastReadingNanos, machine().clock().readingAt(nowNanos()));
+    return lastReadingNanos;
   }
 
   /** This loop's own time, which is ahead of the world's while it is blocked. */
@@ -129,6 +142,9 @@ final class SimulatedLoop implements Loop {
         return;
       }
       timeline.trace(name.hashCode());
+      if (machine().mostTaskNanos() > 0) {
+        blockUntil(nowNanos() + timeline.random().nextLong(machine().mostTaskNanos()));
+      }
       timeline.runOn(this, task);
     }
     awake = false;
@@ -143,9 +159,11 @@ final class SimulatedLoop implements Loop {
   }
 
   private final class Alarm implements Timer {
+    private final long dueReadingNanos;
     private @Nullable Runnable task;
 
-    Alarm(Runnable task) {
+    Alarm(Runnable task, long dueReadingNanos) {
+      this.dueReadingNanos = dueReadingNanos;
       this.task = task;
     }
 
@@ -159,8 +177,16 @@ final class SimulatedLoop implements Loop {
     }
 
     void comeDue() {
-      if (task != null) {
+      if (task == null || !isAlive()) {
+        return;
+      }
+      Clock clock = machine().clock();
+      long leftNanos = dueReadingNanos - clock.readingAt(timeline.nowNanos());
+      if (leftNanos <= 0) {
         enqueue(this::ring);
+      } else {
+        long waitNanos = Math.max(RECHECK_NANOS, clock.leastWaitNanos(leftNanos));
+        timeline.at(timeline.nowNanos() + waitNanos, this::comeDue);
       }
     }
 

@@ -64,6 +64,8 @@ final class Timeline {
     running = loop;
     try {
       task.run();
+    } catch (RuntimeException e) {
+      loop.machine().crash(e);
     } finally {
       running = null;
     }

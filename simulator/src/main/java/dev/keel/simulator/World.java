@@ -114,4 +114,14 @@ public final class World {
     a.card().setLatency(b.card(), latency);
     b.card().setLatency(a.card(), latency);
   }
+
+  /** Loses a share of the packets that go one way. Their frames, and all behind them, come late. */
+  public void losePackets(Machine from, Machine to, double share) {
+    from.card().setLoss(to.card(), share);
+  }
+
+  /** Ends every {@link #setLatency} and {@link #losePackets}. */
+  public void clearDelays() {
+    fabric.clearDelays();
+  }
 }

@@ -41,6 +41,7 @@ public final class SimCluster {
   private final World world;
   private final List<SimBroker> brokers = new ArrayList<>();
   private final List<Address> seeds = new ArrayList<>();
+  private final StorageSettings storage;
   private final KeelClient operator;
   private int clients;
 
@@ -50,12 +51,12 @@ public final class SimCluster {
   }
 
   public SimCluster(long seed, int brokerCount, StorageSettings storage) {
-    world = new World(seed);
+    this.world = new World(seed);
+    this.storage = storage;
     for (int i = 0; i < brokerCount; i++) {
       seeds.add(SimBroker.addressOf("broker-" + i));
     }
-    seeds.forEach(
-        address -> brokers.add(new SimBroker(world.addMachine(address.host()), seeds, storage)));
+    seeds.forEach(address -> addMachine(address.host()));
     brokers.forEach(SimBroker::start);
     operator = newClient().keel();
     runFor(Duration.ofSeconds(2));
@@ -69,6 +70,18 @@ public final class SimCluster {
 
   public List<SimBroker> brokers() {
     return List.copyOf(brokers);
+  }
+
+  /** Starts one more broker, on an empty disk. It joins by itself. */
+  public SimBroker addBroker() {
+    SimBroker broker = addMachine("broker-" + brokers.size());
+    broker.start();
+    return broker;
+  }
+
+  private SimBroker addMachine(String name) {
+    brokers.add(new SimBroker(world.addMachine(name), seeds, storage));
+    return brokers.getLast();
   }
 
   /** A client that no fault is aimed at. */

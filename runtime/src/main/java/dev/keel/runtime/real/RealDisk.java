@@ -73,6 +73,11 @@ public final class RealDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long freeBytes() {
+    return Io.get("measure", directory, () -> Files.getFileStore(directory).getUsableSpace());
+  }
+
+  @Override
   public void flushDirectory() {
     Io.run("flush", directory, () -> flush(directory));
   }

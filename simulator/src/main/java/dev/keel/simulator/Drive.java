@@ -1,0 +1,126 @@
+package dev.keel.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/** A machine's disk, as the hand of fate sees it. Files may be damaged under a running process. */
+public final class Drive {
+  /** All of a disk's files at one moment, flushed or not. */
+  public static final class Copy {
+    private final SortedMap<String, Inode> files;
+
+    private Copy(SortedMap<String, Inode> files) {
+      this.files = files;
+    }
+  }
+
+  private final Machine machine;
+  private final SimulatedDisk disk;
+  private final Device device;
+  private final RandomGenerator random;
+
+  Drive(Machine machine, SimulatedDisk disk, Device device, RandomGenerator random) {
+    this.machine = machine;
+    this.disk = disk;
+    this.device = device;
+    this.random = random;
+  }
+
+  public Copy copy() {
+    return new Copy(copyOf(disk.files()));
+  }
+
+  /** Kills the process, if there is one, and puts an earlier copy in the disk's place. */
+  public void restore(Copy copy) {
+    machine.kill();
+    disk.replaceAll(copyOf(copy.files));
+  }
+
+  public long sizeOf(String file) {
+    return inode(file).length();
+  }
+
+  public void flipBit(String file, long offset) {
+    inode(file).rot(offset, random.nextInt(Byte.SIZE));
+  }
+
+  /**
+   * Flips a bit of some file whose name passes a test, and not in the zeros that pad it.
+   *
+   * @return the file's name, unless no such file holds anything
+   */
+  public Optional<String> flipSomeBit(Predicate<String> eligible) {
+    Optional<String> file = someFile(eligible);
+    file.ifPresent(name -> flipBit(name, random.nextLong(inode(name).filledLength())));
+    return file;
+  }
+
+  public void truncate(String file, long size) {
+    inode(file).amputate(size);
+  }
+
+  /** Like {@link #flipSomeBit}, but the file loses all from that place on. */
+  public Optional<String> truncateSomeFile(Predicate<String> eligible) {
+    Optional<String> file = someFile(eligible);
+    file.ifPresent(name -> truncate(name, random.nextLong(inode(name).filledLength())));
+    return file;
+  }
+
+  public long usedBytes() {
+    return disk.usedBytes();
+  }
+
+  /** A write that would take the files beyond this size in all is cut short, and fails. */
+  public void limitTo(long capacityBytes) {
+    disk.limitTo(capacityBytes);
+  }
+
+  public void removeLimit() {
+    disk.limitTo(SimulatedDisk.AMPLE_BYTES);
+  }
+
+  /**
+   * Makes the next flush of a file throw. What it should have saved can be read until the process
+   * ends, and is then lost in part, whatever later flushes say. See {@link Machine#onCrash}.
+   */
+  public void failNextFlush() {
+    device.failNextFlush();
+  }
+
+  /** Adds up to this much to each flush. Zero ends the fault. */
+  public void slowFlushesBy(Duration most) {
+    device.slowFlushesBy(most.toNanos());
+  }
+
+  /** Whether some call has begun and has yet to return. */
+  public boolean isBusy() {
+    return device.isBusy();
+  }
+
+  private Optional<String> someFile(Predicate<String> eligible) {
+    List<String> names =
+        disk.files().keySet().stream()
+            .filter(name -> eligible.test(name) && inode(name).filledLength() > 0)
+            .toList();
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of(names.get(random.nextInt(names.size())));
+  }
+
+  private Inode inode(String file) {
+    return requireNonNull(disk.files().get(file), file);
+  }
+
+  private SortedMap<String, Inode> copyOf(SortedMap<String, Inode> files) {
+    SortedMap<String, Inode> copies = new TreeMap<>();
+    files.forEach((name, inode) -> copies.put(name, inode.copyOnto(device)));
+    return copies;
+  }
+}
