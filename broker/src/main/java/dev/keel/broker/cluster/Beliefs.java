@@ -2,6 +2,7 @@ package dev.keel.broker.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Rumor;
@@ -134,6 +135,12 @@ final class Beliefs {
   /** Speaks up afresh, which also carries the epoch of this broker's map to others. */
   void announce(boolean founding) {
     become(self.reborn(self.incarnation() + 1, founding));
+  }
+
+  void declare(Condition condition) {
+    if (!condition.equals(self.condition())) {
+      become(self.in(condition));
+    }
   }
 
   void endRound() {

@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Rumor;
@@ -115,6 +116,11 @@ public final class Membership {
     beliefs.hear(hint);
   }
 
+  /** Tells the cluster how fit this broker is. */
+  public void declare(Condition condition) {
+    beliefs.declare(condition);
+  }
+
   /** For hosting the root group, if the map names this disk among its replicas. */
   public StateMachine<RootCommand, ClusterMap> rootState() {
     return rootState;
@@ -172,6 +178,7 @@ public final class Membership {
   private static Rumor firstRumor(Identity identity, Addresses addresses) {
     var broker = new Broker(identity.broker(), identity.disk(), addresses.address());
     Boot boot = identity.boot();
-    return new Rumor(broker, boot, addresses.http(), boot.value(), Rumor.Health.ALIVE, false);
+    return new Rumor(
+        broker, boot, addresses.http(), boot.value(), Rumor.Health.ALIVE, false, Condition.FINE);
   }
 }

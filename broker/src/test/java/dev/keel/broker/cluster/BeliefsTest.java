@@ -6,6 +6,7 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Rumor;
 import dev.keel.protocol.cluster.Rumor.Health;
@@ -19,7 +20,7 @@ class BeliefsTest {
 
   private static Rumor alive(long disk) {
     var broker = new Broker(new BrokerId("b" + disk), new DiskId(disk), new Address("h", 1));
-    return new Rumor(broker, new Boot(1), null, 1, Health.ALIVE, false);
+    return new Rumor(broker, new Boot(1), null, 1, Health.ALIVE, false, Condition.FINE);
   }
 
   private void endRounds(int rounds) {

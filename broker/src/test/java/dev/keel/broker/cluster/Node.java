@@ -9,6 +9,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Gossip;
 import dev.keel.protocol.cluster.LeaderHint;
@@ -123,13 +124,14 @@ final class Node {
   boolean sees(Node other) {
     Boot boot = other.running().identity().boot();
     return isFormed()
-        && new Presence(other.disk(), boot, other.address, true, other.http())
+        && new Presence(other.disk(), boot, other.address, true, other.http(), Condition.FINE)
             .equals(view().presence().get(other.disk()));
   }
 
   /** It rises whenever this broker has had to refute a suspicion. */
   long incarnation() {
-    var stranger = new Rumor(broker(), new Boot(0), null, 0, Rumor.Health.ALIVE, false);
+    var stranger =
+        new Rumor(broker(), new Boot(0), null, 0, Rumor.Health.ALIVE, false, Condition.FINE);
     var hello = new ClusterRequest.Exchange(new Gossip(null, 0, stranger, List.of(), List.of()));
     return ((Result.Ok<Gossip>) ask(hello)).value().sender().incarnation();
   }

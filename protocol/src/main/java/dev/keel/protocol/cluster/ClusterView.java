@@ -17,6 +17,12 @@ public record ClusterView(
     return seen != null && seen.up();
   }
 
+  /** Whether a broker should be given work: it is up, and neither stopping nor limping. */
+  public boolean isFit(DiskId disk) {
+    Presence seen = presence.get(disk);
+    return seen != null && seen.up() && !seen.condition().stopping() && !seen.condition().limping();
+  }
+
   /** The operator's name for the broker that has this disk. */
   public BrokerId nameOf(DiskId disk) {
     return map.broker(disk).map(Broker::id).orElseGet(() -> new BrokerId(disk.toString()));

@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
  * @param http where it serves HTTP, if it does
  */
 public record Presence(
-    DiskId disk, Boot boot, Address address, boolean up, @Nullable Address http) {}
+    DiskId disk,
+    Boot boot,
+    Address address,
+    boolean up,
+    @Nullable Address http,
+    Condition condition) {}

@@ -15,7 +15,8 @@ public record Rumor(
     @Nullable Address http,
     long incarnation,
     Health health,
-    boolean founding) {
+    boolean founding,
+    Condition condition) {
 
   /** Within one incarnation, a later constant overrules an earlier one. */
   public enum Health {
@@ -44,14 +45,19 @@ public record Rumor(
   }
 
   public Rumor with(Health newHealth) {
-    return new Rumor(broker, boot, http, incarnation, newHealth, founding);
+    return new Rumor(broker, boot, http, incarnation, newHealth, founding, condition);
   }
 
   public Rumor reborn(long newIncarnation, boolean nowFounding) {
-    return new Rumor(broker, boot, http, newIncarnation, Health.ALIVE, nowFounding);
+    return new Rumor(broker, boot, http, newIncarnation, Health.ALIVE, nowFounding, condition);
+  }
+
+  /** A broker's word that its condition has changed. */
+  public Rumor in(Condition changed) {
+    return new Rumor(broker, boot, http, incarnation + 1, Health.ALIVE, founding, changed);
   }
 
   public Presence presence() {
-    return new Presence(disk(), boot, address(), isUp(), http);
+    return new Presence(disk(), boot, address(), isUp(), http, condition);
   }
 }

@@ -1,0 +1,17 @@
+package dev.keel.protocol.cluster;
+
+/**
+ * What a broker that is up says of its own fitness for work. It steers work away from that broker,
+ * and no answer's rightness rests on it.
+ *
+ * @param stopping it has been asked to stop, and waits for its work to be taken over
+ * @param limping its process keeps stalling, or its disk is slow
+ * @param full its disk has no room for more records
+ */
+public record Condition(boolean stopping, boolean limping, boolean full) {
+  public static final Condition FINE = new Condition(false, false, false);
+
+  public Condition withLimping(boolean limps) {
+    return new Condition(stopping, limps, full);
+  }
+}
