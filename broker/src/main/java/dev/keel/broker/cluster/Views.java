@@ -39,7 +39,13 @@ final class Views {
     if (cached == null && map != null) {
       Map<DiskId, Presence> presence = new LinkedHashMap<>();
       beliefs.all().forEach(rumor -> presence.put(rumor.disk(), rumor.presence()));
-      cached = new ClusterView(map, Collections.unmodifiableMap(presence), beliefs.leaders());
+      long up = map.roster().stream().filter(broker -> beliefs.isUp(broker.disk())).count();
+      cached =
+          new ClusterView(
+              map,
+              Collections.unmodifiableMap(presence),
+              beliefs.leaders(),
+              2 * up < map.roster().size());
     }
     return cached;
   }

@@ -78,7 +78,14 @@ record Problem(HttpResponseStatus status, Failure failure, @Nullable String allo
       case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
-      case UNAVAILABLE, NOT_INITIALIZED, WRONG_CLUSTER, CLOSED, NOT_LEADER, MOVED, OUT_OF_ORDER ->
+      case UNAVAILABLE,
+          NOT_INITIALIZED,
+          WRONG_CLUSTER,
+          CLOSED,
+          NOT_LEADER,
+          MOVED,
+          OUT_OF_ORDER,
+          MINORITY ->
           HttpResponseStatus.SERVICE_UNAVAILABLE;
     };
   }

@@ -4,9 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** One broker's picture of the cluster: the agreed map, and the hints that gossip adds to it. */
+/**
+ * One broker's picture of the cluster: the agreed map, and the hints that gossip adds to it.
+ *
+ * @param inMinority whether that broker can reach fewer than half of the roster, itself included
+ */
 public record ClusterView(
-    ClusterMap map, Map<DiskId, Presence> presence, List<LeaderHint> leaders) {
+    ClusterMap map, Map<DiskId, Presence> presence, List<LeaderHint> leaders, boolean inMinority) {
   public Optional<Address> addressOf(DiskId disk) {
     Presence seen = presence.get(disk);
     return seen != null ? Optional.of(seen.address()) : map.broker(disk).map(Broker::address);

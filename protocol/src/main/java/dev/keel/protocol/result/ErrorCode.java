@@ -33,5 +33,7 @@ public enum ErrorCode {
   /** This broker cannot serve the segment. Libraries ask the topic's vnode where to go. */
   MOVED,
   /** An earlier batch of this producer was not taken. Libraries send both again, in order. */
-  OUT_OF_ORDER
+  OUT_OF_ORDER,
+  /** This broker can reach fewer than half of the cluster's brokers. Libraries try elsewhere. */
+  MINORITY
 }

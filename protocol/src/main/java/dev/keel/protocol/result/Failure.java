@@ -31,7 +31,7 @@ public record Failure(
   /** Whether the same request may succeed later, or at another broker. */
   public boolean isTransient() {
     return switch (code) {
-      case UNAVAILABLE, OVERLOADED, NOT_LEADER, MOVED, OUT_OF_ORDER -> true;
+      case UNAVAILABLE, OVERLOADED, NOT_LEADER, MOVED, OUT_OF_ORDER, MINORITY -> true;
       default -> false;
     };
   }
