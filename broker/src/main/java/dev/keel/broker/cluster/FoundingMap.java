@@ -32,7 +32,7 @@ final class FoundingMap {
             .toList();
     int rootSize = disks.size() >= WIDE_ROOT_REPLICAS ? WIDE_ROOT_REPLICAS : REPLICAS;
     List<DiskId> root = disks.reversed().stream().limit(rootSize).toList();
-    return new ClusterMap(id, 1, maxRecordBytes, roster, root, new Ring(ring));
+    return new ClusterMap(id, 1, maxRecordBytes, roster, root, new Ring(ring), List.of());
   }
 
   /**

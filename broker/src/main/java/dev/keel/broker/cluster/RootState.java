@@ -54,7 +54,13 @@ final class RootState implements StateMachine<RootCommand, ClusterMap> {
             .toList();
     return settleOn(
         new ClusterMap(
-            old.id(), old.epoch() + 1, old.maxRecordBytes(), roster, old.root(), old.ring()));
+            old.id(),
+            old.epoch() + 1,
+            old.maxRecordBytes(),
+            roster,
+            old.root(),
+            old.ring(),
+            old.lost()));
   }
 
   /** The roster's broker of the same name, if it has another disk. */

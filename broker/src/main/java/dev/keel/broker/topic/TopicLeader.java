@@ -5,7 +5,9 @@ import dev.keel.broker.topic.state.Plan;
 import dev.keel.broker.topic.state.Range;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
@@ -93,6 +95,17 @@ public final class TopicLeader {
 
   public void reportLoad(List<Load> loads) {
     loads.forEach(reshaper::noteLoad);
+  }
+
+  /** The disks that are not serving, but that a segment still names. */
+  public List<DiskId> missedDisks() {
+    ClusterMap map = context.view().get().map();
+    return context.topics().all().stream()
+        .flatMap(Topic::segments)
+        .flatMap(segment -> segment.placement().replicas().stream())
+        .distinct()
+        .filter(disk -> !map.isServing(disk))
+        .toList();
   }
 
   /** How many segments have a replica that is down, or has yet to be filled. */

@@ -111,7 +111,8 @@ final class VnodeLeader {
                       self,
                       topics.all().size(),
                       groups.all().size(),
-                      topicLeader.underReplicated()));
+                      topicLeader.underReplicated(),
+                      topicLeader.missedDisks()));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());
         report.replyTo(done).ok(Done.DONE);

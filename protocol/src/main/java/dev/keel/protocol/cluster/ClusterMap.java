@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param epoch rises with each change
  * @param maxRecordBytes the most that one record's key, value and headers may hold together
  * @param root the replicas of the root group
+ * @param lost the roster's disks that have been down for too long, until they return
  */
 public record ClusterMap(
     ClusterId id,
@@ -17,7 +18,8 @@ public record ClusterMap(
     int maxRecordBytes,
     List<Broker> roster,
     List<DiskId> root,
-    Ring ring) {
+    Ring ring,
+    List<DiskId> lost) {
   public static final int DEFAULT_MAX_RECORD_BYTES = 1 << 20;
 
   /** The highest limit on records that a cluster may choose. It leaves room within a frame. */
@@ -25,6 +27,16 @@ public record ClusterMap(
 
   public Optional<Broker> broker(DiskId disk) {
     return roster.stream().filter(broker -> broker.disk().equals(disk)).findFirst();
+  }
+
+  /** Whether a disk is on the roster and not lost. What any other disk held is to be rebuilt. */
+  public boolean isServing(DiskId disk) {
+    return !lost.contains(disk) && broker(disk).isPresent();
+  }
+
+  /** The roster without the lost. */
+  public List<Broker> serving() {
+    return roster.stream().filter(broker -> !lost.contains(broker.disk())).toList();
   }
 
   /** The replicas of a vnode or of the root; none if there is no such vnode. */

@@ -1,8 +1,12 @@
 package dev.keel.protocol.cluster;
 
+import java.util.List;
+
 /**
  * What a vnode's leader says of it.
  *
  * @param underReplicated how many of its segments lack a whole copy on a broker that is up
+ * @param missed the disks that are not serving, but are still named by one of its segments
  */
-public record VnodeStatus(LeaderHint leader, int topics, int groups, int underReplicated) {}
+public record VnodeStatus(
+    LeaderHint leader, int topics, int groups, int underReplicated, List<DiskId> missed) {}
