@@ -4,12 +4,26 @@ import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who asked, when, and how it ended.
+ * Who asked, when in nanoseconds, and how it ended.
  *
  * @param client one producer, one uninterrupted reader, or one stay of a member in its group
+ * @param host where the client runs, by which the log of faults names it
  * @param failure null if it was ok
  */
-public record Call(String client, long invoked, long returned, @Nullable Failure failure) {
+public record Call(
+    String client, String host, long invoked, long returned, @Nullable Failure failure) {
+  /** The host of a client of which nothing is said. */
+  public static final String ANYWHERE = "";
+
+  public Call(String client, long invoked, long returned, @Nullable Failure failure) {
+    this(client, ANYWHERE, invoked, returned, failure);
+  }
+
+  /** The same call, put down to another client. */
+  public Call by(String other) {
+    return new Call(other, host, invoked, returned, failure);
+  }
+
   public boolean isOk() {
     return failure == null;
   }

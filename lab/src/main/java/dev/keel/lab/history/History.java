@@ -30,6 +30,10 @@ public final class History {
     all(Commit.class).forEach(commit -> trailOf(commit.call().client()).add(commit));
   }
 
+  public List<Operation> operations() {
+    return operations;
+  }
+
   /** Checks every promise that a history can show. */
   public Verdict check() {
     Findings findings = new Findings();

@@ -32,6 +32,9 @@ public sealed interface Operation {
 
   record Read(Call call, List<Event> events) implements Receiving {}
 
+  /** A reader or member asks to be carried past whatever retention has deleted. */
+  record Skip(Call call) implements Operation {}
+
   /** A reader has gone on to the end, after the last produce. */
   record Finish(Call call) implements Operation {}
 
@@ -44,6 +47,9 @@ public sealed interface Operation {
       implements Receiving, Fenced {}
 
   record Commit(Call call, String group, @Nullable Token token, Mark cursor) implements Fenced {}
+
+  /** If it was ok, its client is the new member. */
+  record Join(Call call, String group, List<String> topics) implements InGroup {}
 
   record Leave(Call call, String group) implements InGroup {}
 
@@ -59,6 +65,30 @@ public sealed interface Operation {
 
   /** A split or a merge. */
   record Reshape(Call call, String topic) implements Operation {}
+
+  /** A topic is created or altered, to keep this age and size at least. 0 is no limit. */
+  record Retain(Call call, String topic, long millis, long bytes) implements Operation {}
+
+  /** A topic is deleted. Its name is not used again. */
+  record Delete(Call call, String topic) implements Operation {}
+
+  /** The tester's word that these brokers serve, and that it will log every fault from now on. */
+  record Serving(Call call, List<String> brokers) implements Operation {}
+
+  /** The tester's word that a host's clients keep to one broker or route, come what may. */
+  record Pinned(Call call) implements Operation {}
+
+  /**
+   * Something was wrong with these brokers or hosts. The call begins before the harm does, and ends
+   * once it has been undone.
+   */
+  record Fault(Call call, Harm harm, List<String> victims) implements Operation {}
+
+  /**
+   * No message passed between these sides, which list brokers and hosts. The call begins once the
+   * cut is complete, and ends before it starts to heal.
+   */
+  record Partition(Call call, List<List<String>> sides) implements Operation {}
 
   /** The tester's word that all faults are over, and that these groups have members who read on. */
   record Healed(Call call, List<String> groups) implements Operation {}

@@ -9,6 +9,7 @@ import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Commit;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Leave;
+import dev.keel.lab.history.Operation.Skip;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Generation;
@@ -59,6 +60,10 @@ public final class RecordedConsumer {
         (call, done) -> new Commit(call, group, null, delivery.mark()));
   }
 
+  public CompletableFuture<Result<Done>> skipExpired() {
+    return recorder.record(name, consumer::skipExpired, (call, done) -> new Skip(call));
+  }
+
   public CompletableFuture<Result<Done>> leave() {
     return recorder.record(name, consumer::leave, (call, done) -> new Leave(call, group));
   }
@@ -76,7 +81,7 @@ public final class RecordedConsumer {
 
   private Fetch fetchOf(Call call, Optional<Received> delivery) {
     return new Fetch(
-        new Call(name, call.invoked(), call.returned(), call.failure()),
+        call.by(name),
         group,
         null,
         delivery

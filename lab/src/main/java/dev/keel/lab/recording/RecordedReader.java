@@ -7,6 +7,8 @@ import dev.keel.lab.history.Mark;
 import dev.keel.lab.history.Operation.Finish;
 import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.history.Operation.Read;
+import dev.keel.lab.history.Operation.Skip;
+import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +43,10 @@ public final class RecordedReader implements AutoCloseable {
         name,
         () -> reader.poll(max, wait).thenApply(this::take),
         (call, page) -> new Read(call, page.map(Received::events).orElse(List.of())));
+  }
+
+  public CompletableFuture<Result<Done>> skipExpired() {
+    return recorder.record(name, reader::skipExpired, (call, done) -> new Skip(call));
   }
 
   /** Says that the last produce is over, and that this reader has been given time to get to it. */

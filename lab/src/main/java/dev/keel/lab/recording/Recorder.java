@@ -8,60 +8,87 @@ import dev.keel.lab.history.Beginning;
 import dev.keel.lab.history.Call;
 import dev.keel.lab.history.Event;
 import dev.keel.lab.history.History;
-import dev.keel.lab.history.Key;
 import dev.keel.lab.history.Operation;
 import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Pinned;
 import dev.keel.lab.history.Operation.Produce;
+import dev.keel.lab.history.Operation.Retain;
 import dev.keel.lab.history.Operation.Standing;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
+import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
-import java.util.ArrayList;
+import dev.keel.protocol.topic.TopicSettings;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Collects the operations of a run. Any thread may use it. */
 public final class Recorder {
-  private final LongSupplier clock;
-  private final List<Operation> operations = new ArrayList<>();
-  private final Map<Event, Event> sent = new ConcurrentHashMap<>();
-  private long last = Long.MIN_VALUE;
+  private static final Failure UNANSWERED =
+      Failure.unknown(ErrorCode.CLOSED, "The call had not ended when the run did.");
 
+  private final Tape tape;
+  private final String host;
+
+  /**
+   * @param clock in nanoseconds
+   */
   public Recorder(LongSupplier clock) {
-    this.clock = clock;
+    this(new Tape(clock), Call.ANYWHERE);
+  }
+
+  private Recorder(Tape tape, String host) {
+    this.tape = tape;
+    this.host = host;
+  }
+
+  /** Records into the same history, for clients on a host that the log of faults may name. */
+  public Recorder on(String otherHost) {
+    return new Recorder(tape, otherHost);
+  }
+
+  /** Likewise, for probes that keep to one broker or route. They are owed no progress. */
+  public Recorder pinnedOn(String otherHost) {
+    Recorder pinned = on(otherHost);
+    add(new Pinned(pinned.moment("tester")));
+    return pinned;
+  }
+
+  public FaultLog faults() {
+    return new FaultLog(tape);
   }
 
   /** The clock's time, but never the same twice, so that one moment's calls keep their order. */
-  public synchronized long now() {
-    last = Math.max(last + 1, clock.getAsLong());
-    return last;
+  public long now() {
+    return tape.now();
   }
 
   /** A call that takes no time, for what the tester itself has to say. */
   public Call moment(String client) {
     long now = now();
-    return new Call(client, now, now, null);
+    return new Call(client, host, now, now, null);
   }
 
-  public synchronized void add(Operation operation) {
-    operations.add(operation);
+  public void add(Operation operation) {
+    tape.add(operation);
   }
 
-  public synchronized History history() {
-    return new History(operations);
+  /** All so far. Calls that have not ended are unknown, and faults last until now. */
+  public History history() {
+    return new History(tape.operations());
   }
 
   /**
@@ -73,24 +100,67 @@ public final class Recorder {
       String client,
       Supplier<CompletableFuture<T>> request,
       BiFunction<Call, Optional<T>, Operation> operation) {
-    long invoked = now();
+    return recordAll(client, request, (call, answer) -> List.of(operation.apply(call, answer)));
+  }
+
+  /** Records a call that stands for several operations. */
+  public <T> CompletableFuture<Result<T>> recordAll(
+      String client,
+      Supplier<CompletableFuture<T>> request,
+      BiFunction<Call, Optional<T>, List<Operation>> operations) {
+    long invoked =
+        tape.begin(
+            (from, to) ->
+                operations.apply(new Call(client, host, from, to, UNANSWERED), Optional.empty()));
     return request
         .get()
         .handle(
             (answer, thrown) -> {
               Failure failure = thrown == null ? null : failureOf(thrown);
-              Call call = new Call(client, invoked, now(), failure);
-              add(operation.apply(call, Optional.ofNullable(answer)));
+              Call call = new Call(client, host, invoked, now(), failure);
+              tape.end(invoked, operations.apply(call, Optional.ofNullable(answer)));
               return failure == null ? Result.ok(answer) : Result.failed(failure);
             });
   }
 
+  /** Sends a short text. Only a named producer may send an equal event again. */
   public CompletableFuture<Result<Done>> produce(String client, Producer producer, Event event) {
-    sent.put(event, event);
-    return record(
+    return produce(
+        client, producer, event.key().topic(), NewRecord.of(event.key().name(), event.value()));
+  }
+
+  /** Sends a record of any size and content. */
+  public CompletableFuture<Result<Done>> produce(
+      String client, Producer producer, String topic, NewRecord record) {
+    return produceAll(client, topic, List.of(record), () -> producer.send(topic, record));
+  }
+
+  /** Records one request that carries these records in order, as over HTTP. */
+  public <T> CompletableFuture<Result<T>> produceAll(
+      String client,
+      String topic,
+      List<NewRecord> records,
+      Supplier<CompletableFuture<T>> request) {
+    List<Event> events = records.stream().map(record -> eventOf(topic, record)).toList();
+    return recordAll(
         client,
-        () -> producer.send(event.key().topic(), event.key().name(), event.value()),
-        (call, done) -> new Produce(call, event));
+        request,
+        (call, done) -> events.stream().<Operation>map(event -> new Produce(call, event)).toList());
+  }
+
+  /** Records a call that creates or alters a topic, so that retention is not taken for loss. */
+  public <T> CompletableFuture<Result<T>> retain(
+      String topic, TopicSettings settings, Supplier<CompletableFuture<T>> request) {
+    return record(
+        "operator",
+        request,
+        (call, done) ->
+            new Retain(call, topic, settings.retentionMillis(), settings.retentionBytes()));
+  }
+
+  /** Records all that a topic held, read from its start once every fault had healed. */
+  public void audit(List<ReadRecord> records) {
+    add(new Audit(moment("auditor"), eventsOf(records)));
   }
 
   /** Describes a group, and gives its committed cursor as a place from which to read. */
@@ -107,17 +177,20 @@ public final class Recorder {
                         new Place(
                             Start.from(status.committed()),
                             new Beginning.Committed(
-                                new Call(client, invoked, now(), null),
+                                new Call(client, host, invoked, now(), null),
                                 group,
                                 status.description().token().generation()))));
   }
 
-  /** However often a record is read, the history holds one copy of it. */
-  List<Event> eventsOf(List<ReadRecord> records) {
+  public List<Event> eventsOf(List<ReadRecord> records) {
     return records.stream()
-        .map(read -> new Event(new Key(read.topic(), read.key().toUtf8()), read.value().toUtf8()))
-        .map(event -> sent.getOrDefault(event, event))
+        .map(read -> eventOf(read.topic(), new NewRecord(read.key(), read.value(), read.headers())))
         .toList();
+  }
+
+  /** A record as the history names it, whether it is sent or read. */
+  public Event eventOf(String topic, NewRecord record) {
+    return tape.oneCopyOf(Fingerprints.of(topic, record));
   }
 
   static Standing standing(Assignment assignment) {

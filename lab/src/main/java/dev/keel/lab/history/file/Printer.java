@@ -1,0 +1,157 @@
+package dev.keel.lab.history.file;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keel.lab.history.Beginning;
+import dev.keel.lab.history.Call;
+import dev.keel.lab.history.Event;
+import dev.keel.lab.history.Mark;
+import dev.keel.lab.history.Operation;
+import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Commit;
+import dev.keel.lab.history.Operation.Delete;
+import dev.keel.lab.history.Operation.Fault;
+import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Healed;
+import dev.keel.lab.history.Operation.InGroup;
+import dev.keel.lab.history.Operation.Join;
+import dev.keel.lab.history.Operation.Open;
+import dev.keel.lab.history.Operation.Partition;
+import dev.keel.lab.history.Operation.Produce;
+import dev.keel.lab.history.Operation.Receiving;
+import dev.keel.lab.history.Operation.Reshape;
+import dev.keel.lab.history.Operation.Retain;
+import dev.keel.lab.history.Operation.Serving;
+import dev.keel.lab.history.Operation.Standing;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.Failure;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Turns an operation into its line. */
+final class Printer {
+  private final ObjectNode line;
+
+  private Printer(ObjectNode line) {
+    this.line = line;
+  }
+
+  static ObjectNode print(Operation operation) {
+    ObjectNode line = JsonNodeFactory.instance.objectNode();
+    line.put("op", word(operation.getClass().getSimpleName()));
+    Printer printer = new Printer(line);
+    printer.put(operation.call());
+    if (operation instanceof InGroup inGroup) {
+      line.put("group", inGroup.group());
+    }
+    printer.putDetails(operation);
+    if (operation instanceof Receiving page) {
+      ArrayNode records = line.putArray("records");
+      page.events().forEach(event -> add(event, records.addArray()));
+    }
+    return line;
+  }
+
+  private void putDetails(Operation operation) {
+    switch (operation) {
+      case Produce produce -> add(produce.event(), line.putArray("record"));
+      case Open open -> {
+        line.put("topic", open.topic());
+        put(open.beginning());
+      }
+      case Fetch fetch -> {
+        put(fetch.token());
+        line.put("generation", fetch.generation().value());
+      }
+      case Commit commit -> {
+        put(commit.token());
+        put(commit.cursor());
+      }
+      case Join join -> join.topics().forEach(line.putArray("topics")::add);
+      case Ask ask -> put(ask.answer());
+      case Reshape reshape -> line.put("topic", reshape.topic());
+      case Retain retain ->
+          line.put("topic", retain.topic())
+              .put("retentionMs", retain.millis())
+              .put("retentionBytes", retain.bytes());
+      case Delete delete -> line.put("topic", delete.topic());
+      case Serving serving -> serving.brokers().forEach(line.putArray("brokers")::add);
+      case Fault fault -> {
+        line.put("harm", word(fault.harm().name()));
+        fault.victims().forEach(line.putArray("victims")::add);
+      }
+      case Partition partition -> {
+        ArrayNode sides = line.putArray("sides");
+        partition.sides().forEach(side -> side.forEach(sides.addArray()::add));
+      }
+      case Healed healed -> healed.groups().forEach(line.putArray("groups")::add);
+      default -> {}
+    }
+  }
+
+  private void put(Call call) {
+    line.put("client", call.client());
+    if (!call.host().equals(Call.ANYWHERE)) {
+      line.put("host", call.host());
+    }
+    line.put("invoked", call.invoked()).put("returned", call.returned());
+    Failure failure = call.failure();
+    if (failure != null) {
+      line.put("outcome", word(failure.outcome().name()))
+          .put("code", failure.code().name())
+          .put("detail", failure.message());
+    }
+  }
+
+  private void put(Beginning beginning) {
+    line.put("from", word(beginning.getClass().getSimpleName()));
+    if (beginning instanceof Beginning.Saved saved) {
+      put(saved.cursor());
+    } else if (beginning instanceof Beginning.Committed committed) {
+      line.put("group", committed.group()).put("generation", committed.generation().value());
+      new Printer(line.putObject("query")).put(committed.query());
+    }
+  }
+
+  private void put(Mark cursor) {
+    line.putObject("cursor")
+        .put("client", cursor.client())
+        .put("received", cursor.received())
+        .put("issued", cursor.issued());
+  }
+
+  private void put(@Nullable Token token) {
+    if (token != null) {
+      line.put("term", token.term().value()).put("generation", token.generation().value());
+    }
+  }
+
+  private void put(@Nullable Standing answer) {
+    if (answer == null) {
+      return;
+    }
+    put(answer.token());
+    if (answer.coordinator() != null) {
+      line.put("coordinator", answer.coordinator());
+    }
+    ObjectNode members = line.putObject("members");
+    for (Member member : answer.members()) {
+      ObjectNode holdings = members.putObject(member.id().toString());
+      for (Holding holding : member.holdings()) {
+        ArrayNode spans = holdings.putArray(holding.topic().value());
+        holding.keys().marks().present().forEach(s -> spans.addArray().add(s.from()).add(s.to()));
+      }
+    }
+  }
+
+  private static void add(Event event, ArrayNode record) {
+    record.add(event.key().topic()).add(event.key().name()).add(event.value());
+  }
+
+  private static String word(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+}

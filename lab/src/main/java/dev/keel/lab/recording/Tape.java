@@ -1,0 +1,63 @@
+package dev.keel.lab.recording;
+
+import dev.keel.lab.history.Event;
+import dev.keel.lab.history.Operation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** The operations of one run, on one clock. Any thread may use it. */
+final class Tape {
+  /** What to write for something that has begun, should it not end by itself. */
+  interface Unfinished {
+    List<Operation> between(long began, long ended);
+  }
+
+  private final LongSupplier clock;
+  private final List<Operation> operations = new ArrayList<>();
+  private final Map<Long, Unfinished> unfinished = new LinkedHashMap<>();
+  private final Map<Event, Event> events = new ConcurrentHashMap<>();
+  private long last = Long.MIN_VALUE;
+
+  Tape(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  synchronized long now() {
+    last = Math.max(last + 1, clock.getAsLong());
+    return last;
+  }
+
+  synchronized void add(Operation operation) {
+    operations.add(operation);
+  }
+
+  /** Gives the time of the beginning, which also names it. */
+  synchronized long begin(Unfinished fallback) {
+    long began = now();
+    unfinished.put(began, fallback);
+    return began;
+  }
+
+  synchronized void end(long began, List<Operation> outcome) {
+    if (unfinished.remove(began) != null) {
+      operations.addAll(outcome);
+    }
+  }
+
+  synchronized List<Operation> operations() {
+    List<Operation> all = new ArrayList<>(operations);
+    long now = now();
+    unfinished.forEach((began, fallback) -> all.addAll(fallback.between(began, now)));
+    return all;
+  }
+
+  /** However often a record is read, the history holds one copy of it. */
+  Event oneCopyOf(Event event) {
+    return events.computeIfAbsent(event, Function.identity());
+  }
+}
