@@ -22,6 +22,7 @@ final class Holdings {
   private final Catalog catalog;
   private final Tails tails;
   private final long overloadBytes;
+  private final Room room;
   private Shelf shelf;
 
   Holdings(Loop data, StorageSettings settings, Checkpoint from, Readers readers) {
@@ -30,6 +31,7 @@ final class Holdings {
     this.catalog = from.catalog();
     this.tails = new Tails(settings.cacheBytes(), catalog.appends());
     this.overloadBytes = settings.overloadBytes();
+    this.room = new Room(settings.headroomBytes() / 4);
     this.shelf = from.shelf();
   }
 
@@ -41,11 +43,21 @@ final class Holdings {
     return tails.weightBytes() > overloadBytes;
   }
 
+  boolean isFull() {
+    return room.isFull();
+  }
+
+  /** Any loop may call this. See {@link Room#onMeasured}. */
+  void publishRoom(long roomBytes, long sortedBytes) {
+    data.execute(() -> room.onMeasured(roomBytes, sortedBytes));
+  }
+
   /** Says whether the change made any difference. */
   boolean apply(Change change) {
     boolean changed = catalog.apply(change, deleted -> {});
     if (changed && change instanceof Change.Append append) {
       tails.add(append);
+      room.onAppended(append.weightBytes());
     }
     return changed;
   }

@@ -7,6 +7,7 @@ import dev.keel.protocol.segment.Tally;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.Stage;
 import dev.keel.storage.journal.Turns;
+import java.time.Duration;
 import java.util.List;
 
 /** Makes each change in memory, and writes it to the journal unless it changed nothing. */
@@ -27,6 +28,16 @@ final class JournalledSegments implements SegmentStore {
   @Override
   public boolean isOverloaded() {
     return holdings.isOverloaded();
+  }
+
+  @Override
+  public boolean isFull() {
+    return holdings.isFull();
+  }
+
+  @Override
+  public Duration flushDelay() {
+    return turns.flushDelay();
   }
 
   @Override

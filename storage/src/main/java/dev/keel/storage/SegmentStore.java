@@ -4,6 +4,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -23,6 +24,18 @@ public interface SegmentStore {
    * #append} takes them all the same, so memory is bounded only if its callers heed this.
    */
   boolean isOverloaded();
+
+  /**
+   * Whether the disk is so nearly full that new records must be refused. What is left is for Raft,
+   * fences, and the work that frees space.
+   */
+  boolean isFull();
+
+  /**
+   * How slow the disk is: the time that the last flush took, or that the oldest unflushed change
+   * has waited, if that is longer. It falls again by itself, even if nothing more is written.
+   */
+  Duration flushDelay();
 
   /** The position after the copy's last record, or 0 if it has none. */
   long end(SegmentId segment);

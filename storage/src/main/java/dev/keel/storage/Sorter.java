@@ -11,6 +11,7 @@ import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.journal.Spares;
 import dev.keel.storage.sorted.Archive;
 import dev.keel.storage.sorted.SortedFile;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +24,8 @@ import java.util.Map;
 final class Sorter {
   /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
   private static final int TIDIED_BYTES_PER_SORTED_BYTE = 4;
+
+  private static final Duration MEASURE_PERIOD = Duration.ofSeconds(1);
 
   private final Disk disk;
   private final Loop loop;
@@ -55,7 +58,12 @@ final class Sorter {
 
   /** Takes up any tidying that the last run left undone. Any thread may call this. */
   void start() {
-    loop.execute(this::beginTidying);
+    loop.execute(
+        () -> {
+          measureRoom(0);
+          loop.every(MEASURE_PERIOD, () -> measureRoom(0));
+          beginTidying();
+        });
   }
 
   /**
@@ -76,8 +84,17 @@ final class Sorter {
             spares.discard();
           }
           keepUpWithDeletions(changes);
+          measureRoom(
+              changes.stream()
+                  .filter(Change.Append.class::isInstance)
+                  .mapToLong(Change::weightBytes)
+                  .sum());
           beginTidying();
         });
+  }
+
+  private void measureRoom(long sortedBytes) {
+    holdings.publishRoom(disk.freeBytes() - settings.headroomBytes(), sortedBytes);
   }
 
   /** Says whether there were any records. */

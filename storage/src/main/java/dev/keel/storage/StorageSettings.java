@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param sortPeriod how often they are sorted even so, which is what frees an idle broker's space
  * @param cacheBytes how much memory the newest batches keep once they are sorted
  * @param overloadBytes how much memory unsorted batches may take before storage is overloaded
+ * @param headroomBytes how much of the disk is kept free of records
  * @param readers how many loops read sorted files
  */
 public record StorageSettings(
@@ -22,6 +23,7 @@ public record StorageSettings(
     Duration sortPeriod,
     long cacheBytes,
     long overloadBytes,
+    long headroomBytes,
     int readers) {
   private static final int KIB = 1 << 10;
   private static final int MIB = 1 << 20;
@@ -34,6 +36,7 @@ public record StorageSettings(
           Duration.ofSeconds(10),
           48 * MIB,
           128 * MIB,
+          64 * MIB,
           2);
 
   /** For tests: a few hundred kB go through rolling, sorting, merging and eviction. */
@@ -45,6 +48,7 @@ public record StorageSettings(
           Duration.ofSeconds(1),
           24 * KIB,
           256 * KIB,
+          64 * KIB,
           2);
 
   public StorageSettings {

@@ -2,6 +2,7 @@ package dev.keel.storage.journal;
 
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,15 +10,20 @@ import java.util.List;
 
 /** One loop's way into the journal. It makes a unit of all that the loop writes in a turn. */
 public final class Turns {
+  /** After a flush this slow, an idle loop times another, to find out if the disk has recovered. */
+  private static final Duration SLOW = Duration.ofMillis(100);
+
   private record Waiter(long units, Runnable task) {}
 
   private final Loop loop;
   private final Journal journal;
   private final Deferred release;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Deque<Long> unflushedSinceNanos = new ArrayDeque<>();
   private List<Entry> entries = new ArrayList<>();
   private long begunUnits;
   private long flushedUnits;
+  private long lastFlushNanos;
 
   public Turns(Loop loop, Journal journal) {
     this.loop = loop;
@@ -41,20 +47,36 @@ public final class Turns {
     }
   }
 
+  /** The time that the last unit took to be flushed, or that the next has taken, if longer. */
+  public Duration flushDelay() {
+    Long since = unflushedSinceNanos.peek();
+    return Duration.ofNanos(Math.max(lastFlushNanos, since == null ? 0 : loop.nanoTime() - since));
+  }
+
   /** Deferred tasks write too, so this steps behind them for as long as the unit keeps growing. */
   private void submitIfStill(int sizeBefore) {
     int size = entries.size();
     if (size > sizeBefore) {
       loop.defer(() -> submitIfStill(size));
     } else {
-      journal.submit(entries, () -> loop.execute(this::onUnitFlushed));
-      entries = new ArrayList<>();
+      submit();
     }
+  }
+
+  private void submit() {
+    unflushedSinceNanos.add(loop.nanoTime());
+    journal.submit(entries, () -> loop.execute(this::onUnitFlushed));
+    entries = new ArrayList<>();
   }
 
   private void onUnitFlushed() {
     flushedUnits++;
+    lastFlushNanos = loop.nanoTime() - unflushedSinceNanos.remove();
     release();
+    if (begunUnits == flushedUnits && lastFlushNanos >= SLOW.toNanos()) {
+      begunUnits++;
+      submit();
+    }
   }
 
   private void release() {
