@@ -71,7 +71,8 @@ public final class Copies {
   public void fill(Fill request, Callback<Done> done) {
     fence(request.segment().id());
     filler.fillNow(
-        request.segment(),
+        request.segment().id(),
+        request.segment().start(),
         request.end(),
         List.of(request.source()),
         done.after(full -> flushThen(done)));
@@ -80,8 +81,7 @@ public final class Copies {
   public void settle(Settle request, Callback<Done> done) {
     fence(request.id());
     filler.fillAtLeisure(
-        request.segment(),
-        request.end(),
+        request,
         done.after(
             full -> {
               store.settle(request.id());

@@ -6,9 +6,9 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest.Copy;
+import dev.keel.protocol.wire.DataRequest.Settle;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -48,13 +48,13 @@ final class Filler {
   }
 
   /** Fetches what the copy lacks up to {@code end}, from the first of the sources that has it. */
-  void fillNow(Segment segment, long end, List<DiskId> sources, Callback<Done> done) {
-    long from = reach(segment);
+  void fillNow(SegmentId segment, long start, long end, List<DiskId> sources, Callback<Done> done) {
+    long from = reach(segment, start);
     if (from >= end) {
       done.ok(Done.DONE);
       return;
     }
-    Copy request = new Copy(segment.id(), from, end, CHUNK_BYTES);
+    Copy request = new Copy(segment, from, end, CHUNK_BYTES);
     Gather.<DiskId, Copy.Batches>first(
         sources,
         (source, copied) -> context.peers().call(source, request, copied),
@@ -64,9 +64,9 @@ final class Filler {
                 done.refuse(ErrorCode.OVERLOADED, "The replica's disk is behind.");
                 return;
               }
-              extend(segment.id(), segment.start(), copied.batches());
-              if (reach(segment) > from) {
-                fillNow(segment, end, sources, done);
+              extend(segment, start, copied.batches());
+              if (reach(segment, start) > from) {
+                fillNow(segment, start, end, sources, done);
               } else {
                 done.refuse(ErrorCode.MOVED, "The segment has been deleted here.");
               }
@@ -74,21 +74,20 @@ final class Filler {
   }
 
   /** The same for a segment that is sealed already, so that only a few are filled at a time. */
-  void fillAtLeisure(Segment segment, long end, Callback<Done> done) {
-    if (reach(segment) >= end) {
+  void fillAtLeisure(Settle chore, Callback<Done> done) {
+    if (reach(chore.id(), chore.start()) >= chore.end()) {
       done.ok(Done.DONE);
     } else if (queued.size() >= MAX_QUEUED) {
       done.refuse(ErrorCode.OVERLOADED, "Too many copies are waiting to be filled.");
     } else {
       List<DiskId> others =
-          segment.placement().replicas().stream()
-              .filter(disk -> !disk.equals(context.self()))
-              .toList();
+          chore.replicas().stream().filter(disk -> !disk.equals(context.self())).toList();
       queued.add(
           () ->
               fillNow(
-                  segment,
-                  end,
+                  chore.id(),
+                  chore.start(),
+                  chore.end(),
                   others,
                   result -> {
                     leisurely--;
@@ -106,7 +105,7 @@ final class Filler {
     }
   }
 
-  private long reach(Segment segment) {
-    return Math.max(segment.start(), context.store().end(segment.id()));
+  private long reach(SegmentId segment, long start) {
+    return Math.max(start, context.store().end(segment));
   }
 }

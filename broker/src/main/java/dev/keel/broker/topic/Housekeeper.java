@@ -19,6 +19,7 @@ final class Housekeeper {
   private static final int AT_ONCE_FOR_A_REPLICA = 8;
 
   private final TopicContext context;
+  private final Runnable onProgress;
   private final Deferred assigning;
   private final Map<DiskId, Set<SegmentId>> running = new HashMap<>();
 
@@ -27,8 +28,10 @@ final class Housekeeper {
 
   private boolean resigned;
 
-  Housekeeper(TopicContext context) {
+  /** {@code onProgress} hears each time that a chore is struck off. */
+  Housekeeper(TopicContext context, Runnable onProgress) {
     this.context = context;
+    this.onProgress = onProgress;
     this.assigning = new Deferred(context.loop(), this::assign);
   }
 
@@ -67,6 +70,8 @@ final class Housekeeper {
           busy.remove(chore.id());
           if (result instanceof Result.Failed) {
             resting.computeIfAbsent(replica, unused -> new HashSet<>()).add(chore.id());
+          } else {
+            onProgress.run();
           }
           wake();
         };

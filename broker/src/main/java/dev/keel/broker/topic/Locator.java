@@ -44,7 +44,8 @@ final class Locator {
     Collections.shuffle(sources, context.loop().random());
     sources.sort(
         Comparator.<DiskId, Boolean>comparing(disk -> !context.isUsable(disk))
-            .thenComparing(disk -> context.topics().chores().isUnsettled(disk, leg.segment())));
+            .thenComparing(disk -> context.topics().chores().isUnsettled(disk, leg.segment()))
+            .thenComparing(disk -> !context.view().get().isFit(disk)));
     return new Leg(leg.segment(), leg.range(), leg.start(), leg.end(), leg.keys(), sources);
   }
 

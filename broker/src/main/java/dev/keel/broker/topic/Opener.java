@@ -38,7 +38,7 @@ final class Opener {
   boolean isOpen(Range range) {
     return range.sealing() == null
         && open.contains(range.id())
-        && !context.replicas().isDown(range.segment().placement().writer());
+        && !context.replicas().isDown(range.writer());
   }
 
   void doubt(SegmentId segment) {
@@ -89,7 +89,7 @@ final class Opener {
     context
         .replicas()
         .call(
-            range.segment().placement().writer(),
+            range.writer(),
             request,
             done.after(
                 progress -> {

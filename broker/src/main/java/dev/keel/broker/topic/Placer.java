@@ -1,11 +1,7 @@
 package dev.keel.broker.topic;
 
 import dev.keel.broker.topic.state.Range;
-import dev.keel.protocol.cluster.Boot;
-import dev.keel.protocol.cluster.Broker;
-import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Presence;
 import dev.keel.protocol.segment.Placement;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,60 +18,62 @@ import java.util.stream.Stream;
  * messages, and two failures that rarely share a segment.
  */
 final class Placer {
-  private static final int FOLLOWERS = 2;
+  static final int COPIES = 3;
 
   private final TopicContext context;
 
+  /** About how many of this vnode's active segments each broker writes. */
+  private Map<DiskId, Integer> inVnode;
+
   Placer(TopicContext context) {
     this.context = context;
+    this.inVnode = writersOf(context.topics().ranges());
   }
 
   /** Places {@code count} segments, with writers that have as few as possible of {@code beside}. */
   List<Placement> place(int count, Collection<Range> beside) {
-    ClusterView view = context.view().get();
-    List<DiskId> roster = view.map().roster().stream().map(Broker::disk).toList();
-    List<DiskId> writers = new ArrayList<>(roster.stream().filter(context::isUsable).toList());
-    if (writers.isEmpty()) {
-      writers.addAll(roster); // A segment whose writer turns out to be away is simply replaced.
-    }
+    Standings standings = new Standings(context);
+    List<DiskId> writers = new ArrayList<>(standings.best());
     Collections.shuffle(writers, context.loop().random());
-    Map<DiskId, Integer> writing = new HashMap<>();
-    beside.forEach(range -> writing.merge(range.segment().placement().writer(), 1, Integer::sum));
+    Map<DiskId, Integer> inTopic = writersOf(beside.stream());
+    Comparator<DiskId> leastUsed =
+        Comparator.<DiskId, Integer>comparing(disk -> inTopic.getOrDefault(disk, 0))
+            .thenComparingInt(this::writtenBy);
+
     List<Placement> placements = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      DiskId writer =
-          Collections.min(writers, Comparator.comparing(disk -> writing.getOrDefault(disk, 0)));
-      writing.merge(writer, 1, Integer::sum);
-      Presence seen = view.presence().get(writer);
+      DiskId writer = Collections.min(writers, leastUsed);
+      inTopic.merge(writer, 1, Integer::sum);
+      inVnode.merge(writer, 1, Integer::sum);
       placements.add(
-          new Placement(
-              writer, seen == null ? new Boot(0) : seen.boot(), followersOf(writer, roster)));
+          new Placement(writer, standings.bootOf(writer), followersOf(writer, standings)));
     }
     return placements;
   }
 
-  /**
-   * Whether a segment's writer is gone, or it has a follower that is down and could have another.
-   */
-  boolean shouldMove(Placement placement) {
-    ClusterView view = context.view().get();
-    Presence writer = view.presence().get(placement.writer());
-    if (writer != null && (!writer.up() || writer.boot().value() > placement.boot().value())) {
-      return true;
-    }
-    return !placement.followers().stream().allMatch(view::isUp)
-        && view.map().roster().stream().filter(broker -> context.isUsable(broker.disk())).count()
-            > FOLLOWERS;
+  /** Placing counts the segments that begin. This takes off those that have ended. */
+  void recount() {
+    inVnode = writersOf(context.topics().ranges());
+  }
+
+  int writtenBy(DiskId disk) {
+    return inVnode.getOrDefault(disk, 0);
+  }
+
+  static Map<DiskId, Integer> writersOf(Stream<Range> ranges) {
+    Map<DiskId, Integer> written = new HashMap<>();
+    ranges.forEach(range -> written.merge(range.writer(), 1, Integer::sum));
+    return written;
   }
 
   /** When too few are up, a down one is named, and its copy is filled in when it returns. */
-  private List<DiskId> followersOf(DiskId writer, List<DiskId> roster) {
-    List<DiskId> after = new ArrayList<>(roster);
-    Collections.rotate(after, -roster.indexOf(writer));
+  private static List<DiskId> followersOf(DiskId writer, Standings standings) {
+    List<DiskId> after = new ArrayList<>(standings.disks());
+    Collections.rotate(after, -after.indexOf(writer));
     after.removeFirst();
-    return Stream.concat(after.stream().filter(context::isUsable), after.stream())
-        .distinct()
-        .limit(FOLLOWERS)
+    return after.stream()
+        .sorted(Comparator.comparing(standings::forNewWork))
+        .limit(COPIES - 1)
         .toList();
   }
 }

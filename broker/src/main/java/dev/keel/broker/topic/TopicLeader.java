@@ -1,13 +1,9 @@
 package dev.keel.broker.topic;
 
-import dev.keel.broker.topic.state.Chores;
 import dev.keel.broker.topic.state.Plan;
 import dev.keel.broker.topic.state.Range;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
-import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
@@ -46,9 +42,6 @@ import java.util.function.Consumer;
 public final class TopicLeader {
   private static final Duration ROUND = Duration.ofSeconds(1);
 
-  /** Segments that nobody is waiting for are moved slowly, so as not to delay those that matter. */
-  private static final int MOVES_A_ROUND = 10;
-
   private final TopicContext context;
   private final Placer placer;
   private final Housekeeper housekeeper;
@@ -58,13 +51,17 @@ public final class TopicLeader {
   private final Surveyor surveyor;
   private final Reshaper reshaper;
   private final Retention retention;
+  private final Mover mover;
+  private final Rebuilder rebuilder;
+  private final Forgetter forgetter;
   private final Timer rounds;
 
   public TopicLeader(TopicContext context) {
     Set<SegmentId> open = new HashSet<>();
     this.context = context;
     this.placer = new Placer(context);
-    this.housekeeper = new Housekeeper(context);
+    this.housekeeper = new Housekeeper(context, this::choreIsDone);
+    this.rebuilder = new Rebuilder(context, housekeeper);
     this.sealer =
         new Sealer(
             context,
@@ -72,18 +69,22 @@ public final class TopicLeader {
             segment -> {
               open.remove(segment);
               housekeeper.wake();
+              rebuilder.noteSealed(segment);
             });
     this.opener = new Opener(context, sealer, open);
     this.locator = new Locator(context, opener);
     this.surveyor = new Surveyor(context, opener, locator);
     this.reshaper = new Reshaper(context, sealer);
     this.retention = new Retention(context, opener, sealer);
+    this.mover = new Mover(context, placer, sealer);
+    this.forgetter = new Forgetter(context);
     this.rounds = context.loop().every(ROUND, this::runRound);
     sealer.resume();
   }
 
   public void resign() {
     rounds.cancel();
+    mover.resign();
     sealer.resign();
     housekeeper.resign();
   }
@@ -97,30 +98,8 @@ public final class TopicLeader {
     loads.forEach(reshaper::noteLoad);
   }
 
-  /** The disks that are not serving, but that a segment still names. */
-  public List<DiskId> missedDisks() {
-    ClusterMap map = context.view().get().map();
-    return context.topics().all().stream()
-        .flatMap(Topic::segments)
-        .flatMap(segment -> segment.placement().replicas().stream())
-        .distinct()
-        .filter(disk -> !map.isServing(disk))
-        .toList();
-  }
-
-  /** How many segments have a replica that is down, or has yet to be filled. */
-  public int underReplicated() {
-    ClusterView view = context.view().get();
-    Chores chores = context.topics().chores();
-    return (int)
-        context.topics().all().stream()
-            .flatMap(Topic::segments)
-            .filter(
-                segment ->
-                    segment.placement().replicas().stream()
-                        .anyMatch(
-                            disk -> !view.isUp(disk) || chores.isUnsettled(disk, segment.id())))
-            .count();
+  public Census census() {
+    return Census.take(context.topics(), new Standings(context));
   }
 
   private void serve(TopicRequest<?> request, Callback<?> done) {
@@ -271,20 +250,16 @@ public final class TopicLeader {
     housekeeper.newRound();
     retention.runRound();
     reshaper.runRound();
-    moveFromLostBrokers();
+    // A minority's picture of who is up is the wrong one to act on.
+    if (!context.view().get().inMinority()) {
+      Standings standings = new Standings(context);
+      mover.runRound(standings);
+      rebuilder.runRound(standings);
+      forgetter.runRound(standings);
+    }
   }
 
-  private void moveFromLostBrokers() {
-    int moves = 0;
-    for (Topic topic : context.topics().all()) {
-      for (Range range : topic.ranges()) {
-        if (moves < MOVES_A_ROUND
-            && range.sealing() == null
-            && placer.shouldMove(range.segment().placement())) {
-          moves++;
-          sealer.roll(topic, range, Callback.ignore());
-        }
-      }
-    }
+  private void choreIsDone() {
+    rebuilder.wake();
   }
 }

@@ -3,6 +3,7 @@ package dev.keel.broker.vnode;
 import dev.keel.broker.group.Coordinator;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.topic.Census;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.TopicLeader;
 import dev.keel.broker.topic.state.Topics;
@@ -103,21 +104,18 @@ final class VnodeLeader {
           read(
               list.replyTo(done),
               () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
-      case Inspect inspect ->
-          read(
-              inspect.replyTo(done),
-              () ->
-                  new VnodeStatus(
-                      self,
-                      topics.all().size(),
-                      groups.all().size(),
-                      topicLeader.underReplicated(),
-                      topicLeader.missedDisks()));
+      case Inspect inspect -> read(inspect.replyTo(done), this::status);
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());
         report.replyTo(done).ok(Done.DONE);
       }
     }
+  }
+
+  private VnodeStatus status() {
+    Census census = topicLeader.census();
+    return new VnodeStatus(
+        self, topics.all().size(), groups.all().size(), census.underReplicated(), census.missed());
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {

@@ -3,7 +3,6 @@ package dev.keel.protocol.topic;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import java.util.List;
@@ -21,10 +20,7 @@ public record Leg(
   /** A position beyond every sealed segment, from which all legs are active ones. */
   public static final long TAIL = OPEN - 1;
 
-  /** An active segment is served by its writer alone, and a sealed one by any replica. */
-  public static Leg of(Segment segment, long end, KeySet keys) {
-    Placement placement = segment.placement();
-    List<DiskId> sources = end == OPEN ? List.of(placement.writer()) : placement.replicas();
+  public static Leg of(Segment segment, long end, KeySet keys, List<DiskId> sources) {
     return new Leg(segment.id(), segment.keys(), segment.start(), end, keys, sources);
   }
 

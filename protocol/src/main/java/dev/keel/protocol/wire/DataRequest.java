@@ -74,12 +74,8 @@ public sealed interface DataRequest<R> extends Request<R> {
   }
 
   /** A {@link Fill} up to the committed end, after which the replica can forget the producers. */
-  record Settle(Segment segment, long end) implements DataRequest<Done>, Chore {
-    @Override
-    public SegmentId id() {
-      return segment.id();
-    }
-  }
+  record Settle(SegmentId id, long start, long end, List<DiskId> replicas)
+      implements DataRequest<Done>, Chore {}
 
   /**
    * Deletes a copy, and those of all the topic's segments with a number below {@code lowestKept}.

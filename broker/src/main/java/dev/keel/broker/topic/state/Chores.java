@@ -1,7 +1,6 @@
 package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest;
@@ -36,8 +35,8 @@ public final class Chores {
     owed.computeIfAbsent(replica, unused -> new LinkedHashMap<>()).put(chore.id(), chore);
   }
 
-  void addForReplicas(Segment segment, DataRequest.Chore chore) {
-    segment.placement().replicas().forEach(replica -> add(replica, chore));
+  void addForReplicas(Replicated segment, DataRequest.Chore chore) {
+    segment.replicas().forEach(replica -> add(replica, chore));
   }
 
   void finish(DiskId replica, DataRequest.Chore chore) {
@@ -49,8 +48,12 @@ public final class Chores {
         });
   }
 
+  void forget(DiskId replica) {
+    owed.remove(replica);
+  }
+
   /** Replaces all chores about a topic by one for each replica concerned: to discard all of it. */
-  void discardTopic(TopicId topic, Stream<Segment> segments) {
+  void discardTopic(TopicId topic, Stream<Replicated> segments) {
     Discard everything = new Discard(new SegmentId(topic, Long.MAX_VALUE), Long.MAX_VALUE);
     owed.values()
         .forEach(

@@ -46,9 +46,15 @@ public final class History {
     return bytes;
   }
 
-  void add(SealedSegment sealed) {
-    inOrder.put(sealed.id(), sealed);
-    bytes += sealed.bytes();
+  @Nullable SealedSegment find(SegmentId id) {
+    return inOrder.get(id);
+  }
+
+  /** Adds a segment, or takes a newer account of one that is here. */
+  void put(SealedSegment sealed) {
+    if (inOrder.put(sealed.id(), sealed) == null) {
+      bytes += sealed.bytes();
+    }
     root = change(root, KeyRange.ALL, sealed, byEnd -> byEnd.put(sealed.end(), sealed));
   }
 

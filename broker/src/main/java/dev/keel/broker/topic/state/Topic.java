@@ -2,6 +2,7 @@ package dev.keel.broker.topic.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
@@ -112,7 +113,8 @@ public final class Topic {
               + name
               + "' that the cursor had not reached: skip what has expired to carry on from the oldest.");
     }
-    record Next(Segment segment, long end) {}
+    // An active segment is served by its writer alone, and a sealed one by any replica.
+    record Next(Segment segment, long end, List<DiskId> sources) {}
     Map<Next, Steps.Builder> keys = new LinkedHashMap<>();
     Function<Next, Steps.Builder> keysOf =
         next -> keys.computeIfAbsent(next, unused -> new Steps.Builder());
@@ -121,19 +123,21 @@ public final class Topic {
           step,
           (low, high, next) -> {
             if (next != null) {
-              keysOf.apply(new Next(next.segment(), next.end())).add(low, high, 0);
+              keysOf.apply(new Next(next.segment(), next.end(), next.replicas())).add(low, high, 0);
               return;
             }
             for (Range range : rangesOver(low, high)) {
               keysOf
-                  .apply(new Next(range.segment(), Leg.OPEN))
+                  .apply(new Next(range.segment(), Leg.OPEN, List.of(range.writer())))
                   .add(Math.max(low, range.keys().from()), Math.min(high, range.keys().to()), 0);
             }
           });
     }
     List<Leg> legs = new ArrayList<>();
     keys.forEach(
-        (next, marks) -> legs.add(Leg.of(next.segment(), next.end(), new KeySet(marks.build()))));
+        (next, marks) ->
+            legs.add(
+                Leg.of(next.segment(), next.end(), new KeySet(marks.build()), next.sources())));
     return Result.ok(legs);
   }
 
@@ -175,10 +179,8 @@ public final class Topic {
   }
 
   /** Every segment that the topic still has. */
-  public Stream<Segment> segments() {
-    return Stream.concat(
-        history.all().stream().map(SealedSegment::segment),
-        ranges.values().stream().map(Range::segment));
+  public Stream<Replicated> segments() {
+    return Stream.concat(history.all().stream(), ranges.values().stream());
   }
 
   void save(Consumer<SavedTopics> out) {

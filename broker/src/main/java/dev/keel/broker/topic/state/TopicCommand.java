@@ -42,5 +42,13 @@ public sealed interface TopicCommand {
   record Expire(TopicName topic, TopicSettings settings, List<SegmentId> segments)
       implements TopicCommand {}
 
+  /** Has disks fetch and keep copies of those sealed segments that still exist. */
+  record AddReplicas(List<Addition> additions) implements TopicCommand {
+    public record Addition(SegmentId segment, DiskId disk) {}
+  }
+
+  /** Strikes a disk from every sealed segment , and drops its chores. */
+  record Forget(DiskId disk) implements TopicCommand {}
+
   record FinishChore(DiskId replica, DataRequest.Chore chore) implements TopicCommand {}
 }

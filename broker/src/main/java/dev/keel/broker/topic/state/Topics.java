@@ -2,6 +2,7 @@ package dev.keel.broker.topic.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Done;
@@ -9,16 +10,15 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.ProducerTable;
-import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.Discard;
-import dev.keel.protocol.wire.DataRequest.Settle;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +34,7 @@ public final class Topics {
       Result.refused(ErrorCode.MOVED, "The topic has changed meanwhile.");
 
   private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
+  private final Map<TopicId, Topic> byId = new HashMap<>();
   private final Chores chores = new Chores();
 
   /** Shared by the topics, so that one made again has a higher version than its namesake had. */
@@ -41,6 +42,27 @@ public final class Topics {
 
   public Collection<Topic> all() {
     return Collections.unmodifiableCollection(byName.values());
+  }
+
+  public Stream<Range> ranges() {
+    return all().stream().flatMap(topic -> topic.ranges().stream());
+  }
+
+  /** Every disk that keeps a segment or owes a chore. */
+  public Stream<DiskId> disks() {
+    return Stream.concat(
+            all().stream().flatMap(Topic::segments).flatMap(segment -> segment.replicas().stream()),
+            chores.debtors().stream())
+        .distinct();
+  }
+
+  public @Nullable Topic find(TopicId id) {
+    return byId.get(id);
+  }
+
+  public @Nullable SealedSegment sealed(SegmentId segment) {
+    Topic topic = find(segment.topic());
+    return topic == null ? null : topic.history().find(segment);
   }
 
   public Chores chores() {
@@ -79,6 +101,11 @@ public final class Topics {
       case TopicCommand.FinishSeal finish ->
           find(finish.topic()).then(topic -> finishSeal(topic, finish));
       case TopicCommand.Expire expire -> find(expire.topic()).then(topic -> expire(topic, expire));
+      case TopicCommand.AddReplicas add -> {
+        add.additions().forEach(addition -> addReplica(addition.segment(), addition.disk()));
+        yield APPLIED;
+      }
+      case TopicCommand.Forget forget -> forget(forget.disk());
       case TopicCommand.FinishChore finish -> {
         chores.finish(finish.replica(), finish.chore());
         yield APPLIED;
@@ -105,7 +132,7 @@ public final class Topics {
         0,
         ProducerTable.EMPTY,
         0);
-    byName.put(create.topic(), topic);
+    add(topic);
     return APPLIED;
   }
 
@@ -143,6 +170,7 @@ public final class Topics {
     }
     if (plan.equals(Plan.DELETE)) {
       byName.remove(topic.name());
+      byId.remove(topic.id());
       chores.discardTopic(topic.id(), topic.segments());
       return APPLIED;
     }
@@ -153,7 +181,7 @@ public final class Topics {
     for (int i = 0; i < ending.size(); i++) {
       Range range = ending.get(i);
       Tally tally = finish.ends().get(i);
-      keep(topic, range.segment(), tally);
+      keep(topic, range, tally);
       start = Math.max(start, Math.max(range.segment().start(), tally.end()));
       notBeforeMillis =
           Math.max(notBeforeMillis, Math.max(range.notBeforeMillis(), tally.lastTimestampMillis()));
@@ -168,15 +196,47 @@ public final class Topics {
   }
 
   /** A segment that ended empty leaves no trace, once its replicas have been told. */
-  private void keep(Topic topic, Segment segment, Tally tally) {
-    if (tally.end() > segment.start()) {
-      topic
-          .history()
-          .add(new SealedSegment(segment, tally.end(), tally.bytes(), tally.lastTimestampMillis()));
-      chores.addForReplicas(segment, new Settle(segment, tally.end()));
+  private void keep(Topic topic, Range range, Tally tally) {
+    if (tally.end() > range.segment().start()) {
+      var kept =
+          new SealedSegment(
+              range.segment(),
+              tally.end(),
+              tally.bytes(),
+              tally.lastTimestampMillis(),
+              range.replicas());
+      topic.history().put(kept);
+      chores.addForReplicas(kept, kept.settle());
     } else {
-      chores.addForReplicas(segment, new Discard(segment.id(), 0));
+      chores.addForReplicas(range, new Discard(range.id(), 0));
     }
+  }
+
+  /** Every replica that is still to be filled may then fetch from the new one too. */
+  private void addReplica(SegmentId id, DiskId disk) {
+    SealedSegment before = sealed(id);
+    if (before != null && !before.replicas().contains(disk)) {
+      SealedSegment after = before.with(disk);
+      requireNonNull(find(id.topic())).history().put(after);
+      after.replicas().stream()
+          .filter(replica -> replica.equals(disk) || chores.isUnsettled(replica, id))
+          .forEach(replica -> chores.add(replica, after.settle()));
+    }
+  }
+
+  private Result<Done> forget(DiskId disk) {
+    for (Topic topic : all()) {
+      List.copyOf(topic.history().all()).stream()
+          .filter(segment -> segment.replicas().contains(disk))
+          .forEach(segment -> topic.history().put(segment.without(disk)));
+    }
+    chores.forget(disk);
+    return APPLIED;
+  }
+
+  private void add(Topic topic) {
+    byName.put(topic.name(), topic);
+    byId.put(topic.id(), topic);
   }
 
   private Result<Done> expire(Topic topic, TopicCommand.Expire expire) {
@@ -187,7 +247,7 @@ public final class Topics {
         expire.segments().stream().map(topic::expire).filter(Objects::nonNull).toList();
     long lowestKept =
         topic.segments().mapToLong(segment -> segment.id().number()).min().orElseThrow();
-    gone.forEach(old -> chores.addForReplicas(old.segment(), new Discard(old.id(), lowestKept)));
+    gone.forEach(old -> chores.addForReplicas(old, new Discard(old.id(), lowestKept)));
     return APPLIED;
   }
 
@@ -223,11 +283,11 @@ public final class Topics {
   public void restore(SavedTopics item) {
     switch (item) {
       case SavedTopics.Clock clock -> layoutVersion = clock.layoutVersion();
-      case SavedTopics.Head head -> byName.put(head.name(), new Topic(head));
+      case SavedTopics.Head head -> add(new Topic(head));
       case SavedTopics.Active active ->
           requireNonNull(byName.get(active.topic())).put(active.range());
       case SavedTopics.Sealed sealed ->
-          requireNonNull(byName.get(sealed.topic())).history().add(sealed.segment());
+          requireNonNull(byName.get(sealed.topic())).history().put(sealed.segment());
       case SavedTopics.Owed owed -> chores.add(owed.replica(), owed.chore());
     }
   }

@@ -1,0 +1,47 @@
+package dev.keel.broker.topic;
+
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Forgets a disk that has been off the roster for over a day. Until then its chores are kept, so
+ * that if it comes back it deletes what has expired meanwhile.
+ */
+final class Forgetter {
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final TopicContext context;
+  private List<DiskId> absentLastTime = List.of();
+  private long lastTimeMillis;
+
+  Forgetter(TopicContext context) {
+    this.context = context;
+    this.lastTimeMillis = context.loop().wallMillis();
+  }
+
+  void runRound(Standings standings) {
+    long now = context.loop().wallMillis();
+    if (now - lastTimeMillis < DAY_MILLIS) {
+      return;
+    }
+    lastTimeMillis = now;
+
+    ClusterMap map = context.view().get().map();
+    List<DiskId> needed = Census.take(context.topics(), standings).missed();
+    List<DiskId> absent =
+        context
+            .topics()
+            .disks()
+            .filter(disk -> map.broker(disk).isEmpty() && !needed.contains(disk))
+            .toList();
+    absent.stream()
+        .filter(absentLastTime::contains)
+        .forEach(
+            disk -> context.leadership().propose(new TopicCommand.Forget(disk), Callback.ignore()));
+    absentLastTime = absent;
+  }
+}

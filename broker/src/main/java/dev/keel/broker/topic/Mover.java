@@ -1,0 +1,134 @@
+package dev.keel.broker.topic;
+
+import dev.keel.broker.topic.state.Range;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.segment.Placement;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Rolls the active segments that would be better off elsewhere. Nothing is copied: the successor is
+ * simply placed afresh.
+ *
+ * <ul>
+ *   <li>A writer that is stopping, limping or full still holds its clients, so its segments go as
+ *       fast as they can.
+ *   <li>Those of a dead writer are replaced as clients ask for them. The rest of them, and those
+ *       with a poor follower, go slowly, so as not to delay what someone is waiting for.
+ *   <li>Once all is quiet, a broker that has come back or is new gets its share again.
+ * </ul>
+ */
+final class Mover {
+  private static final int HASTY_AT_ONCE = 16;
+  private static final int LEISURELY_A_ROUND = 10;
+  private static final int QUIET_ROUNDS_TO_EVEN_OUT = 30;
+
+  private record Move(Topic topic, Range range) {
+    Placement placement() {
+      return range.segment().placement();
+    }
+  }
+
+  private final TopicContext context;
+  private final Placer placer;
+  private final Sealer sealer;
+  private final Deque<Move> hasty = new ArrayDeque<>();
+  private int hastyUnderWay;
+  private List<DiskId> lastBest = List.of();
+  private int quietRounds;
+
+  Mover(TopicContext context, Placer placer, Sealer sealer) {
+    this.context = context;
+    this.placer = placer;
+    this.sealer = sealer;
+  }
+
+  void runRound(Standings standings) {
+    Standing bestWriter = standings.atRank(0);
+    Standing bestLastCopy = standings.atRank(Placer.COPIES - 1);
+    List<Move> leisurely = new ArrayList<>();
+    hasty.clear();
+    for (Move move : unsealing().toList()) {
+      Standing writer = standings.ofWriter(move.placement());
+      if (writer.isWorseThan(bestWriter)) {
+        (writer.answers() ? hasty : leisurely).add(move);
+      } else if (hasFollowerWorseThan(bestLastCopy, move.placement(), standings)) {
+        leisurely.add(move);
+      }
+    }
+
+    List<DiskId> best = standings.best();
+    boolean quiet = hasty.isEmpty() && leisurely.isEmpty() && best.equals(lastBest);
+    quietRounds = quiet ? quietRounds + 1 : 0;
+    lastBest = best;
+    placer.recount();
+
+    hurry();
+    leisurely.stream().limit(LEISURELY_A_ROUND).forEach(move -> roll(move, Callback.ignore()));
+    if (quietRounds >= QUIET_ROUNDS_TO_EVEN_OUT) {
+      evenOut(best);
+    }
+  }
+
+  void resign() {
+    hasty.clear();
+  }
+
+  /** A follower that is stopping will most likely be back before a roll had gained anything. */
+  private static boolean hasFollowerWorseThan(
+      Standing attainable, Placement placement, Standings standings) {
+    return placement.followers().stream()
+        .map(standings::of)
+        .anyMatch(follower -> follower != Standing.STOPPING && follower.isWorseThan(attainable));
+  }
+
+  private void hurry() {
+    while (hastyUnderWay < HASTY_AT_ONCE && !hasty.isEmpty()) {
+      hastyUnderWay++;
+      roll(
+          hasty.removeFirst(),
+          result -> {
+            hastyUnderWay--;
+            context.loop().execute(this::hurry);
+          });
+    }
+  }
+
+  /** One segment a round, and only across a wide gap, so that the ordinary ebb moves nothing. */
+  private void evenOut(List<DiskId> brokers) {
+    DiskId busiest = Collections.max(brokers, Comparator.comparing(placer::writtenBy));
+    DiskId idlest = Collections.min(brokers, Comparator.comparing(placer::writtenBy));
+    if (placer.writtenBy(busiest) > placer.writtenBy(idlest) * 3 / 2 + 1) {
+      unsealing()
+          .filter(move -> move.range().writer().equals(busiest))
+          .filter(move -> writesMore(move.topic(), busiest, idlest))
+          .findFirst()
+          .ifPresent(move -> roll(move, Callback.ignore()));
+    }
+  }
+
+  /** Otherwise the successor would stay where it is, to keep the topic's own ranges apart. */
+  private static boolean writesMore(Topic topic, DiskId one, DiskId other) {
+    Map<DiskId, Integer> written = Placer.writersOf(topic.ranges().stream());
+    return written.getOrDefault(one, 0) > written.getOrDefault(other, 0);
+  }
+
+  private Stream<Move> unsealing() {
+    return context.topics().all().stream()
+        .flatMap(topic -> topic.ranges().stream().map(range -> new Move(topic, range)))
+        .filter(move -> move.range().sealing() == null);
+  }
+
+  private void roll(Move move, Callback<Done> done) {
+    sealer.roll(move.topic(), move.range(), done);
+  }
+}

@@ -1,0 +1,130 @@
+package dev.keel.broker.topic;
+
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.Deferred;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Gives a sealed segment another replica, when one of its disks is lost or has no room for it. That
+ * only puts a chore on record; the {@link Housekeeper} sees it done.
+ *
+ * <p>A broker is given a few segments at a time. So the quick brokers take the most, and if the
+ * lost disk turns up after all, little has been copied in vain.
+ */
+final class Rebuilder {
+  private static final int BACKLOG_FOR_A_REPLICA = 32;
+  private static final int LOOKS_AT_ONCE = 2_000;
+
+  private final TopicContext context;
+  private final Housekeeper housekeeper;
+  private final Deferred proceeding;
+
+  /** Those that may need a replica, the most endangered first. */
+  private final SequencedSet<SegmentId> doubtful = new LinkedHashSet<>();
+
+  private List<DiskId> lastHopeful = List.of();
+  private boolean proposing;
+
+  Rebuilder(TopicContext context, Housekeeper housekeeper) {
+    this.context = context;
+    this.housekeeper = housekeeper;
+    this.proceeding = new Deferred(context.loop(), this::proceed);
+  }
+
+  /** Looks at every segment only when the brokers have changed. */
+  void runRound(Standings standings) {
+    List<DiskId> hopeful =
+        standings.disks().stream().filter(disk -> mayTakeRecords(standings.of(disk))).toList();
+    if (!hopeful.equals(lastHopeful)) {
+      lastHopeful = hopeful;
+      doubtful.clear();
+      context.topics().all().stream()
+          .flatMap(topic -> topic.history().all().stream())
+          .filter(segment -> prospects(segment, standings) < Placer.COPIES)
+          .sorted(Comparator.comparingLong(segment -> prospects(segment, standings)))
+          .forEach(segment -> doubtful.add(segment.id()));
+    }
+    wake();
+  }
+
+  void noteSealed(SegmentId segment) {
+    doubtful.add(segment);
+  }
+
+  void wake() {
+    if (!doubtful.isEmpty()) {
+      proceeding.request();
+    }
+  }
+
+  private void proceed() {
+    if (proposing || context.view().get().inMinority()) {
+      return;
+    }
+    List<TopicCommand.AddReplicas.Addition> additions = choose(new Standings(context));
+    if (!additions.isEmpty()) {
+      proposing = true;
+      context
+          .leadership()
+          .propose(
+              new TopicCommand.AddReplicas(additions),
+              result -> {
+                proposing = false;
+                housekeeper.wake();
+              });
+    }
+  }
+
+  /** A segment stays doubtful until it is seen to have enough, so a failed proposal loses none. */
+  private List<TopicCommand.AddReplicas.Addition> choose(Standings standings) {
+    List<DiskId> takers = new ArrayList<>(standings.disks());
+    takers.removeIf(disk -> !standings.forNewWork(disk).takesRecords());
+    Collections.shuffle(takers, context.loop().random());
+    Map<DiskId, Integer> backlog = new HashMap<>();
+    takers.forEach(disk -> backlog.put(disk, context.topics().chores().owedBy(disk).size()));
+
+    List<TopicCommand.AddReplicas.Addition> additions = new ArrayList<>();
+    for (SegmentId id : doubtful.stream().limit(LOOKS_AT_ONCE).toList()) {
+      SealedSegment segment = context.topics().sealed(id);
+      if (segment == null || prospects(segment, standings) >= Placer.COPIES) {
+        doubtful.remove(id);
+        continue;
+      }
+      List<DiskId> strangers =
+          takers.stream().filter(disk -> !segment.replicas().contains(disk)).toList();
+      if (strangers.isEmpty()) {
+        doubtful.addLast(id); // It must not keep those behind it from being looked at.
+      }
+      strangers.stream()
+          .min(Comparator.comparing(standings::forNewWork).thenComparing(backlog::get))
+          .filter(taker -> backlog.merge(taker, 1, Integer::sum) <= BACKLOG_FOR_A_REPLICA)
+          .ifPresent(taker -> additions.add(new TopicCommand.AddReplicas.Addition(id, taker)));
+    }
+    return additions;
+  }
+
+  /** How many whole copies the segment has, or will have once those who are away are back. */
+  private long prospects(SealedSegment segment, Standings standings) {
+    return segment.replicas().stream()
+        .filter(
+            disk ->
+                context.topics().chores().isUnsettled(disk, segment.id())
+                    ? mayTakeRecords(standings.of(disk))
+                    : standings.of(disk) != Standing.LOST)
+        .count();
+  }
+
+  private static boolean mayTakeRecords(Standing standing) {
+    return standing != Standing.LOST && standing != Standing.FULL;
+  }
+}
