@@ -105,8 +105,8 @@ final class Mover {
 
   /** One segment a round, and only across a wide gap, so that the ordinary ebb moves nothing. */
   private void evenOut(List<DiskId> brokers) {
-    DiskId busiest = Collections.max(brokers, Comparator.comparing(placer::writtenBy));
-    DiskId idlest = Collections.min(brokers, Comparator.comparing(placer::writtenBy));
+    DiskId busiest = Collections.max(brokers, Comparator.comparingInt(placer::writtenBy));
+    DiskId idlest = Collections.min(brokers, Comparator.comparingInt(placer::writtenBy));
     if (placer.writtenBy(busiest) > placer.writtenBy(idlest) * 3 / 2 + 1) {
       unsealing()
           .filter(move -> move.range().writer().equals(busiest))
