@@ -89,6 +89,8 @@ final class ControlPlane implements Service {
     switch (request) {
       case ClusterRequest<?> aboutCluster -> handle(aboutCluster, done);
       case Request<?> early when view == null -> done.fail(Failure.notLeader(null));
+      case VnodeRequest<?> barred when view().inMinority() && !barred.isServedInMinority() ->
+          done.fail(Failure.MINORITY);
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
       case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
       case Relay<?> relay -> relay(relay, done);

@@ -81,6 +81,8 @@ final class DataPlane implements Service {
       control.handle(caller, request, done);
     } else if (view == null) {
       done.fail(STARTING);
+    } else if (view.inMinority() && request instanceof Produce) {
+      done.fail(Failure.MINORITY);
     } else {
       serve(aboutRecords, view.map(), done);
     }

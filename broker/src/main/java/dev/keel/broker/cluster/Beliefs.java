@@ -2,6 +2,7 @@ package dev.keel.broker.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
@@ -10,6 +11,7 @@ import dev.keel.protocol.cluster.Rumor.Health;
 import dev.keel.protocol.cluster.VnodeId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ final class Beliefs {
 
   private final Map<DiskId, Rumor> others = new LinkedHashMap<>();
   private final List<DiskId> up = new ArrayList<>();
+  private final Map<BrokerId, DiskId> lastAlive = new HashMap<>();
   private final Map<VnodeId, LeaderHint> leaders = new LinkedHashMap<>();
   private final News<DiskId, Rumor> rumorNews = new News<>();
   private final News<VnodeId, LeaderHint> leaderNews = new News<>();
@@ -62,6 +65,17 @@ final class Beliefs {
   boolean isUp(DiskId disk) {
     Rumor known = disk.equals(self.disk()) ? self : others.get(disk);
     return known != null && known.isUp();
+  }
+
+  /** Whether another broker is up, and not even suspected. */
+  boolean isAlive(DiskId disk) {
+    Rumor known = others.get(disk);
+    return known != null && known.health() == Health.ALIVE;
+  }
+
+  /** The disk that was last heard to be alive under a name. */
+  @Nullable Rumor lastAliveAs(BrokerId name) {
+    return others.get(lastAlive.get(name));
   }
 
   /** Everyone, dead or not, this broker included. */
@@ -155,7 +169,9 @@ final class Beliefs {
 
   void forgetTheLongDead() {
     if (!deadSince.isEmpty() && round - deadSince.firstEntry().getValue() > ROUNDS_TO_FORGET) {
-      others.remove(deadSince.pollFirstEntry().getKey());
+      DiskId forgotten = deadSince.pollFirstEntry().getKey();
+      others.remove(forgotten);
+      lastAlive.values().remove(forgotten);
       changed();
     }
   }
@@ -184,6 +200,8 @@ final class Beliefs {
     deadSince.remove(disk);
     if (rumor.health() == Health.SUSPECT) {
       suspectSince.put(disk, round);
+    } else if (rumor.health() == Health.ALIVE) {
+      lastAlive.put(rumor.broker().id(), disk);
     }
     if (rumor.isUp()) {
       rumorNews.add(disk, rumor);
@@ -207,7 +225,7 @@ final class Beliefs {
   }
 
   /** How often the number of those who know something must double before all do. */
-  private int doublings() {
+  int doublings() {
     return Integer.SIZE - Integer.numberOfLeadingZeros(up.size() + 1);
   }
 }

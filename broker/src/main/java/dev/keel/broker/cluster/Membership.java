@@ -55,11 +55,13 @@ public final class Membership {
   private final Links links;
   private final Gossiper gossiper;
   private final Prober prober;
+  private final Headcount headcount;
   private final Outreach outreach;
   private final Founder founder;
   private final RootState rootState = new RootState();
   private final Registrar registrar;
   private final Registration registration;
+  private Condition declared = Condition.FINE;
 
   /**
    * Begins to gossip.
@@ -77,11 +79,13 @@ public final class Membership {
       Consumer<Failure> onWrongCluster) {
     beliefs = new Beliefs(firstRumor(identity, addresses));
     saved = new SavedMap(identity, disk, loop, diskLoop);
-    views = new Views(loop, beliefs, saved);
+
     links = new Links(loop, network, Plane.CONTROL, identity.disk(), this::addressOf);
     var calls = new TimedCalls(loop, links);
     gossiper = new Gossiper(beliefs, saved, calls);
-    prober = new Prober(loop, beliefs, gossiper, calls);
+    headcount = new Headcount(beliefs, new Roll(beliefs, saved), gossiper);
+    views = new Views(loop, beliefs, saved, headcount);
+    prober = new Prober(loop, beliefs, gossiper, calls, headcount::noteProbe);
     outreach = new Outreach(loop, beliefs, saved, gossiper, addresses.seeds(), onWrongCluster);
     founder = new Founder(loop, beliefs, saved, gossiper, links, addresses.seeds());
     registrar = new Registrar(rootState, beliefs, saved, gossiper);
@@ -89,6 +93,8 @@ public final class Membership {
 
     beliefs.onChange(new Spreader(loop, beliefs, gossiper)::wake);
     saved.onChange(() -> beliefs.announce(false));
+    saved.onChange(headcount::rosterChanged);
+    headcount.onChange(() -> declare(declared));
     loop.defer(this::runRound);
     loop.every(ROUND, this::runRound);
   }
@@ -118,7 +124,9 @@ public final class Membership {
 
   /** Tells the cluster how fit this broker is. */
   public void declare(Condition condition) {
-    beliefs.declare(condition);
+    declared = condition;
+    // The few that a broker in a minority does reach may reach everyone, and can take its work.
+    beliefs.declare(condition.withLimping(condition.limping() || headcount.inMinority()));
   }
 
   /** For hosting the root group, if the map names this disk among its replicas. */
@@ -154,6 +162,7 @@ public final class Membership {
       beliefs.forgetTheLongDead();
     }
     prober.probeNext();
+    headcount.runRound();
     outreach.runRound();
     registration.askIfNeeded();
   }

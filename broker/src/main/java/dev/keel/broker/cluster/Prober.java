@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * SWIM's failure detector (Das, Gupta and Motivala, 2002). Each round it pings one broker, taking
@@ -25,9 +26,13 @@ final class Prober {
   private final Beliefs beliefs;
   private final Gossiper gossiper;
   private final TimedCalls calls;
+  private final Consumer<Boolean> onProbed;
   private final List<DiskId> unprobed = new ArrayList<>();
 
-  Prober(Loop loop, Beliefs beliefs, Gossiper gossiper, TimedCalls calls) {
+  /** {@code onProbed} hears whether each of this broker's own pings was answered. */
+  Prober(
+      Loop loop, Beliefs beliefs, Gossiper gossiper, TimedCalls calls, Consumer<Boolean> onProbed) {
+    this.onProbed = onProbed;
     this.loop = loop;
     this.beliefs = beliefs;
     this.gossiper = gossiper;
@@ -56,6 +61,7 @@ final class Prober {
         target.broker(),
         beliefs.doubt().stretch(PATIENCE),
         reached -> {
+          onProbed.accept(reached);
           if (!reached) {
             askOthers(target);
           } else if (loop.nanoTime() - sentNanos < PATIENCE.toNanos()) {

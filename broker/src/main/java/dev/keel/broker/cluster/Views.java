@@ -20,17 +20,20 @@ import org.jspecify.annotations.Nullable;
 final class Views {
   private final Beliefs beliefs;
   private final SavedMap saved;
+  private final Headcount headcount;
   private final Deferred announcement;
   private final List<Consumer<ClusterView>> listeners = new ArrayList<>();
   private @Nullable ClusterView cached;
   private @Nullable ClusterView announced;
 
-  Views(Loop loop, Beliefs beliefs, SavedMap saved) {
+  Views(Loop loop, Beliefs beliefs, SavedMap saved, Headcount headcount) {
     this.beliefs = beliefs;
     this.saved = saved;
+    this.headcount = headcount;
     this.announcement = new Deferred(loop, this::announce);
     beliefs.onChange(this::invalidate);
     saved.onChange(this::invalidate);
+    headcount.onChange(this::invalidate);
     invalidate();
   }
 
@@ -39,13 +42,13 @@ final class Views {
     if (cached == null && map != null) {
       Map<DiskId, Presence> presence = new LinkedHashMap<>();
       beliefs.all().forEach(rumor -> presence.put(rumor.disk(), rumor.presence()));
-      long up = map.roster().stream().filter(broker -> beliefs.isUp(broker.disk())).count();
+
       cached =
           new ClusterView(
               map,
               Collections.unmodifiableMap(presence),
               beliefs.leaders(),
-              2 * up < map.roster().size());
+              headcount.inMinority());
     }
     return cached;
   }

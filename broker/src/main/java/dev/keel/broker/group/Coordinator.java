@@ -41,6 +41,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Coordinates a vnode's groups for one term. */
@@ -61,12 +62,13 @@ public final class Coordinator {
       DiskId self,
       Leadership<GroupCommand, Done> leadership,
       Groups groups,
-      Router router) {
+      Router router,
+      BooleanSupplier inMinority) {
     this.self = self;
     this.leadership = leadership;
     this.term = leadership.term();
     this.groups = groups;
-    this.writer = new GroupWriter(leadership, groups, attendance);
+    this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
     this.layouts = new Layouts(router, groups, writer);
     this.timers =
         List.of(

@@ -79,7 +79,8 @@ final class VnodeLeader {
             context.self(),
             new Part<>(leadership, VnodeCommand.ForGroups::new),
             groups,
-            context.router());
+            context.router(),
+            () -> context.view().get().inMinority());
   }
 
   Coordinator coordinator() {

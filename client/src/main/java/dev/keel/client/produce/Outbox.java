@@ -99,7 +99,10 @@ final class Outbox {
   private void tryAgain(Failure why) {
     failures++;
     lastFailure =
-        why.code() == ErrorCode.UNAVAILABLE || why.code() == ErrorCode.OVERLOADED ? why : TIMED_OUT;
+        switch (why.code()) {
+          case UNAVAILABLE, OVERLOADED, MINORITY -> why;
+          default -> TIMED_OUT;
+        };
     locateSoon();
   }
 

@@ -62,6 +62,15 @@ final class Discovery implements Links.Listener {
     }
   }
 
+  /**
+   * No leader can be found from inside a minority, and the broker that was last asked knows why.
+   */
+  Failure explain(Failure failure) {
+    return failure.code() == ErrorCode.UNAVAILABLE && view != null && view.inMinority()
+        ? Failure.MINORITY.withOutcome(failure.outcome())
+        : failure;
+  }
+
   /** Links ask this each time they dial, so a broker that stays away is looked for again. */
   Optional<Address> addressOf(DiskId disk) {
     Optional<Address> address = view == null ? Optional.empty() : view.addressOf(disk);

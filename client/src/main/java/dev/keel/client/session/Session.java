@@ -104,7 +104,13 @@ public final class Session {
   }
 
   public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
-    view(done.after(view -> router.call(request, limit, done)));
+    view(
+        done.after(
+            view ->
+                router.call(
+                    request,
+                    limit,
+                    Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))))));
   }
 
   /** The picture of the cluster that the client has, or its first. */

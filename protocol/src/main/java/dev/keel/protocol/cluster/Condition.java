@@ -5,7 +5,7 @@ package dev.keel.protocol.cluster;
  * and no answer's rightness rests on it.
  *
  * @param stopping it has been asked to stop, and waits for its work to be taken over
- * @param limping its process keeps stalling, or its disk is slow
+ * @param limping its process keeps stalling, its disk is slow, or it is in a minority
  * @param full its disk has no room for more records
  */
 public record Condition(boolean stopping, boolean limping, boolean full) {

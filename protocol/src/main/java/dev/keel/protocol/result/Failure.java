@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Failure(
     ErrorCode code, Outcome outcome, String message, @Nullable LeaderHint redirect) {
+  public static final Failure MINORITY =
+      refused(
+          ErrorCode.MINORITY,
+          "The broker can reach fewer than half of the cluster's brokers: try the others, or check the network.");
+
   public static Failure refused(ErrorCode code, String message) {
     return new Failure(code, Outcome.REFUSED, message, null);
   }

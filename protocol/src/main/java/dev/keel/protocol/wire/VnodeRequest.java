@@ -15,6 +15,13 @@ public sealed interface VnodeRequest<R> extends Request<R>
     permits TopicRequest, GroupRequest, VnodeRequest.Whole {
   VnodeId vnodeIn(Ring ring);
 
+  /** Whether it only looks at what is there, and hands out neither a writer nor an assignment. */
+  default boolean isServedInMinority() {
+    return this instanceof Whole
+        || this instanceof TopicRequest.DescribeTopic
+        || this instanceof GroupRequest.DescribeGroup;
+  }
+
   /** A request that names its vnode, since it concerns no one topic or group. */
   sealed interface Whole<R> extends VnodeRequest<R> {
     VnodeId vnode();

@@ -72,6 +72,9 @@ final class RoutedCall<R> {
     } else {
       lastFailure = failure;
     }
+    if (failure.code() == ErrorCode.MINORITY) {
+      route.doubt(used); // The other side may have a leader by now.
+    }
     // Only a route that has since changed, or must be looked up anyway, is tried without a pause.
     failures = used.equals(route.leader()) ? Math.max(2, failures + 1) : 1;
     retries.after(failures, this::attempt);

@@ -1,0 +1,52 @@
+package dev.keel.broker.cluster;
+
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Rumor;
+import java.util.List;
+
+/**
+ * The roster's other brokers, counted by name. A broker that has come back with a new disk, or at a
+ * new address, is still that broker, though the root may have no majority with which to note it.
+ */
+final class Roll {
+  private final Beliefs beliefs;
+  private final SavedMap saved;
+
+  Roll(Beliefs beliefs, SavedMap saved) {
+    this.beliefs = beliefs;
+    this.saved = saved;
+  }
+
+  /** Each where it is most likely to be found. There are none until there is a cluster. */
+  List<Broker> others() {
+    return roster().stream().filter(entry -> !isSelf(entry)).map(this::whereabouts).toList();
+  }
+
+  /** How many others make at least half of the roster, together with this broker. */
+  int othersForHalf() {
+    return othersFor((roster().size() + 1) / 2);
+  }
+
+  Broker whereabouts(Broker entry) {
+    Rumor known = beliefs.of(entry.disk());
+    if (known != null && known.health() == Rumor.Health.ALIVE) {
+      return known.broker();
+    }
+    Rumor namesake = beliefs.lastAliveAs(entry.id());
+    return namesake == null ? entry : namesake.broker();
+  }
+
+  private int othersFor(int brokers) {
+    return roster().stream().anyMatch(this::isSelf) ? brokers - 1 : brokers;
+  }
+
+  private boolean isSelf(Broker entry) {
+    return entry.id().equals(beliefs.self().broker().id());
+  }
+
+  private List<Broker> roster() {
+    ClusterMap map = saved.current();
+    return map == null ? List.of() : map.roster();
+  }
+}
