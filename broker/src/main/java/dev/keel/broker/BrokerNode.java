@@ -47,7 +47,7 @@ public final class BrokerNode {
     dataLoop = host.newLoop("data");
     Loop diskLoop = host.newLoop("identity");
     Identity identity = Identity.start(disk, settings.id(), controlLoop.random());
-    Storage storage = Storage.open(host, disk, controlLoop, dataLoop, settings.storage());
+    Storage storage = Storage.open(host, disk, controlLoop, dataLoop, settings.storage(), units -> {});
     var addresses =
         new Membership.Addresses(settings.advertised(), settings.http(), settings.seeds());
     control =

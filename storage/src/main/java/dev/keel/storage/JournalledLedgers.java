@@ -46,6 +46,11 @@ final class JournalledLedgers implements Ledgers {
   }
 
   @Override
+  public long journalUnits() {
+    return turns.journalUnits();
+  }
+
+  @Override
   public void onReplaceWanted(Consumer<VnodeId> owner) {
     requests.sendTo(owner);
   }

@@ -81,6 +81,11 @@ final class JournalledSegments implements SegmentStore {
   }
 
   @Override
+  public long journalUnits() {
+    return turns.journalUnits();
+  }
+
+  @Override
   public void read(
       SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done) {
     holdings.read(segment, from, until, maxBytes, done);

@@ -25,6 +25,9 @@ public interface Ledgers {
   /** Runs {@code task} once all that was written so far is flushed. Tasks keep their order. */
   void afterFlush(Runnable task);
 
+  /** How far the journal is flushed, as far as the tasks of {@link #afterFlush} have been told. */
+  long journalUnits();
+
   /** Names who is asked to {@link #replace} a ledger whose old records keep the journal long. */
   void onReplaceWanted(Consumer<VnodeId> owner);
 }

@@ -65,6 +65,9 @@ public interface SegmentStore {
   /** Runs {@code task} once all changes made so far are flushed. Tasks keep their order. */
   void afterFlush(Runnable task);
 
+  /** How far the journal is flushed, as far as the tasks of {@link #afterFlush} have been told. */
+  long journalUnits();
+
   /**
    * Reads consecutive whole batches, flushed or not, beginning with the one that holds {@code from}
    * and ending before the first that begins at or after {@code until}. It may stop early, near

@@ -8,6 +8,7 @@ import dev.keel.storage.journal.Journal;
 import dev.keel.storage.journal.Replay;
 import dev.keel.storage.journal.Spares;
 import dev.keel.storage.journal.Turns;
+import java.util.function.LongConsumer;
 
 /** A broker's disk, recovered and running. It runs for as long as its host does. */
 public record Storage(Ledgers ledgers, SegmentStore segments) {
@@ -15,11 +16,18 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
    * Recovers, on the calling thread, and starts the loops that do the blocking work. All that the
    * result shows is durable.
    *
+   * @param recovered hears how many units the journal holds, before any is added or any file
+   *     deleted
    * @throws java.io.UncheckedIOException with a plain sentence, if the journal or the checkpoint is
    *     damaged
    */
   public static Storage open(
-      Host host, Disk disk, Loop control, Loop data, StorageSettings settings) {
+      Host host,
+      Disk disk,
+      Loop control,
+      Loop data,
+      StorageSettings settings,
+      LongConsumer recovered) {
     // After a kill, the names that are about to be trusted may not be durable yet.
     disk.flushDirectory();
     Checkpoint checkpoint = Checkpoint.read(disk);
@@ -37,6 +45,7 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
 
     Recovery recovery = new Recovery(checkpoint.sortedUnits(), holdings, backlog);
     FileStart next = Replay.run(disk, keepFrom, checkpoint.sortedUnits(), recovery::replay);
+    recovered.accept(next.unit());
     checkpoint.deleteStrays(disk);
 
     Journal journal =
@@ -48,7 +57,8 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
         });
     sorter.start();
     return new Storage(
-        new JournalledLedgers(new Turns(control, journal), requests, recovery.ledgers()),
-        new JournalledSegments(holdings, new Turns(data, journal)));
+        new JournalledLedgers(
+            new Turns(control, journal, next.unit()), requests, recovery.ledgers()),
+        new JournalledSegments(holdings, new Turns(data, journal, next.unit())));
   }
 }

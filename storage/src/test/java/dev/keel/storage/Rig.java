@@ -46,7 +46,8 @@ final class Rig {
     Loop data = host.newLoop("data");
     main.execute(
         () -> {
-          var storage = Storage.open(host, machine.disk(), control, data, StorageSettings.TINY);
+          var storage =
+              Storage.open(host, machine.disk(), control, data, StorageSettings.TINY, units -> {});
           main.execute(() -> running = new Running(storage, control, data));
         });
   }

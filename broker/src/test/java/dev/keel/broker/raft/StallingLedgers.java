@@ -51,6 +51,11 @@ final class StallingLedgers implements Ledgers {
     write(() -> real.afterFlush(delay.isZero() ? report : () -> loop.schedule(delay, report)));
   }
 
+  @Override
+  public long journalUnits() {
+    return real.journalUnits();
+  }
+
   private void write(Runnable call) {
     unwritten.add(call);
     catchUp();

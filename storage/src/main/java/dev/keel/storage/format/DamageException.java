@@ -6,14 +6,25 @@ import java.io.UncheckedIOException;
 /** A file does not hold what was flushed to it. The message is one plain sentence. */
 public final class DamageException extends UncheckedIOException {
   private final String file;
+  private final boolean certain;
 
   public DamageException(String file, String problem) {
-    this(file, problem, new IOException(problem));
+    this(file, problem, new IOException(problem), true);
   }
 
   DamageException(String file, String problem, IOException cause) {
+    this(file, problem, cause, false);
+  }
+
+  private DamageException(String file, String problem, IOException cause, boolean certain) {
     super("The file " + file + " in the data directory " + problem + ".", cause);
     this.file = file;
+    this.certain = certain;
+  }
+
+  /** Whether wrong bytes were read. A read that failed says nothing of what the file holds. */
+  public boolean isCertain() {
+    return certain;
   }
 
   public String file() {

@@ -57,8 +57,11 @@ public enum FileKind {
   /** Checks a file's header, and returns the number in it. */
   public long readHeader(DiskFile file, String name) {
     ByteBuffer header = Chunks.read(file, name, 0, HEADER_BYTES);
-    if (header.getInt() != magic || header.getInt() != version) {
-      throw new DamageException(name, "has a format that this version of Keel cannot read");
+    if (header.getInt() != magic) {
+      throw new DamageException(name, "holds the contents of another");
+    }
+    if (header.getInt() != version) {
+      throw new UnknownFormatException(name);
     }
     return header.getLong();
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ public final class Journal {
   /** How soon an empty unit follows the last group, to witness that it was flushed. */
   private static final Duration WITNESS_DELAY = Duration.ofSeconds(1);
 
-  private record Submission(List<Entry> entries, Runnable flushed) {}
+  private record Submission(List<Entry> entries, LongConsumer flushed) {}
 
   private final Disk disk;
   private final Loop loop;
@@ -78,8 +79,8 @@ public final class Journal {
     return number;
   }
 
-  /** Any loop may call this. {@code flushed} runs on the journal's. */
-  void submit(List<Entry> entries, Runnable flushed) {
+  /** Any loop may call this. {@code flushed} hears, on the journal's, how many units now are. */
+  void submit(List<Entry> entries, LongConsumer flushed) {
     loop.execute(() -> enqueue(new Submission(entries, flushed)));
   }
 
@@ -89,7 +90,7 @@ public final class Journal {
   }
 
   private void enqueueEmptyUnit() {
-    enqueue(new Submission(List.of(), () -> {}));
+    enqueue(new Submission(List.of(), units -> {}));
   }
 
   private void commit() {
@@ -103,7 +104,7 @@ public final class Journal {
     file.flush();
     flushedUnits += group.size();
     group.forEach(onFlushed);
-    waiting.forEach(submission -> submission.flushed().run());
+    waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
     waiting.clear();
     arrangeWitness(group);
     rollIfFull(file);

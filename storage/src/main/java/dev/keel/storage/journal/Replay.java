@@ -26,6 +26,9 @@ public final class Replay {
   /** The file that would have held the next unit. */
   private long lastUsedFile;
 
+  /** Where the last group begins in the file that is being read. */
+  private int lastGroupOffset;
+
   private Replay(Disk disk, FileStart from, Consumer<Unit> onUnit) {
     this.disk = disk;
     this.onUnit = onUnit;
@@ -55,8 +58,7 @@ public final class Replay {
   private void readFile(long number) {
     String name = FileKind.JOURNAL.fileName(number);
     try (DiskFile file = disk.open(name)) {
-      // After a kill, what is read may be only in the page cache, yet it will be taken as durable.
-      file.flush();
+
       long salt = FileKind.JOURNAL.readHeader(file, name);
       ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
       file.read(0, bytes);
@@ -67,12 +69,18 @@ public final class Replay {
           throw new DamageException(name, "is damaged at byte " + end);
         }
       }
+      // The last group may be only in the page cache, yet it will be taken as durable. If a flush
+      // of
+      // it has failed, the kernel holds those pages to be clean, and they must be written again.
+      file.write(lastGroupOffset, bytes.slice(lastGroupOffset, end - lastGroupOffset));
+      file.flush();
     }
   }
 
   /** Returns the offset after the last whole unit. */
   private int readUnits(FileStart file, ByteBuffer bytes, long salt) {
     int offset = FileKind.HEADER_BYTES;
+    lastGroupOffset = offset;
     while (true) {
       UnitHeader header = UnitHeader.find(bytes, offset, salt).orElse(null);
       if (header == null) {
@@ -85,6 +93,9 @@ public final class Replay {
         return offset;
       }
       check(header.number() == nextUnit, "no unit is in the journal twice");
+      if (header.flushedUnits() == header.number()) {
+        lastGroupOffset = offset;
+      }
       List<Entry> entries = new ArrayList<>();
       while (body.hasRemaining()) {
         entries.add(EntryFormat.get(body));

@@ -24,8 +24,10 @@ public final class Turns {
   private long begunUnits;
   private long flushedUnits;
   private long lastFlushNanos;
+  private long journalUnits;
 
-  public Turns(Loop loop, Journal journal) {
+  public Turns(Loop loop, Journal journal, long recoveredUnits) {
+    this.journalUnits = recoveredUnits;
     this.loop = loop;
     this.journal = journal;
     this.release = new Deferred(loop, this::release);
@@ -47,6 +49,11 @@ public final class Turns {
     }
   }
 
+  /** How many units the whole journal had flushed, when this loop last heard from it. */
+  public long journalUnits() {
+    return journalUnits;
+  }
+
   /** The time that the last unit took to be flushed, or that the next has taken, if longer. */
   public Duration flushDelay() {
     Long since = unflushedSinceNanos.peek();
@@ -65,11 +72,12 @@ public final class Turns {
 
   private void submit() {
     unflushedSinceNanos.add(loop.nanoTime());
-    journal.submit(entries, () -> loop.execute(this::onUnitFlushed));
+    journal.submit(entries, units -> loop.execute(() -> onUnitFlushed(units)));
     entries = new ArrayList<>();
   }
 
-  private void onUnitFlushed() {
+  private void onUnitFlushed(long units) {
+    journalUnits = units;
     flushedUnits++;
     lastFlushNanos = loop.nanoTime() - unflushedSinceNanos.remove();
     release();
