@@ -46,11 +46,11 @@ final class Device {
     mostExtraFlushNanos = mostNanos;
   }
 
-  void failNextFlush() {
-    nextFlushFails = true;
+  void setNextFlushFails(boolean fails) {
+    nextFlushFails = fails;
   }
 
-  /** Answers true once for each {@link #failNextFlush}. */
+  /** Only one flush fails. */
   boolean takeFlushFailure() {
     boolean fails = nextFlushFails;
     nextFlushFails = false;

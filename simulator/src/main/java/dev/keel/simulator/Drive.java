@@ -91,7 +91,12 @@ public final class Drive {
    * ends, and is then lost in part, whatever later flushes say. See {@link Machine#onCrash}.
    */
   public void failNextFlush() {
-    device.failNextFlush();
+    device.setNextFlushFails(true);
+  }
+
+  /** Withdraws a {@link #failNextFlush} that no flush has met. */
+  public void mendFlushes() {
+    device.setNextFlushFails(false);
   }
 
   /** Adds up to this much to each flush. Zero ends the fault. */

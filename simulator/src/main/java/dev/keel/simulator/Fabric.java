@@ -2,25 +2,30 @@ package dev.keel.simulator;
 
 import static dev.keel.protocol.Invariant.check;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** What joins the machines: it finds them by name, and keeps track of frames that cannot pass. */
 final class Fabric {
   private final Timeline timeline;
   private final Map<String, NetworkCard> cards = new LinkedHashMap<>();
   private final Set<Pipe> stalled = new LinkedHashSet<>();
+  private final List<Consumer<Transmission>> taps = new ArrayList<>();
   private final NetworkCard nowhere;
+  private long connections;
 
   Fabric(Timeline timeline) {
     this.timeline = timeline;
-    this.nowhere = new NetworkCard(timeline, this);
+    this.nowhere = new NetworkCard("nowhere", timeline, this);
   }
 
   NetworkCard attach(String name) {
-    var card = new NetworkCard(timeline, this);
+    var card = new NetworkCard(name, timeline, this);
     check(cards.put(name, card) == null, "each machine has a name of its own");
     return card;
   }
@@ -28,6 +33,18 @@ final class Fabric {
   /** An unknown name leads to a machine where nothing listens. */
   NetworkCard find(String name) {
     return cards.getOrDefault(name, nowhere);
+  }
+
+  long numberConnection() {
+    return ++connections;
+  }
+
+  void addTap(Consumer<Transmission> tap) {
+    taps.add(tap);
+  }
+
+  void show(Transmission sent) {
+    taps.forEach(tap -> tap.accept(sent));
   }
 
   void stall(Pipe pipe) {

@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine's place on the network: its ports, its connections, and its paths to the others. */
 final class NetworkCard implements Network {
-  private static final Latency USUAL_LATENCY = Latency.micros(30, 300);
-  private static final long FIRST_RESEND_NANOS = 200_000_000;
-  private static final int MOST_RESENDS = 5;
+  static final Latency USUAL_LATENCY = Latency.micros(30, 300);
+  static final long FIRST_RESEND_NANOS = 200_000_000;
+  static final int MOST_RESENDS = 4;
 
+  final String name;
   private final Timeline timeline;
   private final Fabric fabric;
   private final Map<Integer, Map<Plane, Acceptor>> ports = new HashMap<>();
@@ -33,7 +34,8 @@ final class NetworkCard implements Network {
   private long framesSent;
   private long bytesSent;
 
-  NetworkCard(Timeline timeline, Fabric fabric) {
+  NetworkCard(String name, Timeline timeline, Fabric fabric) {
+    this.name = name;
     this.timeline = timeline;
     this.fabric = fabric;
   }
@@ -94,6 +96,10 @@ final class NetworkCard implements Network {
     if (other != this) {
       cutFrom.add(other);
     }
+  }
+
+  void mend(NetworkCard other) {
+    cutFrom.remove(other);
   }
 
   void heal() {

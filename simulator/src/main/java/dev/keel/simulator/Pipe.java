@@ -18,6 +18,7 @@ final class Pipe {
   private final Consumer<Packet> receiver;
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(2);
   private long unreadBytes;
+  private long heldUntilNanos;
 
   Pipe(
       Timeline timeline,
@@ -40,6 +41,10 @@ final class Pipe {
     long arrivalNanos = drawArrivalNanos();
     inFlight.add(new InFlight(packet, arrivalNanos));
     timeline.at(arrivalNanos, this::deliver);
+  }
+
+  void hold(long nanos) {
+    heldUntilNanos = Math.max(heldUntilNanos, timeline.nowNanos() + nanos);
   }
 
   void retry() {
@@ -69,7 +74,7 @@ final class Pipe {
   }
 
   private long drawArrivalNanos() {
-    return timeline.nowNanos() + from.drawDelayNanos(to);
+    return Math.max(timeline.nowNanos(), heldUntilNanos) + from.drawDelayNanos(to);
   }
 
   private void deliver() {

@@ -11,7 +11,20 @@ import org.jspecify.annotations.Nullable;
  * the process is paused, and what the handler then hears on its loop.
  */
 final class SimulatedConnection implements Connection {
+  private static final Handler DEAF =
+      new Handler() {
+        @Override
+        public void onFrame(Bytes frame) {}
+
+        @Override
+        public void onClosed() {}
+      };
+
+  private record Dialling(SimulatedLoop owner, Packet.Open open) {}
+
   private final Timeline timeline;
+  private final Fabric fabric;
+  private final long number;
   private final NetworkCard card;
   private final SimulatedConnection peer;
   private final Pipe out;
@@ -22,12 +35,18 @@ final class SimulatedConnection implements Connection {
   /** Who listens, until the owner has closed or heard of a close. */
   private @Nullable Handler handler;
 
+  /** At the end that dialled, what it takes to do so again. */
+  private @Nullable Dialling dialling;
+
+  private @Nullable Bytes firstFrame;
   private boolean closedByOwner;
   private boolean closeSent;
 
   /** Makes both ends. The far one comes to life when an {@link Packet.Open} reaches it. */
   SimulatedConnection(Timeline timeline, Fabric fabric, NetworkCard card, NetworkCard far) {
     this.timeline = timeline;
+    this.fabric = fabric;
+    this.number = fabric.numberConnection();
     this.card = card;
     this.peer = new SimulatedConnection(timeline, fabric, far, this);
     this.out = new Pipe(timeline, fabric, card, far, peer::receive);
@@ -36,6 +55,8 @@ final class SimulatedConnection implements Connection {
   private SimulatedConnection(
       Timeline timeline, Fabric fabric, NetworkCard card, SimulatedConnection peer) {
     this.timeline = timeline;
+    this.fabric = fabric;
+    this.number = peer.number;
     this.card = card;
     this.peer = peer;
     this.out = new Pipe(timeline, fabric, card, peer.card, peer::receive);
@@ -46,6 +67,7 @@ final class SimulatedConnection implements Connection {
     if (owner.isAlive()) {
       attach(owner);
       handler = listener;
+      dialling = new Dialling(owner, open);
       transmit(open);
     }
   }
@@ -54,6 +76,7 @@ final class SimulatedConnection implements Connection {
   public void send(Bytes frame) {
     if (loop != null) {
       loop.checkCaller();
+      firstFrame = firstFrame == null ? frame : firstFrame;
       transmit(new Packet.Frame(frame));
     }
   }
@@ -70,6 +93,32 @@ final class SimulatedConnection implements Connection {
     if (loop != null) {
       loop.checkCaller();
       timeline.inCallersTime(this::hangUp);
+    }
+  }
+
+  String machineName() {
+    return card.name;
+  }
+
+  SimulatedConnection peer() {
+    return peer;
+  }
+
+  long number() {
+    return number;
+  }
+
+  void hold(long nanos) {
+    out.hold(nanos);
+  }
+
+  void repeat(Bytes frame) {
+    if (dialling != null && firstFrame != null) {
+      var twin = new SimulatedConnection(timeline, fabric, card, peer.card);
+      twin.dial(dialling.owner(), DEAF, dialling.open());
+      twin.send(firstFrame);
+      twin.send(frame);
+      twin.close();
     }
   }
 
@@ -105,6 +154,9 @@ final class SimulatedConnection implements Connection {
     timeline.inCallersTime(
         () -> {
           if (loop != null) {
+            if (packet instanceof Packet.Frame(var frame)) {
+              fabric.show(new Transmission(this, frame));
+            }
             out.send(packet);
           }
         });

@@ -75,6 +75,10 @@ final class SimulatedLoop implements Loop {
     return random;
   }
 
+  String name() {
+    return name;
+  }
+
   Machine machine() {
     return host.machine();
   }

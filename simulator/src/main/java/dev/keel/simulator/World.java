@@ -2,11 +2,17 @@ package dev.keel.simulator;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Many machines, simulated on the caller's thread. Time passes only inside the run methods. */
 public final class World {
+  /** The most that {@link #losePackets} delays a frame. */
+  public static final Duration LONGEST_RESENDING =
+      Duration.ofNanos(NetworkCard.FIRST_RESEND_NANOS << NetworkCard.MOST_RESENDS);
+
   private static final Duration DEFAULT_LIMIT = Duration.ofMinutes(1);
 
   private final long seed;
@@ -97,6 +103,12 @@ public final class World {
     from.card().cutFrom(to.card());
   }
 
+  /** Ends one {@link #cut}. */
+  public void mend(Machine from, Machine to) {
+    from.card().mend(to.card());
+    fabric.retryStalled();
+  }
+
   /** Ends every cut. The frames that were held arrive, in order. */
   public void heal() {
     fabric.heal();
@@ -118,6 +130,25 @@ public final class World {
   /** Loses a share of the packets that go one way. Their frames, and all behind them, come late. */
   public void losePackets(Machine from, Machine to, double share) {
     from.card().setLoss(to.card(), share);
+  }
+
+  /** Ends a {@link #setLatency}. */
+  public void restoreLatency(Machine a, Machine b) {
+    a.card().setLatency(b.card(), NetworkCard.USUAL_LATENCY);
+    b.card().setLatency(a.card(), NetworkCard.USUAL_LATENCY);
+  }
+
+  /**
+   * Shows every frame to {@code listener}, inside the task that sends it: plan faults with {@link
+   * #after}.
+   */
+  public void tap(Consumer<Transmission> listener) {
+    fabric.addTap(listener);
+  }
+
+  /** The machine and loop whose task is running, if any is. */
+  public Optional<String> runningLoop() {
+    return Optional.ofNullable(timeline.running()).map(SimulatedLoop::name);
   }
 
   /** Ends every {@link #setLatency} and {@link #losePackets}. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@code round} numbers the leader's confirming rounds within its term. A {@code flow} numbers
  * the requests to one follower whose answer the leader waits for, and is zero on the others.
  */
-sealed interface Message {
+public sealed interface Message {
   Codec<Message> CODEC = Codec.of(Message.class);
 
   record Append(

@@ -12,7 +12,12 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     sortOptions = false,
     scope = ScopeType.INHERIT,
-    subcommands = {BenchCommand.class, GenerateCommand.class, ReportCommand.class})
+    subcommands = {
+      BenchCommand.class,
+      GenerateCommand.class,
+      ReportCommand.class,
+      SimulateCommand.class
+    })
 public final class KeelLab {
   @Option(
       names = {"-h", "--help"},

@@ -51,7 +51,11 @@ public final class SimCluster {
   }
 
   public SimCluster(long seed, int brokerCount, StorageSettings storage) {
-    this.world = new World(seed);
+    this(new World(seed), brokerCount, VNODES, storage);
+  }
+
+  public SimCluster(World world, int brokerCount, int vnodes, StorageSettings storage) {
+    this.world = world;
     this.storage = storage;
     for (int i = 0; i < brokerCount; i++) {
       seeds.add(SimBroker.addressOf("broker-" + i));
@@ -60,12 +64,16 @@ public final class SimCluster {
     brokers.forEach(SimBroker::start);
     operator = newClient().keel();
     runFor(Duration.ofSeconds(2));
-    await(admin().initCluster(brokerCount, VNODES, ClusterMap.DEFAULT_MAX_RECORD_BYTES));
+    await(admin().initCluster(brokerCount, vnodes, ClusterMap.DEFAULT_MAX_RECORD_BYTES));
     awaitStatus(ClusterStatus::isServing);
   }
 
   public World world() {
     return world;
+  }
+
+  public List<Address> seeds() {
+    return List.copyOf(seeds);
   }
 
   public List<SimBroker> brokers() {

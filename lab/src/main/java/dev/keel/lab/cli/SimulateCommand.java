@@ -1,0 +1,134 @@
+package dev.keel.lab.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.keel.lab.history.file.HistoryFile;
+import dev.keel.lab.simulation.Campaign;
+import dev.keel.lab.simulation.Replay;
+import dev.keel.lab.simulation.Report;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "simulate",
+    description = "Run whole clusters, each on one thread from a seed, under random faults.",
+    footer =
+        "%nExamples:%n  keel-lab simulate --seed 1 --runs 1000%n  keel-lab simulate --seed 417 --timeline")
+final class SimulateCommand implements Callable<Integer> {
+  private static final int PROGRESS_LINES = 20;
+
+  @Option(names = "--seed", paramLabel = "N", required = true, description = "The first seed.")
+  long seed;
+
+  @Option(names = "--runs", paramLabel = "K", description = "How many seeds, in a row. Default: 1.")
+  long runs = 1;
+
+  @Option(names = "--threads", paramLabel = "T", description = "Default: one for each core.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  boolean json;
+
+  @Option(names = "--timeline", description = "Show one run's faults and its brokers' logs.")
+  boolean timeline;
+
+  @Option(names = "--frames", description = "Show the timeline with every message in it.")
+  boolean frames;
+
+  @Option(names = "--history", paramLabel = "FILE", description = "Save one run's history.")
+  @Nullable Path history;
+
+  @Override
+  public Integer call() throws IOException {
+    boolean replays = timeline || frames || history != null;
+    if (runs < 1 || threads < 1 || (replays && runs > 1)) {
+      throw new IllegalArgumentException(
+          "Give at least one run and one thread, and only one run for a timeline or a history.");
+    }
+    setLogLevel(replays ? "info" : "off");
+    Report report =
+        replays
+            ? replay()
+            : new Campaign(LongStream.range(seed, seed + runs), this::tell).run(threads);
+    System.out.println(json ? toJson(report) : toText(report));
+    return report.breaches().isEmpty() ? 0 : 1;
+  }
+
+  private Report replay() throws IOException {
+    PrintStream stderr = System.err;
+    Replay replay =
+        new Replay(
+            seed, timeline || frames ? stderr : new PrintStream(OutputStream.nullOutputStream()));
+    System.setErr(replay.logs());
+    if (frames) {
+      replay.showFrames();
+    }
+    Report report = replay.simulation().run();
+    System.setErr(stderr);
+    for (Report.Breach breach : report.breaches()) {
+      stderr.println(breach.evidence());
+      Optional.ofNullable(breach.thrown()).ifPresent(thrown -> thrown.printStackTrace(stderr));
+    }
+    if (history != null) {
+      HistoryFile.write(replay.simulation().history(), history);
+    }
+    return report;
+  }
+
+  private void tell(Report one, Report total) {
+    one.breaches().stream().findFirst().ifPresent(System.err::println);
+    if (total.runs() % Math.max(100, runs / PROGRESS_LINES) == 0) {
+      System.err.println(summary(total));
+    }
+  }
+
+  /** The real time of day and the order of threads would only confuse a simulated log. */
+  private static void setLogLevel(String level) {
+    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", level);
+    System.setProperty("org.slf4j.simpleLogger.log.io.microraft", level);
+    System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
+  }
+
+  private static String summary(Report report) {
+    return "%d runs, %d simulated seconds, %d violations, trace %016x"
+        .formatted(
+            report.runs(),
+            report.simulated().toSeconds(),
+            report.breaches().size(),
+            report.traceHash());
+  }
+
+  private static String toText(Report report) {
+    StringBuilder text = new StringBuilder();
+    report.counts().forEach((name, count) -> text.append("%-45s %12d%n".formatted(name, count)));
+    return text + summary(report);
+  }
+
+  private static String toJson(Report report) {
+    ObjectNode top = JsonNodeFactory.instance.objectNode();
+    top.put("runs", report.runs());
+    top.put("violations", report.breaches().size());
+    top.put("simulated_s", report.simulated().toSeconds());
+    top.put("trace_hash", "%016x".formatted(report.traceHash()));
+    report.breaches().stream()
+        .map(Report.Breach::seed)
+        .distinct()
+        .forEach(top.putArray("failed_seeds")::add);
+    report
+        .counts()
+        .forEach(
+            (name, count) -> {
+              int dot = name.indexOf('.');
+              top.withObjectProperty(name.substring(0, dot)).put(name.substring(dot + 1), count);
+            });
+    return top.toString();
+  }
+}

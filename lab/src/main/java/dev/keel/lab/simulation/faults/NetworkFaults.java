@@ -1,0 +1,204 @@
+package dev.keel.lab.simulation.faults;
+
+import dev.keel.lab.history.Harm;
+import dev.keel.lab.recording.FaultLog;
+import dev.keel.lab.traffic.Dice;
+import dev.keel.protocol.wire.BetweenBrokers;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.Transmission;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Paths that are cut, lossy or slow, and frames that come late or twice. */
+final class NetworkFaults {
+  private record Route(Machine from, Machine to) {}
+
+  private final Arena arena;
+  private final World world;
+  private final Episodes episodes;
+  private final Dice dice;
+
+  /** How many faults in force cut each route. */
+  private final Map<Route, Integer> cuts = new HashMap<>();
+
+  NetworkFaults(Arena arena) {
+    this.arena = arena;
+    this.world = arena.world();
+    this.episodes = arena.episodes();
+    this.dice = arena.dice();
+  }
+
+  /** Cuts off {@code size} brokers. Each client is kept to one side, or reaches both. */
+  void partition(Machine victim, int size) {
+    List<Machine> near = new ArrayList<>(dice.some(size - 1, arena.brokersOtherThan(victim)));
+    near.add(victim);
+    List<Machine> far = new ArrayList<>(arena.brokerMachines());
+    far.removeAll(near);
+    for (Machine site : arena.sites().machines()) {
+      if (dice.oneIn(2)) {
+        (dice.oneIn(2) ? near : far).add(site);
+      }
+    }
+    Episodes.Episode episode =
+        episodes.begin(Harm.CUT_OFF, near, "partition between " + far + " and");
+    List<Route> routes = concat(between(near, far), between(far, near));
+    routes.forEach(this::cut);
+    FaultLog.Entry complete =
+        arena.log().partition(List.of(Episodes.hostsOf(near), Episodes.hostsOf(far)));
+    episode.undoneBy(complete::end).undoneBy(() -> mend(routes)).endSometime();
+  }
+
+  void partitionOneWay(Machine victim) {
+    List<Machine> one = List.of(victim);
+    List<Machine> others = arena.brokersOtherThan(victim);
+    boolean deaf = dice.oneIn(2);
+    hinder(one, deaf ? "deaf" : "dumb", deaf ? between(others, one) : between(one, others));
+  }
+
+  void cutPair(Machine a, Machine b) {
+    boolean oneWay = dice.oneIn(3);
+    hinder(
+        List.of(a, b),
+        oneWay ? "cut one way" : "cut",
+        oneWay ? List.of(new Route(a, b)) : List.of(new Route(a, b), new Route(b, a)));
+  }
+
+  void tangle() {
+    List<Machine> all = arena.brokerMachines();
+    int odds = dice.from(2, 6);
+    List<Route> routes = between(all, all).stream().filter(route -> dice.oneIn(odds)).toList();
+    hinder(
+        all,
+        "cuts " + routes.stream().map(route -> route.from() + ">" + route.to()).toList() + " among",
+        routes);
+  }
+
+  void breakConnections(Machine a, Machine b) {
+    Episodes.Episode episode = episodes.begin(Harm.HINDERED, List.of(a, b), "broken connections");
+    world.breakConnections(a, b);
+    episode.end();
+  }
+
+  void losePackets(Machine victim) {
+    double share = dice.scale(1, 30) / 100.0;
+    List<Machine> others = everyoneBut(victim);
+    Consumer<Double> lose =
+        lost ->
+            others.forEach(
+                other -> {
+                  world.losePackets(victim, other, lost);
+                  world.losePackets(other, victim, lost);
+                });
+    lingering(
+        victim, "loses " + share + " of packets", World.LONGEST_RESENDING, () -> lose.accept(0.0));
+    lose.accept(share);
+  }
+
+  void slowDown(Machine victim) {
+    Duration most = dice.millis(2, 400);
+    List<Machine> others = everyoneBut(victim);
+    lingering(
+        victim,
+        "frames take " + most,
+        most,
+        () -> others.forEach(other -> world.restoreLatency(victim, other)));
+    others.forEach(other -> world.setLatency(victim, other, Duration.ZERO, most));
+  }
+
+  void holdFrames(Machine victim) {
+    int odds = dice.scale(3, 100);
+    Runnable stop =
+        listenTo(
+            victim,
+            seen -> {
+              if (dice.oneIn(odds)) {
+                seen.sent().hold(dice.millis(2, 2_000));
+              }
+            });
+    lingering(victim, "holds one frame in " + odds, Duration.ofSeconds(2), stop);
+  }
+
+  /**
+   * Every request must be safe to send again. Of clients' requests, only produces and commits that
+   * were ok are repeated: the history would have no word for what any other then did.
+   */
+  void repeatRequests(Machine victim) {
+    Runnable stop =
+        listenTo(
+            victim,
+            seen -> {
+              Transmission call = seen.call();
+              boolean fit =
+                  seen.concerns(BetweenBrokers.class)
+                      || seen.concerns(DataRequest.Produce.class)
+                      || seen.concerns(GroupRequest.Commit.class);
+              if (call != null && fit && dice.oneIn(3)) {
+                world.after(dice.millis(1, 5_000), call::repeat);
+              }
+            });
+    lingering(victim, "repeats requests", Duration.ofSeconds(5), stop);
+  }
+
+  private void lingering(Machine victim, String what, Duration aftermath, Runnable stop) {
+    Duration duration = dice.millis(500, 8_000);
+    episodes
+        .begin(Harm.HINDERED, victim, what)
+        .undoneBy(stop)
+        .lingering(aftermath)
+        .endAfter(duration);
+  }
+
+  private Runnable listenTo(Machine victim, Consumer<Sighting> listener) {
+    return arena
+        .eavesdropper()
+        .listen(
+            seen -> {
+              if (seen.sent().from().equals(victim.name())
+                  != seen.sent().to().equals(victim.name())) {
+                listener.accept(seen);
+              }
+            });
+  }
+
+  private List<Machine> everyoneBut(Machine victim) {
+    return concat(arena.brokersOtherThan(victim), arena.sites().machines());
+  }
+
+  private void hinder(List<Machine> victims, String what, List<Route> routes) {
+    episodes.begin(Harm.HINDERED, victims, what).undoneBy(() -> mend(routes)).endSometime();
+    routes.forEach(this::cut);
+  }
+
+  private void cut(Route route) {
+    cuts.merge(route, 1, Integer::sum);
+    world.cut(route.from(), route.to());
+  }
+
+  private void mend(List<Route> routes) {
+    for (Route route : routes) {
+      if (cuts.merge(route, -1, Integer::sum) == 0) {
+        world.mend(route.from(), route.to());
+      }
+    }
+  }
+
+  private static List<Route> between(List<Machine> senders, List<Machine> receivers) {
+    return senders.stream()
+        .flatMap(
+            from ->
+                receivers.stream().filter(to -> !to.equals(from)).map(to -> new Route(from, to)))
+        .toList();
+  }
+
+  private static <T> List<T> concat(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.keel.lab.traffic;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.session.Session;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Speaks Keel's protocol to one address, and never gives up on an answer or goes elsewhere. */
+public final class BareLine implements Connection.Handler {
+  private static final int MOST_WAITING = 100;
+  private static final Failure HUNG_UP =
+      Failure.unknown(ErrorCode.UNAVAILABLE, "The broker hung up.");
+  private static final Failure CROWDED = Failure.refused(ErrorCode.OVERLOADED, "The line is full.");
+  private static final Failure DRY = Failure.refused(ErrorCode.MOVED, "The stream gave nothing.");
+
+  private final Loop loop;
+  private final Network network;
+  private final Address address;
+  private final @Nullable DiskId self;
+  private final Map<Long, Callback<Bytes>> waiting = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private long lastId;
+
+  /** With a {@code self} it poses as a broker. */
+  public BareLine(Loop loop, Network network, Address address, @Nullable DiskId self) {
+    this.loop = loop;
+    this.network = network;
+    this.address = address;
+    this.self = self;
+  }
+
+  public <R> CompletableFuture<R> call(Request<R> request) {
+    return ask(id -> new Frame.Call(id, request)).thenApply(request.replyCodec()::decode);
+  }
+
+  /** Opens a stream of an active segment, and closes it as soon as anything is released. */
+  CompletableFuture<Bytes> peek(Segment segment, Notice.Subscribe.Pass pass) {
+    Steps from = Steps.over(segment.keys(), segment.start());
+    return ask(id -> new Notice.Subscribe(id, segment.id(), from, Leg.OPEN, pass, 1));
+  }
+
+  @Override
+  public void onFrame(Bytes bytes) {
+    switch (Frame.CODEC.decode(bytes)) {
+      case Frame.Answer answer -> settle(answer.id(), Result.ok(answer.reply()));
+      case Frame.Refusal refusal -> settle(refusal.id(), Result.failed(refusal.failure()));
+      case Notice.Deliver delivery -> {
+        send(new Notice.Cancel(delivery.stream()));
+        settle(delivery.stream(), Result.ok(Bytes.EMPTY));
+      }
+      case Notice.End end ->
+          settle(end.stream(), Result.failed(Objects.requireNonNullElse(end.failure(), DRY)));
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    requireNonNull(connection).close();
+    connection = null;
+    List.copyOf(waiting.keySet()).forEach(id -> settle(id, Result.failed(HUNG_UP)));
+  }
+
+  private CompletableFuture<Bytes> ask(LongFunction<Frame> frame) {
+    if (waiting.size() == MOST_WAITING) {
+      return CompletableFuture.failedFuture(new KeelException(CROWDED));
+    }
+    CompletableFuture<Bytes> answer = new CompletableFuture<>();
+    waiting.put(++lastId, result -> Session.complete(answer, result));
+    send(frame.apply(lastId));
+    return answer;
+  }
+
+  private void send(Frame frame) {
+    if (connection == null) {
+      connection = network.connect(loop, address, Plane.DATA, this);
+      connection.send(Frame.CODEC.encode(new Frame.Hello(self, null)));
+    }
+    connection.send(Frame.CODEC.encode(frame));
+  }
+
+  private void settle(long id, Result<Bytes> result) {
+    Callback<Bytes> done = waiting.remove(id);
+    if (done != null) {
+      done.complete(result);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package dev.keel.lab.traffic;
+
+import dev.keel.lab.history.Event;
+import dev.keel.lab.recording.Received;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import java.time.Duration;
+import java.util.List;
+
+/** How a member or reader goes about its work. */
+record Habits(Stage stage, Dice dice) {
+  static final Duration POLL_WAIT = Duration.ofSeconds(1);
+
+  /** Often small, so that cursors fall inside batches. */
+  int pollSize() {
+    return !stage.calm && dice.oneIn(3) ? dice.from(1, 5) : 1_000;
+  }
+
+  /** Members commit when asked or idle, and otherwise only sometimes. */
+  boolean commits(Received received, List<Event> unbilled) {
+    return received.revoking()
+        || (!unbilled.isEmpty() && (stage.calm || received.events().isEmpty() || dice.oneIn(3)));
+  }
+
+  boolean quits() {
+    return !stage.calm && dice.oneIn(stage.mix.pollsInAStay());
+  }
+
+  static boolean hasFailed(Result<?> result, ErrorCode code) {
+    return result instanceof Result.Failed<?>(var failure) && failure.code() == code;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.keel.lab.traffic;
+
+import dev.keel.protocol.topic.TopicSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * What the traffic is made of.
+ *
+ * @param topics those that last to the end, with their first settings
+ * @param burstGap the mean time between one feed's bursts
+ * @param choreGap the mean time between the operator's splits, merges and descriptions
+ * @param pollsInAStay how long a member stays, on average, before it leaves and joins again
+ * @param deletes whether further topics come and go
+ */
+public record Mix(
+    SequencedMap<String, TopicSettings> topics,
+    int keysInATopic,
+    List<String> groups,
+    Duration burstGap,
+    int largestValueBytes,
+    Duration choreGap,
+    int pollsInAStay,
+    boolean deletes) {}

@@ -1,0 +1,104 @@
+package dev.keel.lab.traffic;
+
+import dev.keel.client.produce.ProducerOptions;
+import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * A run's traffic, from first to last. Take its steps in order. Each gives a condition, and the
+ * next must wait until that holds.
+ */
+public final class Traffic {
+  private final Stage stage;
+  private final Station office;
+  private final Operator operator;
+
+  /** The {@code office} is where the operator and the auditor work. No fault may end it. */
+  public Traffic(Mix mix, Station office) {
+    this.stage = new Stage(mix);
+    this.office = office;
+    this.operator = new Operator(stage, office);
+  }
+
+  public BooleanSupplier createTopics() {
+    return forEachTopic(
+        (topic, settings) ->
+            office.recorder.retain(
+                topic, settings, () -> office.keel.admin().createTopic(topic, settings)));
+  }
+
+  /** Sets the operator to work. */
+  public void begin() {
+    office.loop.execute(operator::run);
+  }
+
+  /** Sets a station to work, at any time from now on. */
+  public Shift staff(Station station, List<Role> roles) {
+    return new Shift(stage, station, roles);
+  }
+
+  /** Has the operator split or merge something now. */
+  public void reshape() {
+    office.loop.execute(operator::reshape);
+  }
+
+  /** Ends all writing, and retention. Wait for each shift to be idle too. */
+  public BooleanSupplier calm() {
+    stage.calm = true;
+    BooleanSupplier retained = forEachTopic(this::keepAll);
+    return () -> retained.getAsBoolean() && operator.isIdle();
+  }
+
+  /** Sends a last record of each key, which each group must bill and each shift's readers read. */
+  public BooleanSupplier drain() {
+    Feed feed = new Feed(stage, office, ProducerOptions.DEFAULT);
+    for (String topic : stage.lasting) {
+      for (int key = 0; key < stage.mix.keysInATopic(); key++) {
+        NewRecord record = stage.newRecord(stage.key(key), 0);
+        stage.lastWords.add(office.recorder.eventOf(topic, record));
+        office.loop.execute(() -> feed.send(topic, record));
+      }
+    }
+    return () ->
+        feed.isIdle()
+            && stage.teams.stream().allMatch(team -> team.billed.containsAll(stage.lastWords));
+  }
+
+  public BooleanSupplier audit() {
+    stage.over = true;
+    return new Audit(stage, office)::isDone;
+  }
+
+  private CompletableFuture<Result<TopicDescription>> keepAll(
+      String topic, TopicSettings settings) {
+    TopicSettings kept = settings.withRetention(TopicSettings.UNLIMITED, TopicSettings.UNLIMITED);
+    return office.recorder.retain(
+        topic, kept, () -> office.keel.admin().alterTopic(topic, old -> kept));
+  }
+
+  private BooleanSupplier forEachTopic(
+      BiFunction<String, TopicSettings, CompletableFuture<Result<TopicDescription>>> call) {
+    Set<String> waiting = new HashSet<>(stage.lasting);
+    stage
+        .mix
+        .topics()
+        .forEach(
+            (topic, settings) ->
+                office.loop.execute(
+                    () -> insist(() -> call.apply(topic, settings), () -> waiting.remove(topic))));
+    return waiting::isEmpty;
+  }
+
+  private <T> void insist(Supplier<CompletableFuture<Result<T>>> call, Runnable done) {
+    office.then(call.get(), answer -> done.run(), () -> insist(call, done));
+  }
+}

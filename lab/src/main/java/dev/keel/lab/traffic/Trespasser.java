@@ -1,0 +1,178 @@
+package dev.keel.lab.traffic;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.lab.history.Operation;
+import dev.keel.lab.recording.Received;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.Notice;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers a member's tokens with the routes that went with them, and goes on using both. Its
+ * requests wait in a paused broker's queue, and reach one that is cut off from its peers.
+ */
+final class Trespasser {
+  private static final int MEMORIES = 2;
+  private static final Duration GAP = Duration.ofMillis(400);
+
+  /** What was true at one moment. */
+  private static final class Memory {
+    final Token token;
+    final Address coordinator;
+    @Nullable Received received;
+    @Nullable Segment segment;
+
+    Memory(Token token, Address coordinator) {
+      this.token = token;
+      this.coordinator = coordinator;
+    }
+  }
+
+  private final Stage stage;
+  private final Station station;
+  private final Lines lines;
+  private final Seat seat;
+  private final String group;
+  private final String name;
+  private final Deque<Memory> memories = new ArrayDeque<>();
+  private boolean retired;
+
+  Trespasser(Stage stage, Station station, Lines lines, Seat seat) {
+    this.stage = stage;
+    this.station = station;
+    this.lines = lines;
+    this.seat = seat;
+    this.group = seat.group().value();
+    this.name = "trespasser-" + station.recorder.now();
+  }
+
+  Lines lines() {
+    return lines;
+  }
+
+  void retire() {
+    retired = true;
+  }
+
+  void prowl() {
+    if (!retired && !stage.calm) {
+      tryAll();
+      station.loop.schedule(station.dice.gap(GAP), this::prowl);
+    }
+  }
+
+  /** Learns the present token and coordinator. */
+  void lookAround() {
+    station.look(
+        station.keel.admin().describeGroup(group),
+        status ->
+            lines.find(
+                status.description().coordinator(), at -> remember(status.description(), at)));
+  }
+
+  /** A cursor is fit for the tokens of its own generation and later ones. */
+  void note(Received received) {
+    Generation issued = requireNonNull(received.cursor().issuer()).generation();
+    memories.stream()
+        .filter(memory -> !issued.isAfter(memory.token.generation()))
+        .forEach(memory -> memory.received = received);
+    if (station.dice.oneIn(10)) {
+      lookAround();
+    }
+  }
+
+  void tryAll() {
+    if (stage.calm) {
+      return;
+    }
+    for (Memory memory : memories) {
+      switch (station.dice.from(1, 3)) {
+        case 1 -> describe(memory);
+        case 2 -> commit(memory);
+        default -> fetch(memory);
+      }
+    }
+  }
+
+  private void remember(GroupDescription description, Address coordinator) {
+    if (memories.isEmpty() || description.token().isAfter(memories.getLast().token)) {
+      if (memories.size() == MEMORIES) {
+        memories.removeFirst();
+      }
+      memories.add(new Memory(description.token(), coordinator));
+    }
+    Memory memory = memories.getLast();
+    description.members().stream()
+        .filter(member -> member.id().equals(seat.member()))
+        .forEach(member -> findSegment(memory, station.dice.any(member.holdings())));
+  }
+
+  private void findSegment(Memory memory, Holding holding) {
+    station.look(
+        station.keel.admin().describeTopic(holding.topic().value()),
+        topic ->
+            topic.ranges().stream()
+                .filter(segment -> holding.holdsAll(KeySet.of(segment.keys())))
+                .findFirst()
+                .ifPresent(segment -> memory.segment = segment));
+  }
+
+  private void describe(Memory memory) {
+    station.abandon(
+        station.probes.record(
+            name,
+            () -> lines.to(memory.coordinator).call(new GroupRequest.DescribeGroup(seat.group())),
+            (call, answer) ->
+                new Operation.Ask(
+                    call,
+                    group,
+                    answer
+                        .map(said -> new Operation.Standing(said.token(), null, said.members()))
+                        .orElse(null))));
+  }
+
+  /** The same cursor may be sent many times, and long after later ones. */
+  private void commit(Memory memory) {
+    Received received = memory.received;
+    if (received != null) {
+      var commit =
+          new GroupRequest.Commit(
+              seat.group(), seat.member(), memory.token, received.cursor(), false);
+      station.abandon(
+          station.probes.record(
+              received.mark().client(),
+              () -> lines.to(memory.coordinator).call(commit),
+              (call, done) -> new Operation.Commit(call, group, memory.token, received.mark())));
+    }
+  }
+
+  private void fetch(Memory memory) {
+    Segment segment = memory.segment;
+    if (segment != null) {
+      lines.find(segment.placement().writer(), writer -> fetch(memory.token, segment, writer));
+    }
+  }
+
+  /** What it is given is dropped: only whether it was served counts. */
+  private void fetch(Token token, Segment segment, Address writer) {
+    station.abandon(
+        station.probes.record(
+            name,
+            () -> lines.to(writer).peek(segment, new Notice.Subscribe.Pass(seat, token)),
+            (call, done) ->
+                new Operation.Fetch(call, group, token, token.generation(), List.of())));
+  }
+}
