@@ -2,7 +2,10 @@ package dev.keel.broker;
 
 import dev.keel.broker.cluster.Identity;
 import dev.keel.broker.cluster.Membership;
+import dev.keel.broker.health.DataReport;
+import dev.keel.broker.health.Vitals;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -41,13 +44,16 @@ public final class BrokerNode {
   private final Loop dataLoop;
   private final OnLoop<ControlPlane> control;
   private final OnLoop<DataPlane> data;
+  private final Vitals vitals;
 
   private BrokerNode(Host host, Disk disk, BrokerSettings settings, Consumer<String> mustStop) {
     controlLoop = host.newLoop("control");
     dataLoop = host.newLoop("data");
     Loop diskLoop = host.newLoop("identity");
     Identity identity = Identity.start(disk, settings.id(), controlLoop.random());
-    Storage storage = Storage.open(host, disk, controlLoop, dataLoop, settings.storage(), units -> {});
+    Storage storage =
+        Storage.open(host, disk, controlLoop, dataLoop, settings.storage(), units -> {});
+    vitals = new Vitals(host.newLoop("vitals"), identity.disk(), this::declare);
     var addresses =
         new Membership.Addresses(settings.advertised(), settings.http(), settings.seeds());
     control =
@@ -63,6 +69,7 @@ public final class BrokerNode {
                       addresses,
                       wrong -> mustStop.accept(wrong.message()));
               membership.onChange(this::showDataPlane);
+              membership.onChange(vitals::note);
               return new ControlPlane(
                   controlLoop, host.network(), identity.disk(), membership, storage.ledgers());
             });
@@ -82,7 +89,7 @@ public final class BrokerNode {
    *
    * @param mustStop hears a plain sentence, should the broker find that it cannot go on
    */
-  public static void start(
+  public static BrokerNode start(
       Host host, Disk disk, BrokerSettings settings, Consumer<String> mustStop) {
     BrokerNode node = new BrokerNode(host, disk, settings, mustStop);
     host.network()
@@ -96,6 +103,26 @@ public final class BrokerNode {
                     new Network.Acceptor(
                         node.dataLoop, connection -> node.data.get().accept(connection))));
     node.controlLoop.execute(node.control::get);
+    node.dataLoop.execute(() -> node.dataLoop.every(DataReport.PERIOD, node::reportOnData));
+    return node;
+  }
+
+  /**
+   * Has other brokers take over this one's segments and vnodes, while it goes on serving. Any
+   * thread may call this.
+   *
+   * @param mayStop hears when ending the process would stall nobody, or when waiting is no use
+   */
+  public void handOver(Runnable mayStop) {
+    vitals.handOver(mayStop);
+  }
+
+  private void declare(Condition condition) {
+    controlLoop.execute(() -> control.get().declare(condition));
+  }
+
+  private void reportOnData() {
+    vitals.note(data.get().report());
   }
 
   private void showDataPlane(ClusterView view) {

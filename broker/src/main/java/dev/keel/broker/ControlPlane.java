@@ -7,6 +7,7 @@ import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.vnode.ControlContext;
 import dev.keel.broker.vnode.Vnodes;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
@@ -73,6 +74,10 @@ final class ControlPlane implements Service {
             raft.suspect(peer);
           }
         });
+  }
+
+  void declare(Condition condition) {
+    membership.declare(condition);
   }
 
   Connection.Handler accept(Connection connection) {

@@ -2,6 +2,7 @@ package dev.keel.broker;
 
 import dev.keel.broker.cluster.Identity;
 import dev.keel.broker.delivery.Subscriptions;
+import dev.keel.broker.health.DataReport;
 import dev.keel.broker.segment.Copies;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.Writers;
@@ -45,6 +46,7 @@ final class DataPlane implements Service {
       Failure.refused(ErrorCode.UNAVAILABLE, "The broker has not found its cluster yet.");
 
   private final Service control;
+  private final SegmentStore store;
   private final Router router;
   private final Writers writers;
   private final Copies copies;
@@ -57,6 +59,7 @@ final class DataPlane implements Service {
     Links peers = new Links(loop, network, Plane.DATA, identity.disk(), this::addressOf);
     Links leaders = new Links(loop, network, Plane.CONTROL, identity.disk(), this::addressOf);
     this.control = control;
+    this.store = store;
     this.router = new Router(loop, leaders, new Retries(loop));
     DataContext context =
         new DataContext(loop, identity.disk(), identity.boot(), store, peers, router);
@@ -68,6 +71,10 @@ final class DataPlane implements Service {
 
   Connection.Handler accept(Connection connection) {
     return server.accept(connection);
+  }
+
+  DataReport report() {
+    return new DataReport(!writers.isEmpty(), store.isFull(), store.flushDelay());
   }
 
   void update(ClusterView next) {

@@ -43,6 +43,7 @@ final class Views {
       Map<DiskId, Presence> presence = new LinkedHashMap<>();
       beliefs.all().forEach(rumor -> presence.put(rumor.disk(), rumor.presence()));
 
+      excuseIfManyAreSlow(presence);
       cached =
           new ClusterView(
               map,
@@ -56,6 +57,21 @@ final class Views {
   void onChange(Consumer<ClusterView> listener) {
     check(announced == null, "listeners are added in the turn that starts the broker");
     listeners.add(listener);
+  }
+
+  /**
+   * When over a third are slow, the cause is the load, and moving work about would only add to it.
+   */
+  private static void excuseIfManyAreSlow(Map<DiskId, Presence> presence) {
+    List<Presence> up = presence.values().stream().filter(Presence::up).toList();
+    if (3
+            * up.stream()
+                .map(Presence::condition)
+                .filter(each -> each.strained() || each.limping())
+                .count()
+        > up.size()) {
+      presence.replaceAll((disk, seen) -> seen.excused());
+    }
   }
 
   private void invalidate() {

@@ -90,6 +90,10 @@ public final class Writers implements Links.Listener {
                 && segment.id().number() < lowestKept.number());
   }
 
+  public boolean isEmpty() {
+    return writing.isEmpty();
+  }
+
   public @Nullable Tail tail(SegmentId segment) {
     return writing.get(segment);
   }

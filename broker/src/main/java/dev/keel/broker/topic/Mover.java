@@ -55,6 +55,7 @@ final class Mover {
   void runRound(Standings standings) {
     Standing bestWriter = standings.atRank(0);
     Standing bestLastCopy = standings.atRank(Placer.COPIES - 1);
+
     List<Move> leisurely = new ArrayList<>();
     hasty.clear();
     for (Move move : unsealing().toList()) {
@@ -70,6 +71,7 @@ final class Mover {
     boolean quiet = hasty.isEmpty() && leisurely.isEmpty() && best.equals(lastBest);
     quietRounds = quiet ? quietRounds + 1 : 0;
     lastBest = best;
+
     placer.recount();
 
     hurry();

@@ -37,7 +37,8 @@ final class Site {
   void boot() {
     Host host = machine.start();
     Loop loop = host.newLoop("control");
-    Storage storage = Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, units -> {});
+    Storage storage =
+        Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, units -> {});
     var ledgers = new StallingLedgers(storage.ledgers(), loop);
     var raft =
         new RaftHost(loop, disk, ledgers, (to, group, bytes) -> wires.send(disk, to, group, bytes));

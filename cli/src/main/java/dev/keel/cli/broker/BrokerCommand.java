@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "broker",
     description = {
-      "Run one broker, until interrupted.",
+      "Run one broker, until interrupted. It then hands its work to the others, and exits.",
       "A flag that is left out comes from the environment, as in KEEL_DATA, or else from the --config file."
     },
     footer = "  keel broker --data /var/lib/keel --listen alpha:7400 --seeds alpha:7400,beta:7400",
@@ -96,23 +96,28 @@ public final class BrokerCommand implements Runnable {
     Ports.requireFree(at.http(), "choose another with --http");
 
     CompletableFuture<Done> stop = Interrupt.watch();
-    BrokerNode.start(
-        new RealHost("keel", BrokerCommand::halt),
-        RealDisk.open(data),
-        new BrokerSettings(
-            name,
-            at.listen(),
-            at.advertised(),
-            at.advertisedHttp(),
-            seeds,
-            StorageSettings.DEFAULT),
-        sentence -> stop.completeExceptionally(new Problem(sentence)));
+    BrokerNode node =
+        BrokerNode.start(
+            new RealHost("keel", BrokerCommand::halt),
+            RealDisk.open(data),
+            new BrokerSettings(
+                name,
+                at.listen(),
+                at.advertised(),
+                at.advertisedHttp(),
+                seeds,
+                StorageSettings.DEFAULT),
+            sentence -> stop.completeExceptionally(new Problem(sentence)));
     Gateway.start(at.http(), KeelClient.connect(at.local().toString()));
     LOG.info(
         "Broker {} {} {}, with HTTP at {}.", name, LISTENING, at.advertised(), at.advertisedHttp());
 
-    // Nothing is closed. All that was acknowledged is flushed, so every start is a recovery.
     stop.join();
+
+    CompletableFuture<Done> handedOver = new CompletableFuture<>();
+    node.handOver(() -> handedOver.complete(Done.DONE));
+    // Nothing is closed. All that was acknowledged is flushed, so every start is a recovery.
+    handedOver.join();
   }
 
   /** After a failed flush or a broken invariant, nothing in memory can be trusted. */

@@ -1,5 +1,7 @@
 package dev.keel.lab.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
 import dev.keel.protocol.cluster.Address;
@@ -7,11 +9,13 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One broker of a {@link SimCluster}, and the machine that it runs on. */
 public final class SimBroker {
   private final Machine machine;
   private final BrokerSettings settings;
+  private @Nullable BrokerNode node;
 
   SimBroker(Machine machine, List<Address> seeds, StorageSettings storage) {
     Address address = addressOf(machine.name());
@@ -45,13 +49,19 @@ public final class SimBroker {
 
   /** Starts a process on whatever the disk holds. */
   public void start() {
-    BrokerNode.start(
-        machine.start(),
-        machine.disk(),
-        settings,
-        reason -> {
-          throw new AssertionError(id() + " had to stop: " + reason);
-        });
+    node =
+        BrokerNode.start(
+            machine.start(),
+            machine.disk(),
+            settings,
+            reason -> {
+              throw new AssertionError(id() + " had to stop: " + reason);
+            });
+  }
+
+  /** Does as SIGTERM does: the process ends by itself, once it has handed its work over. */
+  public void stop() {
+    requireNonNull(node).handOver(machine::kill);
   }
 
   public void restart() {

@@ -5,13 +5,14 @@ package dev.keel.protocol.cluster;
  * and no answer's rightness rests on it.
  *
  * @param stopping it has been asked to stop, and waits for its work to be taken over
+ * @param strained it is somewhat slow, as every broker is when the whole cluster is overloaded
  * @param limping its process keeps stalling, its disk is slow, or it is in a minority
  * @param full its disk has no room for more records
  */
-public record Condition(boolean stopping, boolean limping, boolean full) {
-  public static final Condition FINE = new Condition(false, false, false);
+public record Condition(boolean stopping, boolean strained, boolean limping, boolean full) {
+  public static final Condition FINE = new Condition(false, false, false, false);
 
   public Condition withLimping(boolean limps) {
-    return new Condition(stopping, limps, full);
+    return new Condition(stopping, strained, limps, full);
   }
 }

@@ -13,4 +13,9 @@ public record Presence(
     Address address,
     boolean up,
     @Nullable Address http,
-    Condition condition) {}
+    Condition condition) {
+  /** The same, but not taken to be limping. */
+  public Presence excused() {
+    return new Presence(disk, boot, address, up, http, condition.withLimping(false));
+  }
+}

@@ -1,0 +1,36 @@
+package dev.keel.broker.health;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A stopping broker's wait for its segments and its vnodes to pass to others. */
+final class Farewell {
+  private static final Logger LOG = LoggerFactory.getLogger(Farewell.class);
+
+  /** What is left after this fails over, as after a crash. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final Runnable mayStop;
+  private long ticksLeft;
+
+  Farewell(Duration tick, Runnable mayStop) {
+    this.mayStop = mayStop;
+    this.ticksLeft = PATIENCE.dividedBy(tick);
+  }
+
+  void tick(@Nullable Duties duties, DataReport data) {
+    if (ticksLeft == 0) {
+      return;
+    }
+    if (duties == null || !duties.canBeTakenOver() || !(duties.leadsAnything() || data.writing())) {
+      ticksLeft = 0;
+      mayStop.run();
+    } else if (--ticksLeft == 0) {
+      LOG.warn(
+          "Some of this broker's work was not taken over in time, and will fail over instead.");
+      mayStop.run();
+    }
+  }
+}
