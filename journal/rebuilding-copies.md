@@ -1,0 +1,31 @@
+# Rebuilding the copies of a lost disk
+
+## The problem
+
+A sealed segment named its three disks for life. So a cluster survived one lost disk, and a second could take records with it.
+
+## What was built
+
+A sealed segment has a list of replicas, and **the list only grows**. When fewer than three of them have a whole copy or a prospect of one,
+`Rebuilder` adds a disk, which puts on record the same `Settle` chore that fills in any lagging copy. Nothing else is new: the
+`Housekeeper` already saw chores done across changes of leader. An active segment is not rebuilt. It is rolled, and is then a sealed one.
+
+The lost disk stays on the list. If it comes back, the segment has four copies until it is deleted.
+
+## Set aside, unbuilt
+
+*Swap the lost disk for the new one.* It is the obvious design. But a segment may be whole on only two disks when one is declared lost. If the
+other then dies and the first comes back, the only copy is on a disk that the vnode has forgotten.
+
+*Add first, and drop the surplus copy afterwards.* This was the plan until the order of messages was looked at. A disk can be dropped from a
+segment and later chosen for it again. A leader that was paused between deciding on the drop and sending it would then delete a copy that the
+vnode counts as whole. Making that safe needs a durable serial number on every copy. Keeping the copy costs space instead: with one broker away
+at a time a segment never has more than four, since one with four needs no rebuilding.
+
+*Choose the new disk among the survivors' usual partners.* That keeps copysets few, but gives all of a lost broker's data to two or three
+others. A sealed segment is no longer replicated in batches, so any disk will do, and the one with the shortest backlog is taken.
+
+## What it costs
+
+A vnode keeps the chores of a disk that has left the roster for one to two days, so that a broker which returns deletes what expired meanwhile.
+After that it forgets the disk. One that returns later still is right in all that it says, but keeps files that nothing names; start it empty.
