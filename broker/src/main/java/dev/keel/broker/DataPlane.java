@@ -4,6 +4,7 @@ import dev.keel.broker.cluster.Identity;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.health.DataReport;
 import dev.keel.broker.segment.Copies;
+import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.Writers;
 import dev.keel.protocol.cluster.Address;
@@ -50,6 +51,7 @@ final class DataPlane implements Service {
   private final Router router;
   private final Writers writers;
   private final Copies copies;
+  private final DamageReporter damage;
   private final Subscriptions subscriptions;
   private final Server server;
   private @Nullable ClusterView view;
@@ -65,6 +67,7 @@ final class DataPlane implements Service {
         new DataContext(loop, identity.disk(), identity.boot(), store, peers, router);
     this.writers = new Writers(context);
     this.copies = new Copies(context, writers);
+    this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
     this.server = new Server(loop, identity.disk(), this);
   }
@@ -80,6 +83,7 @@ final class DataPlane implements Service {
   void update(ClusterView next) {
     view = next;
     router.update(next);
+    damage.ringIsKnown();
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.Entry;
 import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.journal.Journal;
+import dev.keel.storage.journal.JournalScrub;
 import dev.keel.storage.journal.LedgerWrite;
 import dev.keel.storage.journal.Stage;
 import dev.keel.storage.journal.Unit;
@@ -31,6 +32,9 @@ final class Backlog {
   /** The file in which each ledger's oldest live record is. */
   private final Map<VnodeId, FileStart> ledgerStarts = new LinkedHashMap<>();
 
+  /** Each file that is still needed, and the number after that of its last unit. */
+  private final Map<FileStart, Long> endUnits = new LinkedHashMap<>();
+
   private List<Change> unsorted = new ArrayList<>();
   private long unsortedBytes;
   private long units;
@@ -41,6 +45,7 @@ final class Backlog {
   private long appendedBytesSinceEmptied;
   private boolean deletedSinceEmptied;
   private boolean appendedSinceTick;
+  private boolean wasBusy;
 
   Backlog(
       StorageSettings settings, FileStart keptFrom, Sorter sorter, Consumer<VnodeId> askToReplace) {
@@ -55,6 +60,7 @@ final class Backlog {
   void note(Unit unit, boolean isSorted) {
     newest = unit.file();
     units = unit.number() + 1;
+    endUnits.put(newest, units);
     for (Entry entry : unit.entries()) {
       switch (entry) {
         case LedgerWrite write -> noteLedger(write);
@@ -68,25 +74,41 @@ final class Backlog {
     if (unit.number() == unit.file().unit()) {
       askForOldLedgers();
     }
-    if (unsortedBytes >= settings.sortBytes()) {
+    boolean justEmptied = keptFrom.number() < emptiedBelow && keepFrom().number() >= emptiedBelow;
+    if (unsortedBytes >= settings.sortBytes() || justEmptied) {
       handOver();
+    }
+  }
+
+  /** Memory has all that the file held, so it is made needless before a recovery can meet it. */
+  void onDamaged(long file, Journal journal) {
+    if (file >= emptiedBelow) {
+      empty(journal);
     }
   }
 
   /** Does for a quiet broker what traffic does for a busy one. */
   void tick(Journal journal) {
-    if (!unsorted.isEmpty() || !keepFrom().equals(keptFrom)) {
+    // One more after the last records lets the sorter see that it is idle, and free its spares.
+    if ((wasBusy && !appendedSinceTick) || !unsorted.isEmpty() || !keepFrom().equals(keptFrom)) {
       handOver();
     }
     long worthBytes = settings.journal().fileBytes() / WORTH_EMPTYING_DIVISOR;
     if (!appendedSinceTick && deletedSinceEmptied && appendedBytesSinceEmptied >= worthBytes) {
-      emptiedBelow = journal.startAfresh();
-      appendedBytesSinceEmptied = 0;
-      deletedSinceEmptied = false;
+      empty(journal);
     } else {
       askForOldLedgers();
     }
     appendedSinceTick = false;
+    List<JournalScrub.Filled> filled = new ArrayList<>();
+    endUnits.forEach((file, endUnit) -> filled.add(new JournalScrub.Filled(file, endUnit)));
+    sorter.expectInJournal(filled);
+  }
+
+  private void empty(Journal journal) {
+    emptiedBelow = journal.startAfresh();
+    appendedBytesSinceEmptied = 0;
+    deletedSinceEmptied = false;
   }
 
   private void noteLedger(LedgerWrite write) {
@@ -105,6 +127,7 @@ final class Backlog {
         appendedSinceTick = true;
       }
       case Change.Advance advance -> deletedSinceEmptied |= advance.stage() == Stage.DELETED;
+      case Change.Damaged damaged -> {}
       case Change.DeleteBelow below -> deletedSinceEmptied = true;
     }
     if (!isSorted) {
@@ -125,6 +148,8 @@ final class Backlog {
 
   private void handOver() {
     keptFrom = keepFrom();
+    endUnits.keySet().removeIf(file -> file.number() < keptFrom.number());
+    wasBusy = !unsorted.isEmpty();
     sorter.submit(unsorted, units, keptFrom);
     unsorted = new ArrayList<>();
     unsortedBytes = 0;

@@ -30,17 +30,30 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
     }
     try (DiskFile file = disk.open(NAME)) {
       long sortedUnits = FileKind.CHECKPOINT.readHeader(file, NAME);
-      int length = Math.toIntExact(file.size() - FileKind.HEADER_BYTES);
-      ByteBuffer in = Chunks.read(file, NAME, FileKind.HEADER_BYTES, length);
+      ByteBuffer in = readBody(file);
       FileStart keepFrom = new FileStart(in.getLong(), in.getLong());
       return new Checkpoint(keepFrom, sortedUnits, Shelf.get(in), Catalog.get(in));
     }
+  }
+
+  /** Checks that the checkpoint which was last written is still there, and whole. */
+  static void verify(Disk disk) {
+    try (DiskFile file = disk.open(NAME)) {
+      var unused = FileKind.CHECKPOINT.readHeader(file, NAME);
+      var unusedBody = readBody(file);
+    }
+  }
+
+  private static ByteBuffer readBody(DiskFile file) {
+    int length = Math.toIntExact(file.size() - FileKind.HEADER_BYTES);
+    return Chunks.read(file, NAME, FileKind.HEADER_BYTES, length);
   }
 
   /** Takes the place of the last checkpoint, durably and in one step. */
   void write(Disk disk, int bufferBytes) {
     String draft = FileKind.CHECKPOINT.draftName(0);
     try (DiskFile file = disk.open(draft)) {
+      file.truncate(0);
       ChunkWriter out = new ChunkWriter(file, 0, bufferBytes);
       FileKind.CHECKPOINT.writeHeader(out, sortedUnits);
       out.putLong(keepFrom.number());

@@ -2,12 +2,16 @@ package dev.keel.storage;
 
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.catalog.Copy;
+import dev.keel.storage.catalog.Edition;
+import dev.keel.storage.catalog.Hole;
 import dev.keel.storage.format.Bisection;
+import dev.keel.storage.format.EditionId;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.sorted.Reading;
 import dev.keel.storage.sorted.Shelf;
@@ -39,6 +43,18 @@ final class Holdings {
     return catalog.copy(segment);
   }
 
+  List<SegmentId> damaged() {
+    return catalog.damaged();
+  }
+
+  /** The segments whose current editions may have records in a hole. */
+  List<SegmentId> spoiledBy(Hole hole) {
+    return catalog.editionsTouchedBy(hole).stream()
+        .filter(this::isCurrent)
+        .map(EditionId::segment)
+        .toList();
+  }
+
   boolean isOverloaded() {
     return tails.weightBytes() > overloadBytes;
   }
@@ -54,9 +70,9 @@ final class Holdings {
 
   /** Says whether the change made any difference. */
   boolean apply(Change change) {
-    boolean changed = catalog.apply(change, deleted -> {});
+    boolean changed = catalog.apply(change, dead -> {});
     if (changed && change instanceof Change.Append append) {
-      tails.add(append);
+      tails.add(currentEdition(append.segment()), append);
       room.onAppended(append.weightBytes());
     }
     return changed;
@@ -79,38 +95,50 @@ final class Holdings {
   }
 
   void read(SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done) {
-    Copy copy = copy(segment);
-    if (from < copy.start() || from >= copy.end()) {
+    Edition edition = copy(segment).editionHolding(from).orElse(null);
+    if (edition == null) {
       done.refuse(ErrorCode.MOVED, "This broker does not hold that part of the segment.");
       return;
     }
+    EditionId id = edition.idIn(segment);
     Reading reading = new Reading(from, until, maxBytes);
-    List<Batch> tail = tails.of(segment);
+    List<Batch> tail = tails.of(id);
     if (!tail.isEmpty() && tail.getFirst().position() <= from) {
       reading.offer(tail);
       done.ok(reading.batches());
     } else {
-      List<SortedFile> files = shelf.during(copy.span());
-      readers.search(reader -> reader.read(files, segment, reading), done);
+      List<SortedFile> files = shelf.during(edition.span());
+      readers.search(reader -> reader.read(files, id, reading), done);
     }
   }
 
   void seek(SegmentId segment, long timestampMillis, Callback<Long> done) {
-    Copy copy = copy(segment);
-    if (copy.isEmpty() || copy.lastTimestampMillis() < timestampMillis) {
-      done.ok(copy.end());
+    Edition edition = copy(segment).current();
+    if (edition.isEmpty() || edition.lastTimestampMillis() < timestampMillis) {
+      done.ok(edition.end());
       return;
     }
-    List<Batch> tail = tails.of(segment);
+    EditionId id = edition.idIn(segment);
+    List<Batch> tail = tails.of(id);
     int index = Bisection.first(tail, batch -> batch.timestampMillis() >= timestampMillis);
     Optional<Long> inMemory =
         tail.isEmpty() ? Optional.empty() : Optional.of(tail.get(index).position());
-    if (inMemory.isPresent() && (index > 0 || inMemory.get() == copy.start())) {
+    if (inMemory.isPresent() && (index > 0 || inMemory.get() == edition.start())) {
       done.ok(inMemory.get());
     } else {
-      List<SortedFile> files = shelf.during(copy.span());
+      List<SortedFile> files = shelf.during(edition.span());
       readers.search(
-          reader -> reader.seek(files, segment, timestampMillis).or(() -> inMemory), done);
+          reader -> reader.seek(files, id, timestampMillis).or(() -> inMemory),
+          // A search steps over damage, which may have hidden an earlier record than it found.
+          found -> done.complete(isCurrent(id) ? found : Result.failed(Readers.DAMAGED)));
     }
+  }
+
+  private boolean isCurrent(EditionId edition) {
+    return currentEdition(edition.segment()).equals(edition);
+  }
+
+  private EditionId currentEdition(SegmentId segment) {
+    return copy(segment).current().idIn(segment);
   }
 }

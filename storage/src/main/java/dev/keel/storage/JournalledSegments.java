@@ -4,16 +4,21 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
+import dev.keel.storage.catalog.Edition;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.Stage;
 import dev.keel.storage.journal.Turns;
+import dev.keel.storage.sorted.Damage;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** Makes each change in memory, and writes it to the journal unless it changed nothing. */
 final class JournalledSegments implements SegmentStore {
   private final Holdings holdings;
   private final Turns turns;
+  private Consumer<SegmentId> damageListener = segment -> {};
 
   JournalledSegments(Holdings holdings, Turns turns) {
     this.holdings = holdings;
@@ -42,7 +47,7 @@ final class JournalledSegments implements SegmentStore {
 
   @Override
   public long end(SegmentId segment) {
-    return holdings.copy(segment).end();
+    return holdings.copy(segment).current().end();
   }
 
   @Override
@@ -94,6 +99,25 @@ final class JournalledSegments implements SegmentStore {
   @Override
   public void seek(SegmentId segment, long timestampMillis, Callback<Long> done) {
     holdings.seek(segment, timestampMillis, done);
+  }
+
+  @Override
+  public OptionalLong damagedEnd(SegmentId segment) {
+    return holdings.copy(segment).remains().stream().mapToLong(Edition::end).findAny();
+  }
+
+  @Override
+  public void onDamage(Consumer<SegmentId> listener) {
+    damageListener = listener;
+    holdings.damaged().forEach(listener);
+  }
+
+  /** Has every copy that may have had records there begin again. */
+  void setAside(Damage damage) {
+    for (SegmentId segment : holdings.spoiledBy(damage.hole())) {
+      make(new Change.Damaged(segment));
+      damageListener.accept(segment);
+    }
   }
 
   private void make(Change change) {

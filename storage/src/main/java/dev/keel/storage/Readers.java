@@ -2,6 +2,7 @@ package dev.keel.storage;
 
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Host;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /** The loops that read sorted files for the data loop. Each request goes to the least busy. */
 final class Readers {
+  static final Failure DAMAGED =
+      Failure.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged.");
+
   private static final Logger LOG = LoggerFactory.getLogger(Readers.class);
 
   private static final class Lane {
@@ -36,14 +40,20 @@ final class Readers {
   private final Loop data;
   private final List<Lane> lanes = new ArrayList<>();
 
-  Readers(Host host, Disk disk, Loop data, StorageSettings settings) {
+  Readers(Host host, Disk disk, Loop data, StorageSettings settings, Alarms alarms) {
     this.data = data;
     for (int i = 0; i < settings.readers(); i++) {
-      lanes.add(new Lane(host.newLoop("reader-" + i), new Reader(disk, settings.sorted())));
+      lanes.add(
+          new Lane(
+              host.newLoop("reader-" + i),
+              new Reader(disk, settings.sorted(), alarms::sortedFile)));
     }
   }
 
-  /** Fails with {@code MOVED} if the search finds nothing, or meets damage. */
+  /**
+   * Fails with {@code MOVED} if the search finds nothing. The data loop hears first of any damage
+   * that it met.
+   */
   <T> void search(Function<Reader, Optional<T>> search, Callback<T> done) {
     Lane lane = Collections.min(lanes, Comparator.comparingInt(each -> each.pending));
     lane.pending++;
@@ -78,14 +88,10 @@ final class Readers {
 
   private static <T> Result<T> attempt(Function<Reader, Optional<T>> search, Reader reader) {
     try {
-      Optional<T> found = search.apply(reader);
-      if (found.isPresent()) {
-        return Result.ok(found.get());
-      }
-      LOG.error("The sorted files lack records that they should hold.");
+      return search.apply(reader).map(Result::ok).orElse(Result.failed(DAMAGED));
     } catch (UncheckedIOException e) {
       LOG.error("{}", e.getMessage());
+      return Result.refused(ErrorCode.MOVED, "This broker cannot open its files just now.");
     }
-    return Result.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged.");
   }
 }

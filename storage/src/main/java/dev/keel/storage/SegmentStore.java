@@ -6,6 +6,8 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * The data plane's side of the disk: this broker's copies of segments, and their fences. It is used
@@ -52,7 +54,8 @@ public interface SegmentStore {
   boolean isFenced(SegmentId segment);
 
   /**
-   * Fences a segment whose end is agreed, and drops the producers from its tally to save memory.
+   * Fences a segment whose end is agreed, and of which the copy holds all that is wanted. It drops
+   * the producers from its tally to save memory, and the remains of a damaged copy.
    */
   void settle(SegmentId segment);
 
@@ -61,6 +64,18 @@ public interface SegmentStore {
 
   /** Does as {@link #delete} to every segment of a topic with a lower number, at a fixed cost. */
   void deleteBelow(SegmentId lowestKept);
+
+  /**
+   * Where a copy ended when it was found damaged, if it has not been mended since.
+   *
+   * <p>Such a copy is fenced and begins again, so its {@link #end} and {@link #tally} say less than
+   * it once promised. Its remains can still be {@link #read} where they are sound. It is mended
+   * when it has been appended to up to this end again, or is settled or deleted.
+   */
+  OptionalLong damagedEnd(SegmentId segment);
+
+  /** Names who hears of each damaged copy: those known already, and others as they are found. */
+  void onDamage(Consumer<SegmentId> listener);
 
   /** Runs {@code task} once all changes made so far are flushed. Tasks keep their order. */
   void afterFlush(Runnable task);

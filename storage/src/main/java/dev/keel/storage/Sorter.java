@@ -1,27 +1,35 @@
 package dev.keel.storage;
 
 import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.catalog.Span;
+import dev.keel.storage.format.DamageException;
+import dev.keel.storage.format.EditionId;
+import dev.keel.storage.format.Pass;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.FileStart;
+import dev.keel.storage.journal.JournalScrub;
 import dev.keel.storage.journal.Spares;
 import dev.keel.storage.sorted.Archive;
+import dev.keel.storage.sorted.ShelfScrub;
 import dev.keel.storage.sorted.SortedFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The background work, on a loop of its own. Flushed changes become a sorted file and a checkpoint,
  * which lets the journal's old files go. Between sorts, the archive is tidied in small steps.
  */
 final class Sorter {
+  private static final Logger LOG = LoggerFactory.getLogger(Sorter.class);
+
   /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
   private static final int TIDIED_BYTES_PER_SORTED_BYTE = 4;
 
@@ -34,6 +42,8 @@ final class Sorter {
   private final Holdings holdings;
   private final Catalog catalog;
   private final Archive archive;
+  private final Alarms alarms;
+  private List<JournalScrub.Filled> inJournal = List.of();
   private FileStart keepFrom;
   private long sortedUnits;
   private boolean tidying;
@@ -44,14 +54,24 @@ final class Sorter {
       StorageSettings settings,
       Checkpoint from,
       Spares spares,
-      Holdings holdings) {
+      Holdings holdings,
+      Alarms alarms) {
     this.disk = disk;
     this.loop = loop;
     this.settings = settings;
     this.spares = spares;
     this.holdings = holdings;
+    this.alarms = alarms;
     this.catalog = from.catalog();
-    this.archive = new Archive(disk, settings.sorted(), from.shelf(), catalog, this::checkpoint);
+    this.archive =
+        new Archive(
+            disk, settings.sorted(), from.shelf(), catalog, this::checkpoint, alarms::sortedFile);
+    alarms.onSortedFile(
+        loop,
+        damage -> {
+          archive.condemn(damage);
+          beginTidying();
+        });
     this.keepFrom = from.keepFrom();
     this.sortedUnits = from.sortedUnits();
   }
@@ -62,8 +82,15 @@ final class Sorter {
         () -> {
           measureRoom(0);
           loop.every(MEASURE_PERIOD, () -> measureRoom(0));
+          new Scrub(loop, settings, "the sorted files", this::scrubShelf).start();
+          new Scrub(loop, settings, "the checkpoint and the journal", this::scrubJournal).start();
           beginTidying();
         });
+  }
+
+  /** Says what the next scrub should find in the journal. Any loop may call this. */
+  void expectInJournal(List<JournalScrub.Filled> filled) {
+    loop.execute(() -> inJournal = filled);
   }
 
   /**
@@ -100,11 +127,12 @@ final class Sorter {
   /** Says whether there were any records. */
   private boolean sort(List<Change> changes) {
     long firstAppend = catalog.appends();
-    Map<SegmentId, List<Batch>> runs = new LinkedHashMap<>();
+    Map<EditionId, List<Batch>> runs = new LinkedHashMap<>();
     for (Change change : changes) {
-      catalog.apply(change, archive::onDeleted);
+      catalog.apply(change, archive::onDead);
       if (change instanceof Change.Append(var segment, var batch)) {
-        runs.computeIfAbsent(segment, absent -> new ArrayList<>()).add(batch);
+        EditionId edition = catalog.copy(segment).current().idIn(segment);
+        runs.computeIfAbsent(edition, absent -> new ArrayList<>()).add(batch);
       }
     }
     archive.add(new Span(firstAppend, catalog.appends()), runs);
@@ -132,6 +160,29 @@ final class Sorter {
         catalog.appends(),
         retired,
         () -> loop.execute(() -> retired.forEach(file -> disk.delete(file.name()))));
+  }
+
+  private Pass scrubShelf() {
+    return new ShelfScrub(disk, archive::shelf, loop.random(), alarms::sortedFile);
+  }
+
+  private Pass scrubJournal() {
+    try {
+      if (sortedUnits > 0) {
+        Checkpoint.verify(disk);
+      }
+    } catch (DamageException e) {
+      LOG.warn("{} It is being written again from memory.", e.getMessage());
+      checkpoint(List.of());
+    }
+    return new JournalScrub(
+        disk,
+        spares,
+        inJournal,
+        (number, e) -> {
+          LOG.warn("{} It is being written again from memory.", e.getMessage());
+          alarms.journalFile(number);
+        });
   }
 
   private void beginTidying() {

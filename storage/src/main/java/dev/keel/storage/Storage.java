@@ -35,11 +35,13 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
 
     Loop journalLoop = host.newLoop("journal");
     Loop sorterLoop = host.newLoop("sorter");
-    Readers readers = new Readers(host, disk, data, settings);
+    Alarms alarms = new Alarms();
+    Readers readers = new Readers(host, disk, data, settings, alarms);
     Holdings holdings = new Holdings(data, settings, checkpoint, readers);
     Spares spares = new Spares(disk, sorterLoop, settings.journal(), keepFrom.number());
     // A second reading gives the sorter a catalog of its own.
-    Sorter sorter = new Sorter(disk, sorterLoop, settings, Checkpoint.read(disk), spares, holdings);
+    Sorter sorter =
+        new Sorter(disk, sorterLoop, settings, Checkpoint.read(disk), spares, holdings, alarms);
     ReplaceRequests requests = new ReplaceRequests(control);
     Backlog backlog = new Backlog(settings, keepFrom, sorter, requests::ask);
 
@@ -50,6 +52,10 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
 
     Journal journal =
         new Journal(disk, journalLoop, settings.journal(), spares, next, backlog::onFlushed);
+    JournalledSegments segments =
+        new JournalledSegments(holdings, new Turns(data, journal, next.unit()));
+    alarms.onSortedFile(data, segments::setAside);
+    alarms.onJournalFile(journalLoop, file -> backlog.onDamaged(file, journal));
     journalLoop.execute(
         () -> {
           journal.startAfresh();
@@ -59,6 +65,6 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     return new Storage(
         new JournalledLedgers(
             new Turns(control, journal, next.unit()), requests, recovery.ledgers()),
-        new JournalledSegments(holdings, new Turns(data, journal, next.unit())));
+        segments);
   }
 }

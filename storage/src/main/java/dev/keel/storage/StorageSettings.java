@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param cacheBytes how much memory the newest batches keep once they are sorted
  * @param overloadBytes how much memory unsorted batches may take before storage is overloaded
  * @param headroomBytes how much of the disk is kept free of records
+ * @param scrubBytesPerSecond how fast files are read in search of damage
  * @param readers how many loops read sorted files
  */
 public record StorageSettings(
@@ -24,6 +25,7 @@ public record StorageSettings(
     long cacheBytes,
     long overloadBytes,
     long headroomBytes,
+    long scrubBytesPerSecond,
     int readers) {
   private static final int KIB = 1 << 10;
   private static final int MIB = 1 << 20;
@@ -37,6 +39,7 @@ public record StorageSettings(
           48 * MIB,
           128 * MIB,
           64 * MIB,
+          8 * MIB,
           2);
 
   /** For tests: a few hundred kB go through rolling, sorting, merging and eviction. */
@@ -49,11 +52,25 @@ public record StorageSettings(
           24 * KIB,
           256 * KIB,
           64 * KIB,
+          256 * KIB,
           2);
 
   public StorageSettings {
     check(
         Math.max(sortBytes, cacheBytes) < overloadBytes,
         "storage is overloaded only when there is something to sort and nothing to evict");
+  }
+
+  public StorageSettings withScrubBytesPerSecond(long pace) {
+    return new StorageSettings(
+        journal,
+        sorted,
+        sortBytes,
+        sortPeriod,
+        cacheBytes,
+        overloadBytes,
+        headroomBytes,
+        pace,
+        readers);
   }
 }

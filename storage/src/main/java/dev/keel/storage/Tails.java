@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.SegmentId;
+import dev.keel.storage.format.EditionId;
 import dev.keel.storage.journal.Change;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,17 +19,19 @@ import java.util.Map;
  * it is in a sorted file, so the journal is only ever read by a recovery.
  */
 final class Tails {
-  /** One segment's batches. The slots before {@code first} are empty, and are reclaimed in bulk. */
+  /** One edition's batches. The slots before {@code first} are empty, and are reclaimed in bulk. */
   private static final class Tail {
     final List<Batch> slots = new ArrayList<>(2);
     int first;
   }
 
+  private record Cached(EditionId edition, long weightBytes) {}
+
   private static final Batch GONE = new Batch(0, 0, 0, new ProducerId(0), 0, Bytes.EMPTY);
 
   private final long cacheBytes;
-  private final Map<SegmentId, Tail> tails = new HashMap<>();
-  private final Deque<Change.Append> byAge = new ArrayDeque<>();
+  private final Map<EditionId, Tail> tails = new HashMap<>();
+  private final Deque<Cached> byAge = new ArrayDeque<>();
   private long evictedAppends;
   private long sortedAppends;
   private long weightBytes;
@@ -44,15 +46,15 @@ final class Tails {
     return weightBytes;
   }
 
-  /** The segment's last batches, in order, valid until the next change. */
-  List<Batch> of(SegmentId segment) {
-    Tail tail = tails.get(segment);
+  /** The edition's last batches, in order, valid until the next change. */
+  List<Batch> of(EditionId edition) {
+    Tail tail = tails.get(edition);
     return tail == null ? List.of() : tail.slots.subList(tail.first, tail.slots.size());
   }
 
-  void add(Change.Append append) {
-    tails.computeIfAbsent(append.segment(), absent -> new Tail()).slots.add(append.batch());
-    byAge.add(append);
+  void add(EditionId edition, Change.Append append) {
+    tails.computeIfAbsent(edition, absent -> new Tail()).slots.add(append.batch());
+    byAge.add(new Cached(edition, append.weightBytes()));
     weightBytes += append.weightBytes();
     evict();
   }
@@ -64,12 +66,12 @@ final class Tails {
 
   private void evict() {
     for (; weightBytes > cacheBytes && evictedAppends < sortedAppends; evictedAppends++) {
-      Change.Append oldest = byAge.remove();
+      Cached oldest = byAge.remove();
       weightBytes -= oldest.weightBytes();
-      Tail tail = requireNonNull(tails.get(oldest.segment()));
+      Tail tail = requireNonNull(tails.get(oldest.edition()));
       tail.slots.set(tail.first++, GONE);
       if (tail.first == tail.slots.size()) {
-        tails.remove(oldest.segment());
+        tails.remove(oldest.edition());
       } else if (tail.first > tail.slots.size() / 2) {
         tail.slots.subList(0, tail.first).clear();
         tail.first = 0;

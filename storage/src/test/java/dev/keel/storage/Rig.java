@@ -8,13 +8,11 @@ import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.format.FileKind;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,13 +22,24 @@ import org.jspecify.annotations.Nullable;
 final class Rig {
   final World world;
   final Machine machine;
+  private final StorageSettings settings;
   private @Nullable Running running;
 
   private record Running(Storage storage, Loop control, Loop data) {}
 
   Rig(long seed) {
+    this(seed, StorageSettings.TINY);
+  }
+
+  Rig(long seed, StorageSettings settings) {
+    this.settings = settings;
     world = new World(seed);
     machine = world.addMachine("broker");
+  }
+
+  /** One whose scrub never comes, so that only reads and merges meet damage. */
+  static Rig unscrubbed(long seed) {
+    return new Rig(seed, StorageSettings.TINY.withScrubBytesPerSecond(1));
   }
 
   static SegmentId segment(long topic, long number) {
@@ -46,8 +55,7 @@ final class Rig {
     Loop data = host.newLoop("data");
     main.execute(
         () -> {
-          var storage =
-              Storage.open(host, machine.disk(), control, data, StorageSettings.TINY, units -> {});
+          var storage = Storage.open(host, machine.disk(), control, data, settings, units -> {});
           main.execute(() -> running = new Running(storage, control, data));
         });
   }
@@ -97,6 +105,18 @@ final class Rig {
       flush();
     }
     return first;
+  }
+
+  /** Does what a replica does about damage, with {@code batches} for the other replicas. */
+  void mend(SegmentId segment, List<Batch> batches) {
+    batches.stream()
+        .filter(batch -> batch.position() >= segments().end(segment))
+        .forEach(batch -> segments().append(segment, batch));
+    flush();
+  }
+
+  boolean isDamaged(SegmentId segment) {
+    return segments().damagedEnd(segment).isPresent();
   }
 
   /** A slice of a larger array, as bytes from the network are. */
@@ -161,11 +181,12 @@ final class Rig {
     throw new AssertionError("No file holds those bytes.");
   }
 
+  void lose(String name) {
+    machine.disk().delete(name);
+    machine.disk().flushDirectory();
+  }
+
   void flipBit(String name, int offset) {
-    byte flipped = (byte) (contents(name).buffer().get(offset) ^ 1);
-    try (DiskFile file = machine.disk().open(name)) {
-      file.write(offset, ByteBuffer.wrap(new byte[] {flipped}));
-      file.flush();
-    }
+    machine.drive().flipBit(name, offset);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
@@ -128,49 +127,5 @@ class SortingTest {
     rig.idle();
 
     assertThat(rig.diskBytes()).isLessThan(1_000);
-  }
-
-  @Test
-  void aFlippedBitFailsOnlyTheReadsThatNeedItsBlock() {
-    List<Batch> batches = rig.fill(List.of(FIRST), 100, 1_000);
-    rig.idle();
-    rig.flipBitOf(batches.get(5).records(), FileKind.SORTED);
-
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches.subList(0, 5));
-    assertThat(rig.read(FIRST, 5))
-        .isEqualTo(
-            Result.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged."));
-    assertThat(rig.readOn(FIRST, 6)).isEqualTo(batches.subList(6, 100));
-  }
-
-  @Test
-  void noFlippedBitInASortedFileIsEverServed() {
-    List<Batch> batches = rig.fill(List.of(FIRST), 12, 200);
-    rig.idle();
-    String file = rig.files(FileKind.SORTED).getFirst();
-
-    for (int offset = 0; offset < rig.contents(file).length(); offset += 7) {
-      rig.flipBit(file, offset);
-      rig.cutPowerAndRestart();
-      List<Batch> served = rig.readOn(FIRST, 0);
-      assertThat(served).hasSizeLessThan(12).isEqualTo(batches.subList(0, served.size()));
-      rig.flipBit(file, offset);
-    }
-  }
-
-  @Test
-  void aDamagedFileIsNotMergedAndGoesOnceAllOfItIsDead() {
-    Batch first = rig.fill(TEN, 1, 100).getFirst();
-    rig.idle();
-    String damaged = rig.flipBitOf(first.records(), FileKind.SORTED);
-
-    rig.fill(TEN, 100, 100);
-    rig.idle();
-    assertThat(rig.files(FileKind.SORTED)).contains(damaged).hasSizeLessThan(8);
-    assertThat(rig.readOn(TEN.getLast(), 0)).hasSize(101);
-
-    TEN.forEach(rig.segments()::delete);
-    rig.idle();
-    assertThat(rig.files(FileKind.SORTED)).isEmpty();
   }
 }

@@ -18,21 +18,25 @@ import dev.keel.storage.SegmentStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** This broker as a replica: it follows writers, and answers those who seal, fill and delete. */
 public final class Copies {
-  private static final int MAX_READ_BYTES = 1 << 20;
 
   private final DataContext context;
   private final SegmentStore store;
   private final Writers writers;
   private final Filler filler;
+  private final Backfill backfill;
+  private final Lender lender;
 
   public Copies(DataContext context, Writers writers) {
     this.context = context;
     this.store = context.store();
     this.writers = writers;
     this.filler = new Filler(context);
+    this.backfill = new Backfill(context.loop(), filler);
+    this.lender = new Lender(context);
   }
 
   public void replicate(Replicate request, Callback<Replicate.Shortfalls> done) {
@@ -56,6 +60,9 @@ public final class Copies {
   /**
    * The fence is flushed before the answer, or a restart could let the writer gain a majority
    * beyond the length that was reported. That flush also covers every record in the tally.
+   *
+   * <p>A damaged copy may have lost what it acknowledged, so it gives no length. The seal may not
+   * be able to do without it, so it is mended meanwhile, which needs no agreed end.
    */
   public void fence(Segment segment, Callback<Tally> done) {
     DiskId writer = segment.placement().writer();
@@ -64,24 +71,27 @@ public final class Copies {
       context.peers().tell(writer, new Notice.Fenced(segment.id()));
     }
     fence(segment.id());
-    Tally tally = store.tally(segment.id());
-    store.afterFlush(() -> done.ok(tally));
+    OptionalLong damagedEnd = store.damagedEnd(segment.id());
+    if (damagedEnd.isPresent()) {
+      backfill.hasten(want(segment, damagedEnd.getAsLong(), segment.placement().replicas()));
+      done.refuse(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
+    } else {
+      Tally tally = store.tally(segment.id());
+      store.afterFlush(() -> done.ok(tally));
+    }
   }
 
   public void fill(Fill request, Callback<Done> done) {
     fence(request.segment().id());
     filler.fillNow(
-        request.segment().id(),
-        request.segment().start(),
-        request.end(),
-        List.of(request.source()),
+        want(request.segment(), request.end(), List.of(request.source())),
         done.after(full -> flushThen(done)));
   }
 
   public void settle(Settle request, Callback<Done> done) {
     fence(request.id());
-    filler.fillAtLeisure(
-        request,
+    backfill.fill(
+        new Filler.Want(request.id(), request.start(), request.end(), request.replicas()),
         done.after(
             full -> {
               store.settle(request.id());
@@ -99,13 +109,7 @@ public final class Copies {
   }
 
   public void copy(Copy request, Callback<Copy.Batches> done) {
-    int maxBytes = Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES);
-    store.read(
-        request.segment(),
-        request.from(),
-        request.until(),
-        maxBytes,
-        result -> done.complete(result.map(Copy.Batches::new)));
+    lender.lend(request, done);
   }
 
   public void seek(Seek request, Callback<Seek.Found> done) {
@@ -124,6 +128,10 @@ public final class Copies {
   private void fence(SegmentId segment) {
     writers.abandon(segment);
     store.fence(segment);
+  }
+
+  private static Filler.Want want(Segment segment, long end, List<DiskId> sources) {
+    return new Filler.Want(segment.id(), segment.start(), end, sources);
   }
 
   private void flushThen(Callback<Done> done) {

@@ -8,37 +8,37 @@ import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest.Copy;
-import dev.keel.protocol.wire.DataRequest.Settle;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import dev.keel.storage.SegmentStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
- * Lengthens this broker's copies, with batches that it is sent or that it fetches from other
- * replicas.
+ * Lengthens this broker's copies, with batches that it is sent or that it fetches. Each chunk comes
+ * from whoever has it, the remains of a damaged copy here included, so replicas that are damaged in
+ * different places make each other whole.
  */
 final class Filler {
+  /** That a copy should hold its segment from {@code start} to {@code end}, and who else may. */
+  record Want(SegmentId segment, long start, long end, List<DiskId> replicas) {}
+
   private static final int CHUNK_BYTES = 512 << 10;
 
-  /** Each has one chunk in flight, which bounds what repair can take from live traffic. */
-  private static final int MAX_LEISURELY = 4;
-
-  private static final int MAX_QUEUED = 4096;
-
   private final DataContext context;
-  private final Deque<Runnable> queued = new ArrayDeque<>();
-  private int leisurely;
+  private final SegmentStore store;
 
   Filler(DataContext context) {
     this.context = context;
+    this.store = context.store();
   }
 
   /** Appends those of the batches that the copy lacks. False if they begin beyond its end. */
   boolean extend(SegmentId segment, long start, List<Batch> batches) {
-    long end = Math.max(start, context.store().end(segment));
+    long end = Math.max(start, store.end(segment));
     for (Batch batch : batches) {
       if (batch.position() == end) {
-        context.store().append(segment, batch);
+        store.append(segment, batch);
         end = batch.end();
       } else if (batch.end() > end) {
         return false;
@@ -47,65 +47,61 @@ final class Filler {
     return true;
   }
 
-  /** Fetches what the copy lacks up to {@code end}, from the first of the sources that has it. */
-  void fillNow(SegmentId segment, long start, long end, List<DiskId> sources, Callback<Done> done) {
-    long from = reach(segment, start);
-    if (from >= end) {
+  boolean isMet(Want want) {
+    return reach(want) >= want.end();
+  }
+
+  /** Fetches all that the copy lacks as fast as it can, for a seal that is waiting. */
+  void fillNow(Want want, Callback<Done> done) {
+    if (isMet(want)) {
       done.ok(Done.DONE);
-      return;
+    } else {
+      fetchChunk(
+          want, true, done.after(chunk -> context.loop().execute(() -> fillNow(want, done))));
     }
-    Copy request = new Copy(segment, from, end, CHUNK_BYTES);
-    Gather.<DiskId, Copy.Batches>first(
-        sources,
-        (source, copied) -> context.peers().call(source, request, copied),
+  }
+
+  /** Lengthens the copy by the next chunk of what it lacks, and gives that chunk. */
+  void fetchChunk(Want want, boolean urgent, Callback<List<Batch>> done) {
+    long from = reach(want);
+    Copy request = new Copy(want.segment(), from, want.end(), CHUNK_BYTES, urgent);
+    Gather.<DiskId, List<Batch>>first(
+        sourcesFor(want),
+        (source, fetched) -> fetch(source, request, fetched),
         done.after(
-            copied -> {
-              if (context.store().isOverloaded()) {
+            chunk -> {
+              if (store.isOverloaded()) {
                 done.refuse(ErrorCode.OVERLOADED, "The replica's disk is behind.");
                 return;
               }
-              extend(segment, start, copied.batches());
-              if (reach(segment, start) > from) {
-                fillNow(segment, start, end, sources, done);
+              extend(want.segment(), want.start(), chunk);
+              if (reach(want) > from) {
+                done.ok(chunk);
               } else {
-                done.refuse(ErrorCode.MOVED, "The segment has been deleted here.");
+                done.refuse(ErrorCode.MOVED, "The copy has been deleted or damaged meanwhile.");
               }
             }));
   }
 
-  /** The same for a segment that is sealed already, so that only a few are filled at a time. */
-  void fillAtLeisure(Settle chore, Callback<Done> done) {
-    if (reach(chore.id(), chore.start()) >= chore.end()) {
-      done.ok(Done.DONE);
-    } else if (queued.size() >= MAX_QUEUED) {
-      done.refuse(ErrorCode.OVERLOADED, "Too many copies are waiting to be filled.");
+  /** This broker first, which has something only after damage; then the others, by chance. */
+  private List<DiskId> sourcesFor(Want want) {
+    List<DiskId> sources = new ArrayList<>(want.replicas());
+    sources.remove(context.self());
+    Collections.shuffle(sources, context.loop().random());
+    sources.sort(Comparator.comparing(context.peers()::isDown));
+    sources.addFirst(context.self());
+    return sources;
+  }
+
+  private void fetch(DiskId source, Copy request, Callback<List<Batch>> done) {
+    if (source.equals(context.self())) {
+      store.read(request.segment(), request.from(), request.until(), request.maxBytes(), done);
     } else {
-      List<DiskId> others =
-          chore.replicas().stream().filter(disk -> !disk.equals(context.self())).toList();
-      queued.add(
-          () ->
-              fillNow(
-                  chore.id(),
-                  chore.start(),
-                  chore.end(),
-                  others,
-                  result -> {
-                    leisurely--;
-                    done.complete(result);
-                    context.loop().execute(this::startQueued);
-                  }));
-      startQueued();
+      context.peers().call(source, request, lent -> done.complete(lent.map(Copy.Batches::batches)));
     }
   }
 
-  private void startQueued() {
-    while (leisurely < MAX_LEISURELY && !queued.isEmpty()) {
-      leisurely++;
-      queued.removeFirst().run();
-    }
-  }
-
-  private long reach(SegmentId segment, long start) {
-    return Math.max(start, context.store().end(segment));
+  private long reach(Want want) {
+    return Math.max(want.start(), store.end(want.segment()));
   }
 }

@@ -143,7 +143,7 @@ final class Surveyor {
     } else {
       askReplicas(
           leg,
-          new Copy(leg.segment(), position, position + 1, 1),
+          new Copy(leg.segment(), position, position + 1, 1, true),
           done.after(copied -> done.ok(copied.batches().getFirst().timestampMillis())));
     }
   }

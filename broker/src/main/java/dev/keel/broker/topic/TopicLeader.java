@@ -31,6 +31,7 @@ import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.protocol.wire.TopicRequest.Split;
 import dev.keel.protocol.wire.TopicRequest.Survey;
+import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
@@ -54,6 +55,7 @@ public final class TopicLeader {
   private final Mover mover;
   private final Rebuilder rebuilder;
   private final Forgetter forgetter;
+  private final Mender mender;
   private final Timer rounds;
 
   public TopicLeader(TopicContext context) {
@@ -78,6 +80,14 @@ public final class TopicLeader {
     this.retention = new Retention(context, opener, sealer);
     this.mover = new Mover(context, placer, sealer);
     this.forgetter = new Forgetter(context);
+    this.mender =
+        new Mender(
+            context,
+            sealer,
+            segment -> {
+              housekeeper.wake();
+              rebuilder.noteSealed(segment);
+            });
     this.rounds = context.loop().every(ROUND, this::runRound);
     sealer.resume();
   }
@@ -92,6 +102,12 @@ public final class TopicLeader {
   /** Nothing is read before a quorum round has shown that the term still stands. */
   public void handle(TopicRequest<?> request, Callback<?> done) {
     context.leadership().confirm(done.after(term -> serve(request, done)));
+  }
+
+  public void reportDamage(ReportDamage report, Callback<ReportDamage.Wanted> done) {
+    context
+        .leadership()
+        .confirm(done.after(term -> mender.mend(report.replica(), report.segments(), done)));
   }
 
   public void reportLoad(List<Load> loads) {

@@ -22,6 +22,7 @@ import dev.keel.protocol.wire.VnodeRequest.Inspect;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;
 import dev.keel.protocol.wire.VnodeRequest.Listing;
+import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.protocol.wire.VnodeRequest.ReportLoad;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -106,6 +107,7 @@ final class VnodeLeader {
               list.replyTo(done),
               () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
       case Inspect inspect -> read(inspect.replyTo(done), this::status);
+      case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());
         report.replyTo(done).ok(Done.DONE);

@@ -80,6 +80,12 @@ public final class BrokerCommand implements Runnable {
   @Nullable Address http;
 
   @Option(
+      names = "--scrub-rate",
+      paramLabel = "MIB",
+      description = "How many MiB of its files it checks for damage each second. Default: 8.")
+  int scrubMibPerSecond = (int) (StorageSettings.DEFAULT.scrubBytesPerSecond() >> 20);
+
+  @Option(
       names = Defaults.CONFIG,
       paramLabel = "FILE",
       description = "Flags, as lines like listen=alpha:7400.")
@@ -91,6 +97,7 @@ public final class BrokerCommand implements Runnable {
     BrokerId name = new BrokerId(id != null ? id : at.advertised().toString());
     Values.require(name.value().matches("\\p{Graph}{1,300}"), "Give --id a name with no spaces.");
 
+    Values.require(scrubMibPerSecond > 0, "Give --scrub-rate a number above 0.");
     // A new directory takes its broker's id for good, and that id may be made of the address.
     Ports.requireFree(at.listen(), "choose another with --listen");
     Ports.requireFree(at.http(), "choose another with --http");
@@ -106,7 +113,7 @@ public final class BrokerCommand implements Runnable {
                 at.advertised(),
                 at.advertisedHttp(),
                 seeds,
-                StorageSettings.DEFAULT),
+                StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20)),
             sentence -> stop.completeExceptionally(new Problem(sentence)));
     Gateway.start(at.http(), KeelClient.connect(at.local().toString()));
     LOG.info(

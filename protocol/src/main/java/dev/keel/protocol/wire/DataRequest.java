@@ -59,7 +59,7 @@ public sealed interface DataRequest<R> extends Request<R> {
   /** Has the writer stop for good, and answer once a majority holds all that it took. */
   record Stop(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
 
-  /** Has a replica flush a fence, and then say what it holds. */
+  /** Has a replica flush a fence, and then say what it holds, unless that is damaged. */
   record Fence(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
 
   /**
@@ -82,8 +82,8 @@ public sealed interface DataRequest<R> extends Request<R> {
    */
   record Discard(SegmentId id, long lowestKept) implements DataRequest<Done>, Chore {}
 
-  /** Reads whole batches of a replica's copy. */
-  record Copy(SegmentId segment, long from, long until, int maxBytes)
+  /** Reads whole batches of a replica's copy. Unless it is urgent, it may wait for its turn. */
+  record Copy(SegmentId segment, long from, long until, int maxBytes, boolean urgent)
       implements DataRequest<Copy.Batches>, BetweenBrokers {
     public record Batches(List<Batch> batches) {}
   }

@@ -1,11 +1,13 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.group.Claim;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.Load;
 import java.util.List;
 import java.util.Map;
@@ -49,4 +51,11 @@ public sealed interface VnodeRequest<R> extends Request<R>
 
   /** Tells of the segments that are not quiet. */
   record ReportLoad(VnodeId vnode, List<Load> loads) implements Whole<Done>, BetweenBrokers {}
+
+  /** Tells of a replica's damaged copies, some of which may be of this vnode's segments. */
+  record ReportDamage(VnodeId vnode, DiskId replica, List<SegmentId> segments)
+      implements Whole<ReportDamage.Wanted>, BetweenBrokers {
+    /** Those that the vnode will have mended. */
+    public record Wanted(List<SegmentId> segments) {}
+  }
 }

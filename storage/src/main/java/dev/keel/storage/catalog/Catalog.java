@@ -1,18 +1,25 @@
 package dev.keel.storage.catalog;
 
+import static dev.keel.protocol.Invariant.check;
+
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.EditionId;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.Stage;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The state that a sequence of changes leads to. The data loop has one catalog, which is up to
@@ -47,38 +54,65 @@ public final class Catalog {
         : topic.copies.getOrDefault(segment.number(), UNKNOWN);
   }
 
-  public boolean isDeleted(SegmentId segment) {
-    return copy(segment).stage() == Stage.DELETED;
+  /** Whether an edition's records are still wanted. One that is dead never comes back. */
+  public boolean isLive(EditionId edition) {
+    return copy(edition.segment()).has(edition.number());
+  }
+
+  /** The live editions that may have records in a hole. */
+  public List<EditionId> editionsTouchedBy(Hole hole) {
+    List<EditionId> touched = new ArrayList<>();
+    forEach(
+        hole::mayTouch,
+        (segment, copy) ->
+            copy.editions()
+                .filter(edition -> hole.mayTouch(segment, edition))
+                .forEach(edition -> touched.add(edition.idIn(segment))));
+    return touched;
+  }
+
+  /** The segments whose copies have yet to be mended. */
+  public List<SegmentId> damaged() {
+    List<SegmentId> damaged = new ArrayList<>();
+    forEach(
+        topic -> true, (segment, copy) -> copy.remains().ifPresent(old -> damaged.add(segment)));
+    return damaged;
   }
 
   /**
    * Applies a change, and says whether it made any difference.
    *
-   * @param onDeleted is shown each copy that the change deletes
+   * @param onDead is shown each edition that the change makes needless
    */
-  public boolean apply(Change change, Consumer<Copy> onDeleted) {
+  public boolean apply(Change change, Consumer<Edition> onDead) {
     return switch (change) {
-      case Change.Append(var segment, var batch) -> append(segment, batch);
-      case Change.Advance(var segment, var stage) -> advance(segment, stage, onDeleted);
-      case Change.DeleteBelow(var lowestKept) -> deleteBelow(lowestKept, onDeleted);
+      case Change.Append(var segment, var batch) -> append(segment, batch, onDead);
+      case Change.Advance(var segment, var stage) -> advance(segment, stage, onDead);
+      case Change.Damaged(var segment) -> beginAgain(copy(segment), onDead);
+      case Change.DeleteBelow(var lowestKept) -> deleteBelow(lowestKept, onDead);
     };
   }
 
-  private boolean append(SegmentId segment, Batch batch) {
+  private boolean append(SegmentId segment, Batch batch, Consumer<Edition> onDead) {
     Copy copy = copy(segment);
     if (copy.stage() == Stage.DELETED) {
       return false;
     }
-    (copy.isEmpty() ? own(segment) : copy).append(batch, appends++);
+    (copy.current().isEmpty() ? own(segment) : copy).append(batch, appends++, onDead);
     return true;
   }
 
-  private boolean advance(SegmentId segment, Stage stage, Consumer<Copy> onDeleted) {
-    if (copy(segment).stage().hasReached(stage)) {
-      return false;
+  private boolean advance(SegmentId segment, Stage stage, Consumer<Edition> onDead) {
+    Copy copy = copy(segment);
+    boolean endsMending = stage == Stage.SETTLED && copy.remains().isPresent();
+    if (endsMending) {
+      copy.buryRemains(onDead);
+    }
+    if (copy.stage().hasReached(stage)) {
+      return endsMending;
     }
     if (stage == Stage.DELETED) {
-      onDeleted.accept(copy(segment));
+      copy.editions().forEach(onDead);
       topic(segment.topic()).copies.put(segment.number(), DELETED);
     } else {
       own(segment).advance(stage);
@@ -86,16 +120,31 @@ public final class Catalog {
     return true;
   }
 
-  private boolean deleteBelow(SegmentId lowestKept, Consumer<Copy> onDeleted) {
+  private static boolean beginAgain(Copy copy, Consumer<Edition> onDead) {
+    check(!copy.current().isEmpty(), "only a copy that has records can be damaged");
+    copy.beginAgain(onDead);
+    return true;
+  }
+
+  private boolean deleteBelow(SegmentId lowestKept, Consumer<Edition> onDead) {
     Topic topic = topic(lowestKept.topic());
     if (lowestKept.number() <= topic.lowestKept) {
       return false;
     }
     topic.lowestKept = lowestKept.number();
     Collection<Copy> below = topic.copies.headMap(lowestKept.number()).values();
-    below.forEach(onDeleted);
+    below.stream().flatMap(Copy::editions).forEach(onDead);
     below.clear();
     return true;
+  }
+
+  private void forEach(Predicate<TopicId> wanted, BiConsumer<SegmentId, Copy> action) {
+    topics.forEach(
+        (id, topic) -> {
+          if (wanted.test(id)) {
+            topic.copies.forEach((number, copy) -> action.accept(new SegmentId(id, number), copy));
+          }
+        });
   }
 
   private Copy own(SegmentId segment) {

@@ -1,28 +1,30 @@
 package dev.keel.storage.catalog;
 
-import static dev.keel.protocol.Invariant.check;
-
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Tally;
 import dev.keel.storage.format.ChunkWriter;
-import dev.keel.storage.format.SegmentFormat;
 import dev.keel.storage.journal.Stage;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The catalog's account of this broker's copy of one segment. */
+/**
+ * The catalog's account of this broker's copy of one segment.
+ *
+ * <p>When a copy is found damaged, what it held becomes its remains, and it begins again, empty.
+ * The remains can still be read where they are sound, by readers and by whoever mends this copy or
+ * another. They go only when the new edition holds all that they did, or all that was agreed.
+ */
 public final class Copy {
   private Stage stage = Stage.OPEN;
-  private long start;
-  private long end;
-  private long recordBytes;
-  private long storedBytes;
-  private long lastTimestampMillis;
-  private long firstAppend;
-  private long lastAppend;
+  private Edition current = new Edition(0);
+  private @Nullable Edition remains;
   private Map<ProducerId, Long> lastSequences = new LinkedHashMap<>(2);
 
   Copy() {}
@@ -31,70 +33,78 @@ public final class Copy {
     return stage;
   }
 
-  public boolean isEmpty() {
-    return start == end;
+  /** The edition that appends go to. */
+  public Edition current() {
+    return current;
   }
 
-  public long start() {
-    return start;
+  public Optional<Edition> remains() {
+    return Optional.ofNullable(remains);
   }
 
-  public long end() {
-    return end;
-  }
-
-  public long lastTimestampMillis() {
-    return lastTimestampMillis;
-  }
-
-  /** The most that its batches can take in sorted files. */
-  public long storedBytes() {
-    return storedBytes;
-  }
-
-  /** From its first append to its last. */
-  public Span span() {
-    return new Span(firstAppend, lastAppend + 1);
+  public Optional<Edition> editionHolding(long position) {
+    return current.holds(position)
+        ? Optional.of(current)
+        : remains().filter(old -> old.holds(position));
   }
 
   public Tally tally() {
-    return new Tally(end, recordBytes, lastTimestampMillis, new LinkedHashMap<>(lastSequences));
+    return new Tally(
+        current.end(),
+        current.recordBytes(),
+        current.lastTimestampMillis(),
+        new LinkedHashMap<>(lastSequences));
   }
 
-  void append(Batch batch, long appendNumber) {
-    check(batch.count() > 0, "a batch has records");
-    if (isEmpty()) {
-      start = batch.position();
-      firstAppend = appendNumber;
-    } else {
-      check(batch.position() == end, "a batch begins at the end of its copy");
-    }
-    end = batch.end();
-    recordBytes += batch.records().length();
-    storedBytes += SegmentFormat.sizeOf(batch) + ChunkWriter.CHECKSUM_BYTES;
-    lastTimestampMillis = batch.timestampMillis();
-    lastAppend = appendNumber;
+  Stream<Edition> editions() {
+    return Stream.concat(Stream.of(current), remains().stream());
+  }
+
+  boolean has(int editionNumber) {
+    return stage != Stage.DELETED
+        && (current.number() == editionNumber
+            || (remains != null && remains.number() == editionNumber));
+  }
+
+  void append(Batch batch, long appendNumber, Consumer<Edition> onDead) {
+    current.append(batch, appendNumber);
     if (!stage.hasReached(Stage.SETTLED)) {
       lastSequences.put(batch.producer(), batch.lastSequence());
+    }
+    if (remains != null && current.end() >= remains.end()) {
+      buryRemains(onDead);
     }
   }
 
   void advance(Stage next) {
-    stage = next;
+    stage = stage.hasReached(next) ? stage : next;
     if (stage.hasReached(Stage.SETTLED)) {
       lastSequences = Collections.emptyMap();
     }
   }
 
+  /** If it is a half-made edition that is damaged, the remains stay, for they reach further. */
+  void beginAgain(Consumer<Edition> onDead) {
+    if (remains == null) {
+      remains = current;
+    } else {
+      onDead.accept(current);
+    }
+    current = new Edition(current.number() + 1);
+    lastSequences = new LinkedHashMap<>(2);
+    advance(Stage.FENCED);
+  }
+
+  void buryRemains(Consumer<Edition> onDead) {
+    remains().ifPresent(onDead);
+    remains = null;
+  }
+
   void put(ChunkWriter out) {
     out.putByte(stage.code());
-    out.putLong(start);
-    out.putLong(end);
-    out.putLong(recordBytes);
-    out.putLong(storedBytes);
-    out.putLong(lastTimestampMillis);
-    out.putLong(firstAppend);
-    out.putLong(lastAppend);
+    current.put(out);
+    out.putByte(remains == null ? 0 : 1);
+    remains().ifPresent(old -> old.put(out));
     out.putInt(lastSequences.size());
     lastSequences.forEach(
         (producer, sequence) -> {
@@ -106,13 +116,8 @@ public final class Copy {
   static Copy get(ByteBuffer in) {
     Copy copy = new Copy();
     copy.advance(Stage.ofCode(in.get()));
-    copy.start = in.getLong();
-    copy.end = in.getLong();
-    copy.recordBytes = in.getLong();
-    copy.storedBytes = in.getLong();
-    copy.lastTimestampMillis = in.getLong();
-    copy.firstAppend = in.getLong();
-    copy.lastAppend = in.getLong();
+    copy.current = Edition.get(in);
+    copy.remains = in.get() == 0 ? null : Edition.get(in);
     for (int left = in.getInt(); left > 0; left--) {
       copy.lastSequences.put(new ProducerId(in.getLong()), in.getLong());
     }

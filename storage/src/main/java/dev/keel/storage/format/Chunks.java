@@ -28,15 +28,20 @@ public final class Chunks {
 
   /** The contents of a chunk that is known to have been flushed. */
   public static ByteBuffer read(DiskFile file, String name, long offset, int chunkBytes) {
-    ByteBuffer bytes = ByteBuffer.allocate(chunkBytes);
+    return find(readUnchecked(file, name, offset, chunkBytes), 0, chunkBytes)
+        .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
+  }
+
+  /** Bytes in which to {@link #find} chunks. There are fewer if the file ends first. */
+  public static ByteBuffer readUnchecked(DiskFile file, String name, long offset, int length) {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
     try {
       file.read(offset, bytes);
     } catch (UncheckedIOException e) {
       throw new DamageException(
           name, "cannot be read at byte " + offset, requireNonNull(e.getCause()));
     }
-    return find(bytes.flip(), 0, chunkBytes)
-        .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
+    return bytes.flip();
   }
 
   /** Takes what {@link ChunkWriter#putBytes} wrote, without copying it. */

@@ -40,5 +40,8 @@ public sealed interface Change extends Entry {
 
   record Advance(SegmentId segment, Stage stage) implements Change {}
 
+  /** Sets a copy's records aside, and has it begin again. */
+  record Damaged(SegmentId segment) implements Change {}
+
   record DeleteBelow(SegmentId lowestKept) implements Change {}
 }

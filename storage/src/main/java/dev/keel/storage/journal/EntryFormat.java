@@ -15,6 +15,7 @@ final class EntryFormat {
   private static final int APPEND = 2;
   private static final int ADVANCE = 3;
   private static final int DELETE_BELOW = 4;
+  private static final int DAMAGED = 5;
 
   private EntryFormat() {}
 
@@ -25,6 +26,7 @@ final class EntryFormat {
           case Change.Append append ->
               SegmentFormat.ID_BYTES + SegmentFormat.sizeOf(append.batch());
           case Change.Advance advance -> SegmentFormat.ID_BYTES + Byte.BYTES;
+          case Change.Damaged damaged -> SegmentFormat.ID_BYTES;
           case Change.DeleteBelow below -> SegmentFormat.ID_BYTES;
         };
   }
@@ -56,6 +58,10 @@ final class EntryFormat {
         SegmentFormat.putId(out, segment);
         out.putByte(stage.code());
       }
+      case Change.Damaged(var segment) -> {
+        out.putByte(DAMAGED);
+        SegmentFormat.putId(out, segment);
+      }
       case Change.DeleteBelow(var lowestKept) -> {
         out.putByte(DELETE_BELOW);
         SegmentFormat.putId(out, lowestKept);
@@ -69,6 +75,7 @@ final class EntryFormat {
       case LEDGER_WRITE -> new LedgerWrite(new VnodeId(in.getInt()), in.get() == 1, getRecords(in));
       case APPEND -> new Change.Append(SegmentFormat.getId(in), SegmentFormat.getBatch(in));
       case ADVANCE -> new Change.Advance(SegmentFormat.getId(in), Stage.ofCode(in.get()));
+      case DAMAGED -> new Change.Damaged(SegmentFormat.getId(in));
       case DELETE_BELOW -> new Change.DeleteBelow(SegmentFormat.getId(in));
       default -> throw new IllegalStateException("No journal entry has the tag " + tag);
     };

@@ -69,9 +69,8 @@ public final class Replay {
           throw new DamageException(name, "is damaged at byte " + end);
         }
       }
-      // The last group may be only in the page cache, yet it will be taken as durable. If a flush
-      // of
-      // it has failed, the kernel holds those pages to be clean, and they must be written again.
+      // The last group may be only in the page cache, yet it will be taken as durable. If its
+      // flush failed, the kernel holds those pages to be clean, so they must be written again.
       file.write(lastGroupOffset, bytes.slice(lastGroupOffset, end - lastGroupOffset));
       file.flush();
     }

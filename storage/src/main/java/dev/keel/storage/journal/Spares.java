@@ -35,6 +35,10 @@ public final class Spares {
     keepAtMost(settings.filesKept());
   }
 
+  boolean isReleased(long number) {
+    return number < firstKept;
+  }
+
   /** Deletes the files that were being kept for reuse. */
   public void discard() {
     keepAtMost(0);

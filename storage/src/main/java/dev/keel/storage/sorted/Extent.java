@@ -1,28 +1,25 @@
 package dev.keel.storage.sorted;
 
-import dev.keel.protocol.segment.SegmentId;
 import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.EditionId;
 import dev.keel.storage.format.SegmentFormat;
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 
 /**
  * An entry of the index: where a block or a page is in its file, and the last batch under it.
  *
  * @param end the position after that batch
  */
-record Extent(SegmentId segment, long end, long lastTimestampMillis, long offset, int length) {
-  static final Comparator<SegmentId> SEGMENT_ORDER =
-      Comparator.<SegmentId>comparingLong(segment -> segment.topic().value())
-          .thenComparingLong(SegmentId::number);
+record Extent(EditionId edition, long end, long lastTimestampMillis, long offset, int length) {
 
   /** An entry for the page that ends with this one. */
   Extent forPage(long pageOffset, int pageLength) {
-    return new Extent(segment, end, lastTimestampMillis, pageOffset, pageLength);
+    return new Extent(edition, end, lastTimestampMillis, pageOffset, pageLength);
   }
 
   void put(ChunkWriter out) {
-    SegmentFormat.putId(out, segment);
+    SegmentFormat.putId(out, edition.segment());
+    out.putInt(edition.number());
     out.putLong(end);
     out.putLong(lastTimestampMillis);
     out.putLong(offset);
@@ -31,6 +28,10 @@ record Extent(SegmentId segment, long end, long lastTimestampMillis, long offset
 
   static Extent get(ByteBuffer in) {
     return new Extent(
-        SegmentFormat.getId(in), in.getLong(), in.getLong(), in.getLong(), in.getInt());
+        new EditionId(SegmentFormat.getId(in), in.getInt()),
+        in.getLong(),
+        in.getLong(),
+        in.getLong(),
+        in.getInt());
   }
 }

@@ -6,20 +6,23 @@ import dev.keel.storage.catalog.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites neighbouring files as one, a step at a time, leaving out deleted segments. */
+/** Rewrites neighbouring files as one, a step at a time, leaving out dead editions and holes. */
 final class Merge {
   private final Disk disk;
   private final List<SortedFile> inputs;
   private final SortedFileWriter output;
+  private final Consumer<Damage> onDamage;
   private final List<OpenFile> opened = new ArrayList<>();
   private final List<OpenFile.Walk> walks = new ArrayList<>();
 
-  Merge(Disk disk, List<SortedFile> inputs, SortedFileWriter output) {
+  Merge(Disk disk, List<SortedFile> inputs, SortedFileWriter output, Consumer<Damage> onDamage) {
     this.disk = disk;
     this.inputs = List.copyOf(inputs);
     this.output = output;
+    this.onDamage = onDamage;
   }
 
   Span span() {
@@ -29,7 +32,7 @@ final class Merge {
   /** Goes through about {@code bytes} of the inputs, and says whether that was the last of them. */
   boolean step(Catalog catalog, long bytes) {
     while (opened.size() < inputs.size()) {
-      opened.add(new OpenFile(disk, inputs.get(opened.size())));
+      opened.add(new OpenFile(disk, inputs.get(opened.size()), onDamage));
       walks.add(opened.getLast().walk());
     }
     for (long left = bytes; left > 0; ) {
@@ -38,8 +41,8 @@ final class Merge {
         return true;
       }
       Extent block = walk.block();
-      if (!catalog.isDeleted(block.segment())) {
-        output.add(block.segment(), walk.batches());
+      if (catalog.isLive(block.edition())) {
+        output.add(block.edition(), walk.batches());
       }
       left -= block.length();
       walk.advance();
@@ -58,7 +61,7 @@ final class Merge {
     output.abandon();
   }
 
-  /** Of the inputs that are at the lowest segment, the oldest, for it has the lowest positions. */
+  /** Of the inputs that are at the lowest edition, the oldest, for it has the lowest positions. */
   private OpenFile.@Nullable Walk lowest() {
     OpenFile.Walk lowest = null;
     for (OpenFile.Walk walk : walks) {
@@ -70,6 +73,6 @@ final class Merge {
   }
 
   private static boolean isBefore(Extent one, Extent other) {
-    return Extent.SEGMENT_ORDER.compare(one.segment(), other.segment()) < 0;
+    return one.edition().compareTo(other.edition()) < 0;
   }
 }

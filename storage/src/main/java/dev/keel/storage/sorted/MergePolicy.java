@@ -2,13 +2,12 @@ package dev.keel.storage.sorted;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /** Decides which files are worth the cost of writing again. */
 record MergePolicy(SortedSettings settings) {
   /** Whether so much of a file may be dead that its index should be read to find out. */
   static boolean needsSurvey(SortedFile file) {
-    return file.deadBytesAtMost() * 2 >= file.bytes();
+    return !file.damaged() && file.deadBytesAtMost() * 2 >= file.bytes();
   }
 
   /** The bar is lower than for a survey, or a file just under it would be surveyed endlessly. */
@@ -17,10 +16,10 @@ record MergePolicy(SortedSettings settings) {
   }
 
   /** The oldest run of neighbours, all of one tier, that would be better as one file. */
-  Optional<List<SortedFile>> nextMerge(List<SortedFile> files, Predicate<SortedFile> isSound) {
+  Optional<List<SortedFile>> nextMerge(List<SortedFile> files) {
     for (int first = 0; first + settings.mergeWidth() <= files.size(); first++) {
       List<SortedFile> run = files.subList(first, first + settings.mergeWidth());
-      if (isWorthMerging(run) && run.stream().allMatch(isSound)) {
+      if (isWorthMerging(run) && run.stream().noneMatch(SortedFile::damaged)) {
         return Optional.of(run);
       }
     }

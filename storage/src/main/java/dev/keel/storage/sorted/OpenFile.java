@@ -1,45 +1,55 @@
 package dev.keel.storage.sorted;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.storage.catalog.Hole;
 import dev.keel.storage.format.Bisection;
 import dev.keel.storage.format.Chunks;
 import dev.keel.storage.format.DamageException;
+import dev.keel.storage.format.EditionId;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.format.SegmentFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** A sorted file, open for reading. Any method may throw {@link DamageException}. */
+/**
+ * A sorted file, open for reading. A part of it that is damaged is reported when it is met, with
+ * the editions that the index says may have records there, and then counts as empty.
+ */
 final class OpenFile implements AutoCloseable {
   private final DiskFile file;
+  private final SortedFile sorted;
   private final String name;
+  private final Consumer<Damage> onDamage;
   private final List<Extent> root;
 
-  OpenFile(Disk disk, SortedFile sorted) {
+  OpenFile(Disk disk, SortedFile sorted, Consumer<Damage> onDamage) {
+    this.sorted = sorted;
     this.name = sorted.name();
+    this.onDamage = onDamage;
     this.file = disk.open(name);
-    try {
-      if (FileKind.SORTED.readHeader(file, name) != sorted.number()) {
-        throw new DamageException(name, "holds the contents of another");
-      }
-      this.root = read(sorted.rootOffset(), sorted.rootLength(), Extent::get);
-    } catch (DamageException e) {
-      file.close();
-      throw e;
-    }
+    this.root = attempt(this::readRoot, EditionId.LOWEST, EditionId.HIGHEST);
   }
 
+  /** Begins at the first block that can be found. */
   Walk walk() {
-    return walkFrom(block -> true);
+    Walk walk = new Walk(0);
+    walk.skipDamagedPages();
+    return walk;
   }
 
-  /** Begins at the first block that passes a test which all later blocks pass too. */
+  /**
+   * Begins at the first block that passes a test which all later blocks pass too. If damage hides
+   * that block, the walk has none.
+   */
   Walk walkFrom(Predicate<Extent> test) {
     Walk walk = new Walk(Bisection.first(root, test));
     walk.index = Bisection.first(walk.page, test);
@@ -49,6 +59,23 @@ final class OpenFile implements AutoCloseable {
   @Override
   public void close() {
     file.close();
+  }
+
+  private List<Extent> readRoot() {
+    if (FileKind.SORTED.readHeader(file, name) != sorted.number()) {
+      throw new DamageException(name, "holds the contents of another");
+    }
+    return read(sorted.rootOffset(), sorted.rootLength(), Extent::get);
+  }
+
+  private <T> List<T> attempt(Supplier<List<T>> reading, EditionId first, EditionId last) {
+    try {
+      return reading.get();
+    } catch (DamageException e) {
+      Hole hole = new Hole(sorted.span(), first, last);
+      onDamage.accept(new Damage(sorted.number(), hole, requireNonNull(e.getMessage())));
+      return List.of();
+    }
   }
 
   private <T> List<T> read(long offset, int length, Function<ByteBuffer, T> getItem) {
@@ -79,24 +106,31 @@ final class OpenFile implements AutoCloseable {
       return page.get(index);
     }
 
-    boolean isAt(SegmentId segment) {
-      return hasBlock() && block().segment().equals(segment);
+    boolean isAt(EditionId edition) {
+      return hasBlock() && block().edition().equals(edition);
     }
 
-    /** Whether the block before this one belongs to {@code segment}. */
-    boolean follows(SegmentId segment) {
-      if (index > 0) {
-        return page.get(index - 1).segment().equals(segment);
-      }
-      return pageNumber > 0 && root.get(pageNumber - 1).segment().equals(segment);
+    /** Whether the block before this one belongs to {@code edition}. */
+    boolean follows(EditionId edition) {
+      return (index > 0 ? page.get(index - 1).edition() : lastBeforePage()).equals(edition);
     }
 
+    /** The block's batches. There are none only if it is damaged. */
     List<Batch> batches() {
-      return read(block().offset(), block().length(), SegmentFormat::getBatch);
+      Extent block = block();
+      return attempt(
+          () -> read(block.offset(), block.length(), SegmentFormat::getBatch),
+          block.edition(),
+          block.edition());
     }
 
     void advance() {
-      if (++index == page.size()) {
+      index++;
+      skipDamagedPages();
+    }
+
+    private void skipDamagedPages() {
+      while (!hasBlock() && pageNumber < root.size()) {
         pageNumber++;
         index = 0;
         page = readPage();
@@ -108,7 +142,14 @@ final class OpenFile implements AutoCloseable {
         return List.of();
       }
       Extent extent = root.get(pageNumber);
-      return read(extent.offset(), extent.length(), Extent::get);
+      return attempt(
+          () -> read(extent.offset(), extent.length(), Extent::get),
+          lastBeforePage(),
+          extent.edition());
+    }
+
+    private EditionId lastBeforePage() {
+      return pageNumber == 0 ? EditionId.LOWEST : root.get(pageNumber - 1).edition();
     }
   }
 }

@@ -1,37 +1,38 @@
 package dev.keel.storage.sorted;
 
 import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
-import dev.keel.storage.format.DamageException;
+import dev.keel.storage.format.EditionId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Finds batches in sorted files, keeping only the most recently used files open. It blocks. */
 public final class Reader {
   private final Disk disk;
   private final int maxOpenFiles;
+  private final Consumer<Damage> onDamage;
   private final SequencedMap<Long, OpenFile> open = new LinkedHashMap<>();
 
-  public Reader(Disk disk, SortedSettings settings) {
+  public Reader(Disk disk, SortedSettings settings, Consumer<Damage> onDamage) {
     this.disk = disk;
+    this.onDamage = onDamage;
     this.maxOpenFiles = settings.openFiles();
   }
 
   /** Reads from the one file that holds the first position wanted. Empty if none does. */
-  public Optional<List<Batch>> read(List<SortedFile> files, SegmentId segment, Reading reading) {
-    locate(files, segment, block -> block.end() > reading.from())
-        .ifPresent(walk -> gather(walk, segment, reading));
-    return Optional.of(reading.batches())
-        .filter(batches -> !batches.isEmpty() && batches.getFirst().position() <= reading.from());
+  public Optional<List<Batch>> read(List<SortedFile> files, EditionId edition, Reading reading) {
+    locate(files, edition, block -> block.end() > reading.from())
+        .ifPresent(walk -> gather(walk, edition, reading));
+    return Optional.of(reading.batches()).filter(batches -> !batches.isEmpty());
   }
 
   /** The position of the first batch in these files that is stamped at or after a time. */
-  public Optional<Long> seek(List<SortedFile> files, SegmentId segment, long timestampMillis) {
-    return locate(files, segment, block -> block.lastTimestampMillis() >= timestampMillis).stream()
+  public Optional<Long> seek(List<SortedFile> files, EditionId edition, long timestampMillis) {
+    return locate(files, edition, block -> block.lastTimestampMillis() >= timestampMillis).stream()
         .flatMap(walk -> walk.batches().stream())
         .filter(batch -> batch.timestampMillis() >= timestampMillis)
         .map(Batch::position)
@@ -45,28 +46,21 @@ public final class Reader {
     }
   }
 
-  private static void gather(OpenFile.Walk walk, SegmentId segment, Reading reading) {
-    try {
-      while (walk.isAt(segment) && reading.offer(walk.batches())) {
-        walk.advance();
-      }
-    } catch (DamageException e) {
-      // What lies before the damage is good. The next read will begin there, and fail.
-      if (reading.batches().isEmpty()) {
-        throw e;
-      }
+  private static void gather(OpenFile.Walk walk, EditionId edition, Reading reading) {
+    while (walk.isAt(edition) && reading.offer(walk.batches())) {
+      walk.advance();
     }
   }
 
   /**
-   * Finds the segment's first block that is {@code farEnough}, by a binary search of the files that
-   * steps over those in which the segment has nothing.
+   * Finds the edition's first block that is {@code farEnough}, by a binary search of the files that
+   * steps over those in which the edition has nothing, or nothing that can be found.
    */
   private Optional<OpenFile.Walk> locate(
-      List<SortedFile> files, SegmentId segment, Predicate<Extent> farEnough) {
+      List<SortedFile> files, EditionId edition, Predicate<Extent> farEnough) {
     Predicate<Extent> test =
         block -> {
-          int order = Extent.SEGMENT_ORDER.compare(block.segment(), segment);
+          int order = block.edition().compareTo(edition);
           return order > 0 || (order == 0 && farEnough.test(block));
         };
     Optional<SortedFile> earliest = Optional.empty();
@@ -76,12 +70,12 @@ public final class Reader {
     int probe = middle;
     while (low < high) {
       OpenFile.Walk walk = open(files.get(probe)).walkFrom(test);
-      if (walk.follows(segment)) {
-        if (walk.isAt(segment)) {
+      if (walk.follows(edition)) {
+        if (walk.isAt(edition)) {
           return Optional.of(walk);
         }
         low = probe + 1;
-      } else if (walk.isAt(segment)) {
+      } else if (walk.isAt(edition)) {
         earliest = Optional.of(files.get(probe));
         high = middle;
       } else if (++probe < high) {
@@ -101,7 +95,7 @@ public final class Reader {
       if (open.size() == maxOpenFiles) {
         open.pollFirstEntry().getValue().close();
       }
-      opened = new OpenFile(disk, file);
+      opened = new OpenFile(disk, file, onDamage);
     }
     open.putLast(file.number(), opened);
     return opened;

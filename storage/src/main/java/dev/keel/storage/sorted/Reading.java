@@ -18,12 +18,16 @@ public final class Reading {
     this.bytesLeft = maxBytes;
   }
 
-  /** Takes what it needs of the copy's next batches, and says whether it wants more. */
+  /**
+   * Takes what it needs of the copy's next batches, and says whether it wants more. What lies
+   * before damage is good, so it stops there: the next read will begin at the hole, and fail.
+   */
   public boolean offer(List<Batch> run) {
     for (int i = Bisection.first(run, batch -> batch.end() > from); i < run.size(); i++) {
       Batch batch = run.get(i);
       bytesLeft -= batch.records().length();
-      if (bytesLeft < 0 && !batches.isEmpty()) {
+      long wanted = batches.isEmpty() ? from : batches.getLast().end();
+      if (batch.position() > wanted || (bytesLeft < 0 && !batches.isEmpty())) {
         return false;
       }
       batches.add(batch);
@@ -31,7 +35,7 @@ public final class Reading {
         return false;
       }
     }
-    return true;
+    return !run.isEmpty();
   }
 
   public List<Batch> batches() {

@@ -17,6 +17,10 @@ public record Shelf(List<SortedFile> files) {
     return files.subList(indexOfFirstDuring(span), indexOfFirstAfter(span));
   }
 
+  boolean has(SortedFile file) {
+    return during(file.span()).stream().anyMatch(each -> each.number() == file.number());
+  }
+
   /** Puts {@code replacements} in place of the files during {@code span}. */
   Shelf with(Span span, List<SortedFile> replacements) {
     List<SortedFile> changed = new ArrayList<>(files.subList(0, indexOfFirstDuring(span)));

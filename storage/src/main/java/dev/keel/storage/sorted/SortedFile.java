@@ -11,7 +11,8 @@ import java.nio.ByteBuffer;
  * @param tier how many merges its records have been through
  * @param bytes the size of its blocks
  * @param segments how many segments have records in it
- * @param deadBytesAtMost a bound on how much of {@code bytes} belongs to deleted segments
+ * @param deadBytesAtMost a bound on how much of {@code bytes} belongs to dead editions
+ * @param damaged whether some part of it has been found unreadable
  */
 public record SortedFile(
     long number,
@@ -21,7 +22,8 @@ public record SortedFile(
     int segments,
     long rootOffset,
     int rootLength,
-    long deadBytesAtMost) {
+    long deadBytesAtMost,
+    boolean damaged) {
 
   public String name() {
     return FileKind.SORTED.fileName(number);
@@ -29,7 +31,20 @@ public record SortedFile(
 
   SortedFile withDeadBytesAtMost(long bound) {
     return new SortedFile(
-        number, tier, span, bytes, segments, rootOffset, rootLength, Math.min(bound, bytes));
+        number,
+        tier,
+        span,
+        bytes,
+        segments,
+        rootOffset,
+        rootLength,
+        Math.min(bound, bytes),
+        damaged);
+  }
+
+  SortedFile asDamaged() {
+    return new SortedFile(
+        number, tier, span, bytes, segments, rootOffset, rootLength, deadBytesAtMost, true);
   }
 
   void put(ChunkWriter out) {
@@ -42,6 +57,7 @@ public record SortedFile(
     out.putLong(rootOffset);
     out.putInt(rootLength);
     out.putLong(deadBytesAtMost);
+    out.putByte(damaged ? 1 : 0);
   }
 
   static SortedFile get(ByteBuffer in) {
@@ -53,6 +69,7 @@ public record SortedFile(
         in.getInt(),
         in.getLong(),
         in.getInt(),
-        in.getLong());
+        in.getLong(),
+        in.get() == 1);
   }
 }

@@ -3,11 +3,11 @@ package dev.keel.storage.sorted;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.catalog.Span;
 import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.EditionId;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.format.SegmentFormat;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one sorted file, from batches given in order of segment and then of position. */
+/** Writes one sorted file, from batches given in order of edition and then of position. */
 final class SortedFileWriter {
   private final Disk disk;
   private final SortedSettings settings;
@@ -24,7 +24,7 @@ final class SortedFileWriter {
   private final ChunkWriter out;
   private final List<Extent> page = new ArrayList<>();
   private final List<Extent> root = new ArrayList<>();
-  private @Nullable SegmentId lastSegment;
+  private @Nullable EditionId lastEdition;
 
   /** The last batch of the block being written, or null between blocks. */
   private @Nullable Batch lastBatch;
@@ -43,10 +43,13 @@ final class SortedFileWriter {
     FileKind.SORTED.writeHeader(out, number);
   }
 
-  void add(SegmentId segment, List<Batch> batches) {
-    if (!segment.equals(lastSegment)) {
+  void add(EditionId edition, List<Batch> batches) {
+    if (batches.isEmpty()) {
+      return;
+    }
+    if (!edition.equals(lastEdition)) {
       endBlock();
-      lastSegment = segment;
+      lastEdition = edition;
       segments++;
     }
     for (Batch batch : batches) {
@@ -74,7 +77,7 @@ final class SortedFileWriter {
     file.close();
     disk.flushDirectory();
     return Optional.of(
-        new SortedFile(number, tier, span, bytes, segments, top.offset(), top.length(), 0));
+        new SortedFile(number, tier, span, bytes, segments, top.offset(), top.length(), 0, false));
   }
 
   void abandon() {
@@ -88,9 +91,9 @@ final class SortedFileWriter {
     }
     out.endChunk();
     int length = Math.toIntExact(out.offset() - blockOffset);
-    SegmentId segment = requireNonNull(lastSegment);
+    EditionId edition = requireNonNull(lastEdition);
     page.add(
-        new Extent(segment, lastBatch.end(), lastBatch.timestampMillis(), blockOffset, length));
+        new Extent(edition, lastBatch.end(), lastBatch.timestampMillis(), blockOffset, length));
     bytes += length;
     lastBatch = null;
     if (page.size() == settings.pageExtents()) {

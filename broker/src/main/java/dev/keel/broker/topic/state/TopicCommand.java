@@ -51,4 +51,7 @@ public sealed interface TopicCommand {
   record Forget(DiskId disk) implements TopicCommand {}
 
   record FinishChore(DiskId replica, DataRequest.Chore chore) implements TopicCommand {}
+
+  /** Has a replica fill its copies of these sealed segments again, if it still keeps them. */
+  record Unsettle(DiskId replica, List<SegmentId> segments) implements TopicCommand {}
 }

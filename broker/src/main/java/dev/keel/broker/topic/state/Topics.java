@@ -106,6 +106,7 @@ public final class Topics {
         yield APPLIED;
       }
       case TopicCommand.Forget forget -> forget(forget.disk());
+      case TopicCommand.Unsettle unsettle -> unsettle(unsettle.replica(), unsettle.segments());
       case TopicCommand.FinishChore finish -> {
         chores.finish(finish.replica(), finish.chore());
         yield APPLIED;
@@ -222,6 +223,16 @@ public final class Topics {
           .filter(replica -> replica.equals(disk) || chores.isUnsettled(replica, id))
           .forEach(replica -> chores.add(replica, after.settle()));
     }
+  }
+
+  private Result<Done> unsettle(DiskId replica, List<SegmentId> segments) {
+    for (SegmentId id : segments) {
+      SealedSegment segment = sealed(id);
+      if (segment != null && segment.replicas().contains(replica)) {
+        chores.add(replica, segment.settle());
+      }
+    }
+    return APPLIED;
   }
 
   private Result<Done> forget(DiskId disk) {

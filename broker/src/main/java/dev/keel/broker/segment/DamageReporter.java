@@ -1,0 +1,86 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/**
+ * Tells the vnodes of this broker's damaged copies, again and again until they are mended. The
+ * store does not know whose a segment is, so every vnode is told.
+ */
+public final class DamageReporter {
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final Duration LIMIT = Duration.ofSeconds(2);
+  private static final int MAX_REPORTED = 4096;
+
+  private final DataContext context;
+  private final SequencedSet<SegmentId> damaged = new LinkedHashSet<>();
+  private boolean hasRing;
+  private boolean reporting;
+
+  public DamageReporter(DataContext context, Writers writers) {
+    this.context = context;
+    context
+        .store()
+        .onDamage(
+            segment -> {
+              // The copy has begun again, so its writer must not append another batch to it.
+              writers.abandon(segment);
+              damaged.add(segment);
+              begin();
+            });
+  }
+
+  /** Nothing can be reported until the router has been told of a cluster. */
+  public void ringIsKnown() {
+    hasRing = true;
+    begin();
+  }
+
+  private void begin() {
+    if (hasRing && !reporting && !damaged.isEmpty()) {
+      reporting = true;
+      context.loop().execute(this::report);
+    }
+  }
+
+  private void report() {
+    damaged.removeIf(segment -> context.store().damagedEnd(segment).isEmpty());
+    if (damaged.isEmpty()) {
+      reporting = false;
+      return;
+    }
+    List<SegmentId> some = damaged.stream().limit(MAX_REPORTED).toList();
+    some.forEach(damaged::addLast);
+    Gather.<Vnode, ReportDamage.Wanted>all(
+        context.router().ring().vnodes(),
+        (vnode, answered) ->
+            context
+                .router()
+                .call(new ReportDamage(vnode.id(), context.self(), some), LIMIT, answered),
+        result -> {
+          if (result instanceof Result.Ok<List<ReportDamage.Wanted>>(var answers)) {
+            giveUpUnwanted(some, answers);
+          }
+          context.loop().schedule(PERIOD, this::report);
+        });
+  }
+
+  /**
+   * A disk that was given up for lost may come back with copies that no vnode counts on. They will
+   * never be mended, and their segments are sealed or gone, so their remains can go.
+   */
+  private void giveUpUnwanted(List<SegmentId> reported, List<ReportDamage.Wanted> answers) {
+    Set<SegmentId> wanted = new HashSet<>();
+    answers.forEach(answer -> wanted.addAll(answer.segments()));
+    reported.stream().filter(segment -> !wanted.contains(segment)).forEach(context.store()::settle);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.keel.storage.catalog;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.EditionId;
+import dev.keel.storage.format.SegmentFormat;
+import java.nio.ByteBuffer;
+
+/** One writing of a segment's records to this disk. There is a second only after damage. */
+public final class Edition {
+  private final int number;
+  private long start;
+  private long end;
+  private long recordBytes;
+  private long storedBytes;
+  private long lastTimestampMillis;
+  private long firstAppend;
+  private long lastAppend;
+
+  Edition(int number) {
+    this.number = number;
+  }
+
+  public EditionId idIn(SegmentId segment) {
+    return new EditionId(segment, number);
+  }
+
+  public boolean isEmpty() {
+    return start == end;
+  }
+
+  public boolean holds(long position) {
+    return start <= position && position < end;
+  }
+
+  public long start() {
+    return start;
+  }
+
+  public long end() {
+    return end;
+  }
+
+  public long lastTimestampMillis() {
+    return lastTimestampMillis;
+  }
+
+  /** The most that its batches can take in sorted files. */
+  public long storedBytes() {
+    return storedBytes;
+  }
+
+  /** From its first append to its last. */
+  public Span span() {
+    return new Span(firstAppend, lastAppend + 1);
+  }
+
+  int number() {
+    return number;
+  }
+
+  long recordBytes() {
+    return recordBytes;
+  }
+
+  void append(Batch batch, long appendNumber) {
+    check(batch.count() > 0, "a batch has records");
+    if (isEmpty()) {
+      start = batch.position();
+      firstAppend = appendNumber;
+    } else {
+      check(batch.position() == end, "a batch begins at the end of its copy");
+    }
+    end = batch.end();
+    recordBytes += batch.records().length();
+    storedBytes += SegmentFormat.sizeOf(batch) + ChunkWriter.CHECKSUM_BYTES;
+    lastTimestampMillis = batch.timestampMillis();
+    lastAppend = appendNumber;
+  }
+
+  void put(ChunkWriter out) {
+    out.putInt(number);
+    out.putLong(start);
+    out.putLong(end);
+    out.putLong(recordBytes);
+    out.putLong(storedBytes);
+    out.putLong(lastTimestampMillis);
+    out.putLong(firstAppend);
+    out.putLong(lastAppend);
+  }
+
+  static Edition get(ByteBuffer in) {
+    Edition edition = new Edition(in.getInt());
+    edition.start = in.getLong();
+    edition.end = in.getLong();
+    edition.recordBytes = in.getLong();
+    edition.storedBytes = in.getLong();
+    edition.lastTimestampMillis = in.getLong();
+    edition.firstAppend = in.getLong();
+    edition.lastAppend = in.getLong();
+    return edition;
+  }
+}

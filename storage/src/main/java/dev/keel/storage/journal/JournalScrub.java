@@ -1,0 +1,88 @@
+package dev.keel.storage.journal;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.storage.format.Chunks;
+import dev.keel.storage.format.DamageException;
+import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.Pass;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/**
+ * One reading of all that a recovery would need of the journal. Nothing else reads these files
+ * while the broker runs, and only while it runs can memory make up for damage in them.
+ */
+public final class JournalScrub implements Pass {
+  /** A file, and the number after that of the last unit known to be flushed in it. */
+  public record Filled(FileStart file, long endUnit) {}
+
+  private final Disk disk;
+  private final Spares spares;
+  private final BiConsumer<Long, DamageException> onDamage;
+  private final NavigableMap<Long, Filled> files = new TreeMap<>();
+  private long offset = FileKind.HEADER_BYTES;
+  private long checkedUnits;
+
+  /** {@code onDamage} hears the number of each file that is damaged. */
+  public JournalScrub(
+      Disk disk, Spares spares, List<Filled> filled, BiConsumer<Long, DamageException> onDamage) {
+    this.disk = disk;
+    this.spares = spares;
+    this.onDamage = onDamage;
+    // A recovery reads the header even of a file that has no units.
+    for (long number : FileKind.JOURNAL.numbers(disk)) {
+      files.put(number, new Filled(new FileStart(number, 0), 0));
+    }
+    filled.forEach(each -> files.put(each.file().number(), each));
+  }
+
+  @Override
+  public boolean step(int bytes) {
+    if (!files.isEmpty()) {
+      long number = files.firstKey();
+      try {
+        if (spares.isReleased(number) || checkSome(files.firstEntry().getValue(), bytes)) {
+          finishFile();
+        }
+      } catch (DamageException e) {
+        onDamage.accept(number, e);
+        finishFile();
+      }
+    }
+    return !files.isEmpty();
+  }
+
+  /** Says whether it came to the file's end. */
+  private boolean checkSome(Filled filled, int bytes) {
+    String name = FileKind.JOURNAL.fileName(filled.file().number());
+    try (DiskFile file = disk.open(name)) {
+      long salt = FileKind.JOURNAL.readHeader(file, name);
+      ByteBuffer window = Chunks.readUnchecked(file, name, offset, bytes);
+      for (int at = 0; filled.file().unit() + checkedUnits < filled.endUnit(); checkedUnits++) {
+        if (at > bytes - UnitHeader.BYTES) {
+          return false;
+        }
+        UnitHeader header =
+            UnitHeader.find(window, at, salt)
+                .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
+        if (Chunks.find(window, at + UnitHeader.BYTES, header.bodyBytes()).isEmpty()) {
+          // It is damaged, or else it reaches beyond the window.
+          var unused = Chunks.read(file, name, offset + UnitHeader.BYTES, header.bodyBytes());
+        }
+        at += UnitHeader.BYTES + header.bodyBytes();
+        offset += UnitHeader.BYTES + header.bodyBytes();
+      }
+      return true;
+    }
+  }
+
+  private void finishFile() {
+    files.pollFirstEntry();
+    offset = FileKind.HEADER_BYTES;
+    checkedUnits = 0;
+  }
+}

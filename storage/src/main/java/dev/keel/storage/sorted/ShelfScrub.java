@@ -1,0 +1,66 @@
+package dev.keel.storage.sorted;
+
+import dev.keel.runtime.Disk;
+import dev.keel.storage.format.Pass;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reading of every block and page of the files that were on the shelf when it began. Nothing
+ * records how far it has got. Instead it begins at a random file, so that a broker that restarts
+ * often still comes to them all.
+ */
+public final class ShelfScrub implements Pass {
+  private final Disk disk;
+  private final Supplier<Shelf> shelf;
+  private final Consumer<Damage> onDamage;
+  private final Deque<SortedFile> files;
+  private @Nullable OpenFile opened;
+  private OpenFile.@Nullable Walk walk;
+
+  public ShelfScrub(
+      Disk disk, Supplier<Shelf> shelf, RandomGenerator random, Consumer<Damage> onDamage) {
+    this.disk = disk;
+    this.shelf = shelf;
+    this.onDamage = onDamage;
+    List<SortedFile> all = new ArrayList<>(shelf.get().files());
+    Collections.rotate(all, random.nextInt(Integer.MAX_VALUE));
+    this.files = new ArrayDeque<>(all);
+  }
+
+  @Override
+  public boolean step(int bytes) {
+    for (long left = bytes; left > 0 && !files.isEmpty(); ) {
+      SortedFile file = files.element();
+      if (!shelf.get().has(file)) {
+        finishFile();
+      } else if (walk == null) {
+        opened = new OpenFile(disk, file, onDamage);
+        walk = opened.walk();
+      } else if (walk.hasBlock()) {
+        left -= walk.block().length();
+        var unused = walk.batches();
+        walk.advance();
+      } else {
+        finishFile();
+      }
+    }
+    return !files.isEmpty();
+  }
+
+  private void finishFile() {
+    if (opened != null) {
+      opened.close();
+    }
+    opened = null;
+    walk = null;
+    files.remove();
+  }
+}
