@@ -40,11 +40,18 @@ public final class Fleet implements AutoCloseable {
 
   private Fleet() {}
 
-  /** Starts the servers, with their data and logs under a directory. They may not serve yet. */
+  /** Starts as many servers as a workload needs, on a network that can suffer its faults. */
   public static Fleet start(Contender contender, Workload workload, Path directory) {
+    boolean cuttable =
+        workload.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.PARTITION);
+    return start(contender, workload.brokers(), cuttable, directory);
+  }
+
+  /** Starts the servers, with their data and logs under a directory. They may not serve yet. */
+  public static Fleet start(Contender contender, int brokers, boolean cuttable, Path directory) {
     Fleet fleet = new Fleet();
     try {
-      fleet.place(contender, workload, directory.toAbsolutePath());
+      fleet.place(contender, brokers, cuttable, directory.toAbsolutePath());
       fleet.startAll();
       return fleet;
     } catch (RuntimeException e) {
@@ -78,20 +85,22 @@ public final class Fleet implements AutoCloseable {
     exit.close();
   }
 
-  List<Machine> machines() {
-    return machines;
+  public List<Machine> machines() {
+    return List.copyOf(machines);
   }
 
-  Namespaces namespaces() {
+  /** The network of a fleet that is cuttable. */
+  public Namespaces namespaces() {
     return (Namespaces) network;
   }
 
-  private synchronized void place(Contender contender, Workload workload, Path directory) {
-    int servers = contender.serverCount(workload.brokers());
+  private synchronized void place(
+      Contender contender, int brokers, boolean cuttable, Path directory) {
+    int servers = contender.serverCount(brokers);
     for (int i = 0; i < servers; i++) {
       berths.add(Berth.claimFree());
     }
-    if (workload.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.PARTITION)) {
+    if (cuttable) {
       Optional<String> obstacle = Namespaces.obstacle();
       if (obstacle.isPresent()) {
         throw new IllegalStateException(obstacle.get());
@@ -101,16 +110,20 @@ public final class Fleet implements AutoCloseable {
     List<Contender.Site> sites =
         IntStream.range(0, servers).mapToObj(index -> site(index, directory)).toList();
     for (Contender.Site site : sites) {
-      Contender.Server server = contender.server(site, sites, workload.brokers());
+      Contender.Server server = contender.server(site, sites, brokers);
       machines.add(new Machine(site, server, network, children));
     }
-    sites.stream().limit(workload.brokers()).map(contender::address).forEach(addresses::add);
+    sites.stream().limit(brokers).map(contender::address).forEach(addresses::add);
   }
 
   private Contender.Site site(int index, Path directory) {
     int firstPort = berths.get(index).firstPort();
     return new Contender.Site(
-        index, network.host(index), firstPort, directory.resolve("server-" + index));
+        index,
+        network.host(index),
+        network.listenOn(),
+        firstPort,
+        directory.resolve("server-" + index));
   }
 
   private void startAll() {

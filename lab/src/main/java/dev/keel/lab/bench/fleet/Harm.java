@@ -71,10 +71,10 @@ final class Harm {
 
   private Runnable pause() {
     lives().forEach(life -> life.signal("STOP"));
-    verify("stop", life -> life.proc().isStopped());
+    verify("stop", Life::isStopped);
     return () -> {
       lives().forEach(life -> life.signal("CONT"));
-      verify("wake", life -> life.isAlive() && !life.proc().isStopped());
+      verify("wake", life -> life.isAlive() && !life.isStopped());
     };
   }
 
@@ -89,7 +89,8 @@ final class Harm {
 
   private Runnable partition() {
     Namespaces network = fleet.namespaces();
-    network.cut(targets);
+    Runnable mend =
+        network.drop(Flow.between(network.hosts(targets), network.hosts(network.others(targets))));
     SideBySide.forEach(
         targets,
         target -> {
@@ -99,7 +100,7 @@ final class Harm {
             throw new IllegalStateException("Traffic still passed the partition.");
           }
         });
-    return () -> network.mend(targets);
+    return mend;
   }
 
   private Stream<Life> lives() {

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.OptionalInt;
 
 /** One process of a server, from its start to its end. What it used is remembered after that. */
-final class Life {
+public final class Life {
   record Used(double cpuSeconds, long peakResidentBytes, long bytesWritten) {}
 
   private final Process process;
@@ -21,7 +21,11 @@ final class Life {
     return proc;
   }
 
-  boolean isAlive() {
+  public boolean isStopped() {
+    return proc.isStopped();
+  }
+
+  public boolean isAlive() {
     return process.isAlive();
   }
 
@@ -44,19 +48,19 @@ final class Life {
   }
 
   /** Sends SIGKILL. */
-  void kill() {
+  public void kill() {
     doom();
     process.destroyForcibly();
   }
 
   /** Sends SIGTERM. */
-  void terminate() {
+  public void terminate() {
     doom();
     process.destroy();
   }
 
   /** Sends any other signal. A dead process gets none, as its number may be another's by now. */
-  void signal(String name) {
+  public void signal(String name) {
     if (isAlive()) {
       Shell.require("kill -s " + name + " " + process.pid());
     }

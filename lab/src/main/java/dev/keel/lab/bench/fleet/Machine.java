@@ -7,13 +7,12 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** One server's place in a fleet: its disk, its log, and each process that has run there. */
-final class Machine {
+public final class Machine {
   private static final int LAST_LINES = 10;
   private static final int LAST_BYTES = 4096;
 
@@ -34,12 +33,12 @@ final class Machine {
   }
 
   /** Gives it an empty disk that is ready to start on. */
-  synchronized void wipe() {
+  public synchronized void wipe() {
     if (retired) {
       throw new IllegalStateException("The run is over, so no disk may be prepared.");
     }
     try {
-      deleteData();
+      Folders.delete(site.directory());
       Files.createDirectories(site.directory());
       server.prepare();
     } catch (IOException e) {
@@ -47,11 +46,21 @@ final class Machine {
     }
   }
 
-  void start() {
+  /** All that is on its disk lies under this. */
+  public Path directory() {
+    return site.directory();
+  }
+
+  public Path log() {
+    return log;
+  }
+
+  public void start() {
     lives.add(new Life(children.start(network.enter(site.index(), server.command()), log)));
   }
 
-  Life life() {
+  /** The process that was started last. */
+  public Life life() {
     return lives.getLast();
   }
 
@@ -75,21 +84,7 @@ final class Machine {
   /** Deletes its data for good, and keeps its log. */
   synchronized void retire() {
     retired = true;
-    try {
-      deleteData();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void deleteData() throws IOException {
-    if (Files.exists(site.directory())) {
-      try (Stream<Path> files = Files.walk(site.directory())) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
-    }
+    Folders.delete(site.directory());
   }
 
   private String lastLines() {

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -17,30 +19,39 @@ import java.util.stream.Stream;
  * router in one more. The router cuts traffic: a blackhole on the sender itself would fail its
  * calls at once, but one on the way tells nobody.
  *
+ * <p>All clients live in this JVM, on one clock and at one address. So that some can be cut off and
+ * others not, each server has several addresses, its <i>doors</i>.
+ *
  * <p>The namespaces have no names. Each is held by a process that waits on a pipe from this JVM, so
  * however the JVM ends they vanish, with their links and routes. Their addresses are taken from
  * loopback's range, so a client that is still calling by then sends nothing out of the machine.
  */
-final class Namespaces implements Network {
+public final class Namespaces implements Network {
+  /** How many addresses a server has. Servers and most clients use only door 0. */
+  public static final int DOORS = 3;
+
+  private static final int FIRST_NET = 213;
   private static final int TIMED_OUT = 124;
+  private static final int PRIORITIES = 30_000;
   private static final int ROUTER = 253;
   private static final int CLIENTS = 254;
 
-  private final String prefix;
+  private final int subnet;
+  private final AtomicInteger cuts = new AtomicInteger();
   private final List<Process> holders = new ArrayList<>();
   private final Process router = hold();
   private final String link = "keel" + router.pid();
 
   /** No other run on this machine may have the same {@code subnet}. */
   Namespaces(int subnet, int servers) {
-    prefix = "127.213." + subnet + ".";
+    this.subnet = subnet;
     try {
       Shell.require(in(router) + "bash -c 'echo 1 > /proc/sys/net/ipv4/ip_forward'");
-      wire("", link, prefix + CLIENTS);
+      wire("", link, List.of(clients()));
       for (int server = 0; server < servers; server++) {
         holders.add(hold());
         Shell.require(in(holders.get(server)) + "ip link set lo up");
-        wire(in(holders.get(server)), "server" + server, host(server));
+        wire(in(holders.get(server)), "server" + server, everyDoor(server + 1));
       }
     } catch (RuntimeException e) {
       close();
@@ -49,7 +60,7 @@ final class Namespaces implements Network {
   }
 
   /** Why this machine cannot make such a network, if it cannot. */
-  static Optional<String> obstacle() {
+  public static Optional<String> obstacle() {
     Shell.Ended trial =
         Shell.run(
             """
@@ -65,7 +76,25 @@ final class Namespaces implements Network {
 
   @Override
   public String host(int server) {
-    return prefix + (server + 1);
+    return door(server, 0);
+  }
+
+  public List<String> hosts(List<Integer> servers) {
+    return servers.stream().map(this::host).toList();
+  }
+
+  public String door(int server, int door) {
+    return address(door, server + 1);
+  }
+
+  /** Where clients call from. */
+  public String clients() {
+    return address(0, CLIENTS);
+  }
+
+  @Override
+  public String listenOn() {
+    return "0.0.0.0";
   }
 
   @Override
@@ -74,23 +103,21 @@ final class Namespaces implements Network {
     return Stream.concat(nsenter, command.stream()).toList();
   }
 
-  /** Drops all traffic between these servers and the rest. Cuts may overlap. */
-  void cut(List<Integer> side) {
-    changeRules("add", side);
-  }
-
-  void mend(List<Integer> side) {
-    changeRules("del", side);
+  /** Drops these flows, and gives what lets them pass again. Cuts may overlap. */
+  public Runnable drop(List<Flow> flows) {
+    int priority = 1 + cuts.getAndIncrement() % PRIORITIES;
+    changeRules("add", priority, flows);
+    return () -> changeRules("del", priority, flows);
   }
 
   /** Whether one server hears anything at all, even a refusal, when it calls another. */
-  boolean isAnswered(int from, int to, Duration patience) {
+  public boolean isAnswered(int from, int to, Duration patience) {
     String call =
         "timeout %s bash -c ': < /dev/tcp/%s/1'".formatted(patience.toMillis() / 1e3, host(to));
     return Shell.run(in(holders.get(from)) + call).status() != TIMED_OUT;
   }
 
-  List<Integer> others(List<Integer> side) {
+  public List<Integer> others(List<Integer> side) {
     return IntStream.range(0, holders.size()).filter(i -> !side.contains(i)).boxed().toList();
   }
 
@@ -102,16 +129,15 @@ final class Namespaces implements Network {
     router.destroyForcibly();
   }
 
-  private void changeRules(String verb, List<Integer> side) {
-    StringBuilder rules = new StringBuilder();
-    String rule = "rule %s priority %d from %s to %s blackhole\n";
-    int priority = 1 + side.getFirst();
-    for (int inside : side) {
-      for (int outside : others(side)) {
-        rules.append(rule.formatted(verb, priority, host(inside), host(outside)));
-        rules.append(rule.formatted(verb, priority, host(outside), host(inside)));
-      }
-    }
+  private void changeRules(String verb, int priority, List<Flow> flows) {
+
+    String rules =
+        flows.stream()
+            .map(
+                flow ->
+                    "rule %s priority %d from %s to %s blackhole\n"
+                        .formatted(verb, priority, flow.from(), flow.to()))
+            .collect(Collectors.joining());
     Shell.require(in(router) + "ip -batch - <<< '" + rules + "'");
   }
 
@@ -119,22 +145,39 @@ final class Namespaces implements Network {
    * The links carry packets as large as loopback's, so that they cost about as little. Routes to
    * the router go in the local table, to beat the one there for all of loopback's range.
    */
-  private void wire(String inside, String name, String address) {
+  private void wire(String inside, String name, List<String> addresses) {
     Shell.require(
         """
-        link=%s near=%s router=%s subnet=%s
+        export link=%s near=%s all='%s' router=%s subnets='%s'
         %s ip link add $link mtu 65535 type veth peer name $link mtu 65535 netns %d
-        up="echo 1 > /proc/sys/net/ipv4/conf/$link/route_localnet; ip link set $link up"
-        %7$s bash -ec "$up
+        up='echo 1 > /proc/sys/net/ipv4/conf/$link/route_localnet; ip link set $link up'
+        %8$s bash -ec "$up"'
           ip address add $router/32 dev $link
-          ip route add $near dev $link src $router"
-        %5$s bash -ec "$up
-          ip address add $near/32 dev $link
+          for one in $all; do ip route add $one dev $link src $router; done'
+        %6$s bash -ec "$up"'
+          for one in $all; do ip address add $one/32 dev $link; done
           ip route add table local $router dev $link src $near
-          ip route add table local $subnet via $router dev $link src $near"
+          for subnet in $subnets; do
+            ip route add table local $subnet/24 via $router dev $link src $near
+          done'
         """
             .formatted(
-                name, address, prefix + ROUTER, prefix + "0/24", inside, router.pid(), in(router)));
+                name,
+                addresses.getFirst(),
+                String.join(" ", addresses),
+                address(0, ROUTER),
+                String.join(" ", everyDoor(0)),
+                inside,
+                router.pid(),
+                in(router)));
+  }
+
+  private List<String> everyDoor(int number) {
+    return IntStream.range(0, DOORS).mapToObj(door -> address(door, number)).toList();
+  }
+
+  private String address(int door, int number) {
+    return "127.%d.%d.%d".formatted(FIRST_NET + door, subnet, number);
   }
 
   private static String in(Process holder) {

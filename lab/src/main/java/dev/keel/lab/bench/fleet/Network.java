@@ -6,6 +6,8 @@ import java.util.List;
 sealed interface Network extends AutoCloseable permits Network.Loopback, Namespaces {
   String host(int server);
 
+  String listenOn();
+
   /** A command that becomes {@code command}, at a server's place in the network. */
   List<String> enter(int server, List<String> command);
 
@@ -17,6 +19,11 @@ sealed interface Network extends AutoCloseable permits Network.Loopback, Namespa
     @Override
     public String host(int server) {
       return "127.0.0.1";
+    }
+
+    @Override
+    public String listenOn() {
+      return host(0);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.keel.lab.bench.system.Operator;
 import dev.keel.lab.workload.Cast;
 import dev.keel.lab.workload.Workload;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.rpc.Server;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,11 @@ public final class KeelContender implements Contender {
   /** {@code home} is the directory that holds {@code bin/keel}. */
   public KeelContender(Path home) {
     this.home = home;
+  }
+
+  /** The id of the broker at a site. */
+  public static String idOf(int index) {
+    return "broker-" + index;
   }
 
   @Override
@@ -41,10 +47,12 @@ public final class KeelContender implements Contender {
             home.resolve("bin/keel").toString(),
             "broker",
             "--id",
-            "broker-" + site.index(),
+            idOf(site.index()),
             "--data",
             site.directory().resolve("data").toString(),
             "--listen",
+            new Address(site.listenOn(), site.firstPort()).toString(),
+            "--advertise",
             address(site),
             "--seeds",
             seeds);

@@ -8,8 +8,12 @@ import java.util.Map;
 
 /** A system under test, in the one configuration that serves every workload. */
 public interface Contender {
-  /** A server's place on the machine. It may use the four ports from {@code firstPort}. */
-  record Site(int index, String host, int firstPort, Path directory) {}
+  /**
+   * A server's place on the machine. It may use the four ports from {@code firstPort}.
+   *
+   * @param listenOn the interface that covers every address that it has, {@code host} among them
+   */
+  record Site(int index, String host, String listenOn, int firstPort, Path directory) {}
 
   /** How to run one server process, with its data under its site's directory. */
   interface Server {

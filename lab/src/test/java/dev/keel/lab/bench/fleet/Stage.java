@@ -40,7 +40,7 @@ record Stage(Path directory, Fleet fleet, List<Long> firstPids, FaultRunner runn
   }
 
   boolean isStopped(int server) {
-    return fleet.machines().get(server).life().proc().isStopped();
+    return fleet.machines().get(server).life().isStopped();
   }
 
   /** Finishes, and gives the targets of each fault, all of which must have been applied. */
