@@ -20,6 +20,17 @@ public final class RecordId {
     this.position = position;
   }
 
+  /**
+   * Reads what {@link #toString} wrote, which is also the {@code id} of a record read over HTTP.
+   */
+  public static RecordId parse(String text) {
+    if (!text.matches("[\\w-]{27}")) {
+      throw new IllegalArgumentException("'" + text + "' is not a record's id.");
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text));
+    return new RecordId(new TopicId(bytes.getLong()), bytes.getInt(), bytes.getLong());
+  }
+
   public byte[] toBytes() {
     return ByteBuffer.allocate(20).putLong(topic).putInt(keyHash).putLong(position).array();
   }

@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       BenchCommand.class,
+      ChaosCommand.class,
       GenerateCommand.class,
       ReportCommand.class,
       SimulateCommand.class

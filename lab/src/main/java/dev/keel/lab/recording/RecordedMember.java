@@ -2,10 +2,8 @@ package dev.keel.lab.recording;
 
 import dev.keel.client.group.Delivery;
 import dev.keel.client.group.Fetch;
-import dev.keel.client.group.GroupCalls;
 import dev.keel.lab.history.Mark;
 import dev.keel.lab.history.Operation;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Seat;
@@ -21,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** One stay of a member that keeps its own token, and may be told to use an old one. */
 public final class RecordedMember {
   private final Recorder recorder;
-  private final GroupCalls calls;
+  private final MemberCalls calls;
   private final Seat seat;
   private final String group;
   private final String name;
   private Token token;
   private @Nullable Received last;
 
-  private RecordedMember(Recorder recorder, GroupCalls calls, String group, Assignment joined) {
+  private RecordedMember(Recorder recorder, MemberCalls calls, String group, Assignment joined) {
     this.recorder = recorder;
     this.calls = calls;
     this.seat = new Seat(new GroupName(group), joined.member());
@@ -38,8 +36,8 @@ public final class RecordedMember {
   }
 
   public static CompletableFuture<Result<RecordedMember>> join(
-      Recorder recorder, GroupCalls calls, String group, List<String> topics) {
-    return ask(recorder, "joiner", group, () -> calls.join(group, topics, Start.EARLIEST))
+      Recorder recorder, MemberCalls calls, String group, List<String> topics) {
+    return ask(recorder, "joiner", group, () -> calls.join(group, topics))
         .thenApply(
             result -> result.map(joined -> new RecordedMember(recorder, calls, group, joined)));
   }

@@ -196,7 +196,9 @@ public final class Recorder {
   static Standing standing(Assignment assignment) {
     List<Holding> holdings = assignment.shares().stream().map(Assignment.Share::holding).toList();
     return new Standing(
-        assignment.token(), null, List.of(new Member(assignment.member(), holdings)));
+        assignment.token(),
+        null,
+        holdings.isEmpty() ? List.of() : List.of(new Member(assignment.member(), holdings)));
   }
 
   private static Standing standing(GroupStatus status) {

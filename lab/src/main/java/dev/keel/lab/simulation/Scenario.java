@@ -1,6 +1,7 @@
 package dev.keel.lab.simulation;
 
 import dev.keel.lab.simulation.faults.Malice;
+import dev.keel.lab.traffic.Cargo;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.lab.traffic.Mix;
 import dev.keel.lab.traffic.Role;
@@ -51,10 +52,10 @@ record Scenario(
         .forEach(topic -> topics.put(topic, drawSettings(dice)));
     return new Mix(
         topics,
-        dice.scale(2, 16),
+        new Cargo(
+            dice.scale(2, 16), dice.oneIn(8) ? 20_000 : dice.scale(10, 1_000), dice.scale(3, 20)),
         GROUPS.subList(0, dice.oneIn(5) ? 2 : 1),
         dice.millis(200, 2_000),
-        dice.oneIn(8) ? 20_000 : dice.scale(10, 1_000),
         dice.millis(500, 10_000),
         dice.scale(10, 300),
         false);

@@ -5,6 +5,7 @@ import dev.keel.client.read.Reader;
 import dev.keel.lab.history.Event;
 import dev.keel.lab.recording.Received;
 import dev.keel.lab.recording.RecordedReader;
+import dev.keel.lab.traffic.Bookmarks.Bookmark;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
@@ -25,8 +26,8 @@ final class Audit {
   Audit(Stage stage, Station station) {
     this.stage = stage;
     this.station = station;
-    List<Stage.Bookmark> sample =
-        station.dice.some(Math.min(3, stage.bookmarks.size()), stage.bookmarks);
+    List<Bookmark> sample =
+        station.dice.some(Math.min(3, stage.bookmarks().size()), stage.bookmarks());
     this.unfinished = sample.size() + stage.lasting.size();
     station.loop.execute(
         () -> {
@@ -39,7 +40,7 @@ final class Audit {
     return unfinished == 0;
   }
 
-  private void resume(Stage.Bookmark bookmark) {
+  private void resume(Bookmark bookmark) {
     station.then(
         RecordedReader.open(station.recorder, station.keel, bookmark.topic(), bookmark.place()),
         opened -> {

@@ -4,6 +4,7 @@ import dev.keel.lab.history.Event;
 import dev.keel.lab.recording.Place;
 import dev.keel.lab.recording.Received;
 import dev.keel.lab.recording.RecordedReader;
+import dev.keel.lab.traffic.Bookmarks.Bookmark;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ final class Browser {
   private final Habits habits;
   private final Set<Event> received = new HashSet<>();
   private @Nullable RecordedReader current;
+  private int pollsLeft;
 
   Browser(Stage stage, Station station) {
     this.stage = stage;
@@ -35,11 +37,10 @@ final class Browser {
     if (stage.calm) {
       return;
     }
-    Stage.Bookmark start =
-        stage.bookmarks.isEmpty() || dice.oneIn(2)
-            ? new Stage.Bookmark(
-                dice.any(stage.inUse), dice.oneIn(3) ? Place.EARLIEST : Place.LATEST)
-            : dice.any(stage.bookmarks);
+    Bookmark start =
+        stage.bookmarks().isEmpty() || dice.oneIn(2)
+            ? new Bookmark(dice.any(stage.inUse), dice.oneIn(3) ? Place.EARLIEST : Place.LATEST)
+            : dice.any(stage.bookmarks());
     station.then(
         RecordedReader.open(station.recorder, station.keel, start.topic(), start.place()),
         reader -> {
@@ -47,6 +48,7 @@ final class Browser {
             reader.close();
           } else {
             current = reader;
+            pollsLeft = dice.scale(1, 3 * stage.mix.pollsInAStay());
             step(start.topic(), reader);
           }
         },
@@ -54,7 +56,9 @@ final class Browser {
   }
 
   private void step(String topic, RecordedReader reader) {
-    if (!stage.lasting.contains(topic) ? stage.calm || dice.oneIn(10) : habits.quits()) {
+    if (!stage.lasting.contains(topic)
+        ? stage.calm || dice.oneIn(10)
+        : !stage.calm && pollsLeft-- == 0) {
       close(reader);
     } else if (stage.lasting.contains(topic) && stage.hasLastWordsOf(topic, received)) {
       reader.finish();
@@ -70,7 +74,7 @@ final class Browser {
     if (result instanceof Result.Ok<Received>(var page)) {
       received.addAll(page.events());
       if (dice.oneIn(10)) {
-        stage.mark(new Stage.Bookmark(topic, page.place()), dice);
+        stage.mark(stage.saved, new Bookmark(topic, page.place()), dice);
       }
       next.run();
     } else if (Habits.hasFailed(result, ErrorCode.CURSOR_EXPIRED)) {

@@ -47,8 +47,7 @@ final class Feed {
 
   private void burst(String topic, int count, Duration gap) {
     if (count > 0 && !stage.calm && unanswered < MOST_UNANSWERED) {
-      send(
-          topic, stage.newRecord(stage.anyKey(dice), dice.scale(1, stage.mix.largestValueBytes())));
+      send(topic, stage.anyRecord(dice));
       station.loop.schedule(dice.gap(gap), () -> burst(topic, count - 1, gap));
     }
   }

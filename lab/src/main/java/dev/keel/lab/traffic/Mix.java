@@ -16,10 +16,9 @@ import java.util.SequencedMap;
  */
 public record Mix(
     SequencedMap<String, TopicSettings> topics,
-    int keysInATopic,
+    Cargo cargo,
     List<String> groups,
     Duration burstGap,
-    int largestValueBytes,
     Duration choreGap,
     int pollsInAStay,
     boolean deletes) {}

@@ -2,6 +2,7 @@ package dev.keel.lab.traffic;
 
 import dev.keel.client.admin.Admin;
 import dev.keel.lab.history.Operation;
+import dev.keel.lab.traffic.Bookmarks.Bookmark;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
@@ -47,7 +48,7 @@ final class Operator {
 
   void reshape() {
     String topic = dice.any(stage.inUse);
-    Bytes key = Bytes.utf8(stage.anyKey(dice));
+    Bytes key = stage.mix.cargo().anyKey(dice);
     int enough = dice.from(2, MOST_RANGES);
     station.abandon(
         station.recorder.record(
@@ -66,7 +67,7 @@ final class Operator {
   private void glimpse(Team team) {
     station.then(
         station.recorder.describe(NAME, admin, team.group),
-        place -> stage.mark(new Stage.Bookmark(dice.any(stage.lasting), place), dice),
+        place -> stage.mark(stage.glimpsed, new Bookmark(dice.any(stage.lasting), place), dice),
         () -> {});
   }
 

@@ -1,6 +1,9 @@
 package dev.keel.lab.traffic;
 
 import dev.keel.client.produce.ProducerOptions;
+import dev.keel.lab.recording.MemberCalls;
+import dev.keel.lab.recording.RecordedMember;
+import dev.keel.lab.recording.Recorder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +12,7 @@ import java.util.List;
 public final class Shift {
   private final Station station;
   private final List<Feed> feeds = new ArrayList<>();
+  private final List<Poster> posters = new ArrayList<>();
   private final List<Browser> browsers = new ArrayList<>();
 
   Shift(Stage stage, Station station, List<Role> roles) {
@@ -23,12 +27,22 @@ public final class Shift {
 
   /** Whether every record that was sent has had its answer. */
   public boolean isIdle() {
-    return feeds.stream().allMatch(Feed::isIdle);
+    return feeds.stream().allMatch(Feed::isIdle) && posters.stream().allMatch(Poster::isIdle);
   }
 
   /** Whether each reader has got to the end. */
   public boolean hasReadAll() {
     return browsers.stream().allMatch(Browser::isDone);
+  }
+
+  private void bill(Stage stage, int group, Recorder recorder, MemberCalls calls) {
+    Team team = stage.teams.get(group);
+    TokenMember.join(
+        stage,
+        station,
+        team,
+        new Lines(station),
+        () -> RecordedMember.join(recorder, calls, team.group, stage.lasting));
   }
 
   private void play(Stage stage, Role role) {
@@ -37,10 +51,16 @@ public final class Shift {
         feeds.add(new Feed(stage, station, ProducerOptions.DEFAULT.withTimeout(timeout)));
         feeds.getLast().run();
       }
+      case Role.Posting(Courier courier, boolean named) -> {
+        posters.add(new Poster(stage, station, courier, named));
+        posters.getLast().run();
+      }
       case Role.Billing(int group) ->
           new LibraryMember(stage, station, stage.teams.get(group)).join();
       case Role.BillingByToken(int group) ->
-          TokenMember.join(stage, station, stage.teams.get(group), new Lines(station));
+          bill(stage, group, station.recorder, new MemberCalls.Native(station.keel.groupCalls()));
+      case Role.BillingThrough(int group, MemberCalls calls) ->
+          bill(stage, group, station.probes, calls);
       case Role.Browsing() -> {
         browsers.add(new Browser(stage, station));
         browsers.getLast().browse();

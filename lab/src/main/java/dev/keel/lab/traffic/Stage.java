@@ -1,18 +1,15 @@
 package dev.keel.lab.traffic;
 
 import dev.keel.lab.history.Event;
-import dev.keel.lab.recording.Place;
+import dev.keel.lab.traffic.Bookmarks.Bookmark;
 import dev.keel.protocol.record.NewRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What all the clients of a run have in common. */
 final class Stage {
-  private static final int MOST_BOOKMARKS = 12;
-
-  /** A place to come back to. */
-  record Bookmark(String topic, Place place) {}
 
   final Mix mix;
   final List<String> lasting;
@@ -21,7 +18,12 @@ final class Stage {
   final List<String> inUse;
 
   final List<Team> teams;
-  final List<Bookmark> bookmarks = new ArrayList<>();
+
+  /** Cursors that readers saved. */
+  final Bookmarks saved = new Bookmarks();
+
+  /** Cursors that groups were seen to have committed. */
+  final Bookmarks glimpsed = new Bookmarks();
 
   /** One last record for each key of each lasting topic, sent when all else is over. */
   final List<Event> lastWords = new ArrayList<>();
@@ -41,27 +43,19 @@ final class Stage {
     this.teams = mix.groups().stream().map(Team::new).toList();
   }
 
-  String anyKey(Dice dice) {
-    return key(dice.random().nextInt(mix.keysInATopic()));
-  }
-
-  String key(int index) {
-    return "ship-" + index;
-  }
-
   /** A record unlike every other. */
-  NewRecord newRecord(String key, int padding) {
-    return NewRecord.of(key, records++ + ".".repeat(padding));
+  NewRecord anyRecord(Dice dice) {
+    return mix.cargo().anyRecord(records++, dice);
   }
 
-  void mark(Bookmark bookmark, Dice dice) {
-    if (calm || !lasting.contains(bookmark.topic())) {
-      return;
+  void mark(Bookmarks kind, Bookmark bookmark, Dice dice) {
+    if (!calm && lasting.contains(bookmark.topic())) {
+      kind.mark(bookmark, dice);
     }
-    if (bookmarks.size() == MOST_BOOKMARKS) {
-      bookmarks.remove(dice.random().nextInt(MOST_BOOKMARKS));
-    }
-    bookmarks.add(bookmark);
+  }
+
+  List<Bookmark> bookmarks() {
+    return Stream.concat(saved.sample().stream(), glimpsed.sample().stream()).toList();
   }
 
   boolean hasLastWordsOf(String topic, Set<Event> received) {

@@ -10,6 +10,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,33 +18,46 @@ import org.jspecify.annotations.Nullable;
  * not: its old token once it has a new one, other members' cursors, and carrying on as it leaves.
  */
 final class TokenMember {
+  /** Asks for a new stay. */
+  interface Joining {
+    CompletableFuture<Result<RecordedMember>> join();
+  }
+
   private final Stage stage;
   private final Station station;
   private final Team team;
   private final Habits habits;
   private final RecordedMember member;
   private final Trespasser trespasser;
+  private final Runnable rejoin;
   private final List<Event> unbilled = new ArrayList<>();
   private @Nullable Received last;
 
   /** A release whose outcome is unknown must be settled before anything more is fetched. */
   private boolean owesCommit;
 
-  private TokenMember(Stage stage, Station station, Team team, Lines lines, RecordedMember member) {
+  private TokenMember(
+      Stage stage,
+      Station station,
+      Team team,
+      Lines lines,
+      Joining joining,
+      RecordedMember member) {
     this.stage = stage;
     this.station = station;
     this.team = team;
     this.habits = new Habits(stage, station.dice);
     this.member = member;
     this.trespasser = new Trespasser(stage, station, lines, member.seat());
+    this.rejoin = () -> join(stage, station, team, lines, joining);
   }
 
   /** Joins, and again after each stay. */
-  static void join(Stage stage, Station station, Team team, Lines lines) {
+  static void join(Stage stage, Station station, Team team, Lines lines, Joining joining) {
     station.then(
-        RecordedMember.join(station.recorder, station.keel.groupCalls(), team.group, stage.lasting),
-        member -> new TokenMember(stage, station, team, lines, member).begin(),
-        () -> join(stage, station, team, lines));
+        joining.join(),
+        member -> new TokenMember(stage, station, team, lines, joining, member).begin(),
+        () -> join(stage, station, team, lines, joining));
   }
 
   private void begin() {
@@ -125,6 +139,6 @@ final class TokenMember {
   private void end() {
     trespasser.tryAll();
     trespasser.retire();
-    station.rest(() -> join(stage, station, team, trespasser.lines()));
+    station.rest(rejoin);
   }
 }

@@ -1,12 +1,14 @@
 package dev.keel.lab.traffic;
 
 import dev.keel.client.produce.ProducerOptions;
+import dev.keel.protocol.Bytes;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicSettings;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -62,8 +64,8 @@ public final class Traffic {
   public BooleanSupplier drain() {
     Feed feed = new Feed(stage, office, ProducerOptions.DEFAULT);
     for (String topic : stage.lasting) {
-      for (int key = 0; key < stage.mix.keysInATopic(); key++) {
-        NewRecord record = stage.newRecord(stage.key(key), 0);
+      for (int key = 0; key < stage.mix.cargo().keys(); key++) {
+        NewRecord record = new NewRecord(stage.mix.cargo().key(key), Bytes.utf8("last"), Map.of());
         stage.lastWords.add(office.recorder.eventOf(topic, record));
         office.loop.execute(() -> feed.send(topic, record));
       }

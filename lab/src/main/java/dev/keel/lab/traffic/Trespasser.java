@@ -59,10 +59,6 @@ final class Trespasser {
     this.name = "trespasser-" + station.recorder.now();
   }
 
-  Lines lines() {
-    return lines;
-  }
-
   void retire() {
     retired = true;
   }

@@ -2,6 +2,7 @@ package dev.keel.lab.promises;
 
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.client.group.GroupCalls;
+import dev.keel.lab.recording.MemberCalls;
 import dev.keel.lab.recording.Received;
 import dev.keel.lab.recording.RecordedMember;
 import dev.keel.protocol.result.Done;
@@ -14,7 +15,11 @@ record Sleeper(RecordedMember member, Received received) {
   static Sleeper in(Team team, GroupCalls calls) {
     Deadline deadline = Deadline.after(Await.LIMIT);
     Supplier<RecordedMember> join =
-        () -> Await.ok(() -> RecordedMember.join(team.recorder, calls, team.group, team.topics));
+        () ->
+            Await.ok(
+                () ->
+                    RecordedMember.join(
+                        team.recorder, new MemberCalls.Native(calls), team.group, team.topics));
     RecordedMember member = join.get();
     while (!deadline.hasPassed()) {
       if (Await.attempt(member.heartbeat()).isEmpty()) {

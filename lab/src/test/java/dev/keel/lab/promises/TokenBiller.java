@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.lab.history.Event;
+import dev.keel.lab.recording.MemberCalls;
 import dev.keel.lab.recording.Received;
 import dev.keel.lab.recording.RecordedMember;
 import dev.keel.protocol.group.Assignment;
@@ -53,7 +54,9 @@ final class TokenBiller {
     last = null;
     owesCommit = false;
     current =
-        Await.attempt(RecordedMember.join(team.recorder, calls, team.group, team.topics))
+        Await.attempt(
+                RecordedMember.join(
+                    team.recorder, new MemberCalls.Native(calls), team.group, team.topics))
             .orElse(null);
   }
 

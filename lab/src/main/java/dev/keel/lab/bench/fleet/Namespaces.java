@@ -76,15 +76,16 @@ public final class Namespaces implements Network {
 
   @Override
   public String host(int server) {
-    return door(server, 0);
+    return address(0, server + 1);
   }
 
   public List<String> hosts(List<Integer> servers) {
     return servers.stream().map(this::host).toList();
   }
 
-  public String door(int server, int door) {
-    return address(door, server + 1);
+  /** One of the addresses of the server whose first is {@code host}. */
+  public String door(String host, int door) {
+    return address(door, Integer.parseInt(host.substring(host.lastIndexOf('.') + 1)));
   }
 
   /** Where clients call from. */

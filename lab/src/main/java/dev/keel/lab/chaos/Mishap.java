@@ -1,0 +1,63 @@
+package dev.keel.lab.chaos;
+
+import dev.keel.lab.traffic.Dice;
+import dev.keel.protocol.group.Member;
+import java.time.Duration;
+
+/** The kinds of fault. */
+public enum Mishap {
+  KILL(Part.PROCESS),
+  KILL_SEVERAL(Part.PROCESS),
+  KILL_ALL(Part.PROCESS),
+  /** SIGTERM, and a new start once the broker has gone. */
+  RESTART(Part.PROCESS),
+  /** Aimed at a coordinator, which finds stale requests waiting when it wakes. */
+  PAUSE(Part.PROCESS),
+  STUTTER(Part.PROCESS),
+  /** One broker, a coordinator, is cut off with some clients. */
+  ISOLATE(Part.NETWORK),
+  /** Two sides, each with clients of its own. */
+  PARTITION(Part.NETWORK),
+  ONE_WAY(Part.NETWORK),
+  /** Some pairs of brokers cannot reach each other, and the rest can. */
+  BROKEN_LINKS(Part.NETWORK),
+  /** Some clients reach no broker, until their members have timed out. */
+  MAROON(Part.NETWORK),
+  WIPE(Part.DISK),
+  /** A disk is restored from an earlier copy. */
+  ROLL_BACK(Part.DISK),
+  FLIP_BIT(Part.DISK),
+  TRUNCATE(Part.DISK);
+
+  public enum Part {
+    PROCESS,
+    NETWORK,
+    DISK
+  }
+
+  private final Part part;
+
+  Mishap(Part part) {
+    this.part = part;
+  }
+
+  public Part part() {
+    return part;
+  }
+
+  /** Disks are harmed only in a cluster that is whole, and the log has one cut at a time. */
+  boolean mayOverlap(Mishap first) {
+    return part == Part.PROCESS || (part == Part.NETWORK && first.part != Part.NETWORK);
+  }
+
+  /** For how long it is in force, at least. */
+  Duration length(Dice dice) {
+    return switch (this) {
+      case KILL, KILL_SEVERAL, KILL_ALL, RESTART, WIPE, ROLL_BACK -> dice.millis(50, 6_000);
+      case PAUSE, STUTTER, ONE_WAY, BROKEN_LINKS -> dice.millis(1_500, 9_000);
+      case ISOLATE, PARTITION -> dice.millis(3_000, 14_000);
+      case MAROON -> Member.TIMEOUT.plus(dice.millis(100, 3_000));
+      case FLIP_BIT, TRUNCATE -> Duration.ZERO;
+    };
+  }
+}

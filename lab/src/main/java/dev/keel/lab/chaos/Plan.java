@@ -1,0 +1,21 @@
+package dev.keel.lab.chaos;
+
+import dev.keel.protocol.cluster.Address;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a run is to do.
+ *
+ * @param length for how long there are faults, not counting the healing and checking of each round
+ * @param servers all the brokers of a cluster that runs already, or none to start {@code brokers}
+ * @param home the directory that holds {@code bin/keel}
+ */
+public record Plan(
+    long seed,
+    Duration length,
+    int brokers,
+    List<Mishap> mishaps,
+    List<Address> servers,
+    Path home) {}

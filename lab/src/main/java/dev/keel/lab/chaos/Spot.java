@@ -1,0 +1,91 @@
+package dev.keel.lab.chaos;
+
+import dev.keel.lab.bench.fleet.Folders;
+import dev.keel.lab.traffic.Dice;
+import dev.keel.protocol.Bytes;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A place on a disk, with what had been written there when it was chosen. Nothing is promised of
+ * damage to what no peer knows to have been flushed, so only a spot that has stood for a while may
+ * be damaged.
+ */
+record Spot(Path file, long offset, Bytes contents) {
+  private static final int SPAN = 32;
+  private static final int TRIES = 100;
+
+  /**
+   * Any file is as likely as another, whatever its size. Space that is all zeros is passed over.
+   */
+  static List<Spot> several(Path directory, Dice dice) {
+    List<Path> files = filesIn(directory);
+    return Stream.generate(() -> in(dice.any(files), dice))
+        .limit(TRIES)
+        .filter(Spot::isWritten)
+        .toList();
+  }
+
+  /** Says whether the spot was still as it had been, and so has been damaged. */
+  boolean flipBit(int bit) {
+    return damage(open -> open.write(contents.toArray()[0] ^ (1 << bit)));
+  }
+
+  /** Likewise. */
+  boolean truncate() {
+    return damage(open -> open.setLength(offset));
+  }
+
+  /**
+   * A file that is made ahead of time is often mostly empty, so its start gets more of the tries.
+   */
+  private static Spot in(Path file, Dice dice) {
+    long offset =
+        (long) (file.toFile().length() * Math.pow(dice.random().nextDouble(), dice.from(1, 3)));
+    return new Spot(file, offset, read(file, offset));
+  }
+
+  private boolean isWritten() {
+    return !contents.equals(Bytes.wrap(new byte[contents.length()]));
+  }
+
+  private interface Damage {
+    void doTo(RandomAccessFile open) throws IOException;
+  }
+
+  private boolean damage(Damage damage) {
+    if (!read(file, offset).equals(contents)) {
+      return false;
+    }
+    try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "rw")) {
+      open.seek(offset);
+      damage.doTo(open);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Path> filesIn(Path directory) {
+    try {
+      return Folders.walk(directory).stream().filter(Files::isRegularFile).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Bytes read(Path file, long offset) {
+    try (RandomAccessFile open = new RandomAccessFile(file.toFile(), "r")) {
+      byte[] span = new byte[SPAN];
+      open.seek(offset);
+      return Bytes.wrap(span, 0, Math.max(0, open.read(span)));
+    } catch (IOException deleted) {
+      return Bytes.EMPTY;
+    }
+  }
+}

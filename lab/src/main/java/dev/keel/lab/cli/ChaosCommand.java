@@ -1,0 +1,95 @@
+package dev.keel.lab.cli;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keel.lab.chaos.Chaos;
+import dev.keel.lab.chaos.Mishap;
+import dev.keel.lab.chaos.Plan;
+import dev.keel.lab.chaos.Report;
+import dev.keel.protocol.cluster.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "chaos",
+    description =
+        "Put real brokers under load and random faults, and check every promise. Exits 1 on a breach.",
+    footer = "%nExample:%n  keel-lab chaos --seed 7 --seconds 300 --json")
+final class ChaosCommand implements Callable<Integer> {
+  private static final int FEWEST_BROKERS = 3;
+  private static final int MOST_BROKERS = 9;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Chooses the faults.")
+  long seed = 1;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "S",
+      description = "For how long there are faults. Healing and checking take a little more.")
+  int seconds = 60;
+
+  @Option(names = "--brokers", paramLabel = "N", description = "By default 3 to 9, by the seed.")
+  @Nullable Integer brokers;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Only these, of ${COMPLETION-CANDIDATES}.")
+  List<Mishap> mishaps = List.of(Mishap.values());
+
+  @Option(
+      names = "--server",
+      paramLabel = "ADDRS",
+      split = ",",
+      description =
+          "All the brokers of a cluster that is running already. The faults are then yours to do, and to end in time.")
+  List<String> servers = new ArrayList<>();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "For disks and logs, which a breach leaves there.")
+  Path directory = Workspace.temporary();
+
+  @Option(names = "--json", description = "Print one JSON object in place of the list.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    Report report = Chaos.run(plan(), Workspace.within(directory));
+    if (json) {
+      System.out.println(new JsonMapper().writeValueAsString(report.fields()));
+    } else {
+      report.fields().forEach((name, value) -> System.out.printf("%-32s %s%n", name, value));
+    }
+    if (report.evidence() != null) {
+      System.err.println(
+          "The history, the logs and the disks are kept in " + report.evidence() + ".");
+    }
+    return report.violations().isEmpty() ? 0 : 1;
+  }
+
+  private Plan plan() {
+    int count =
+        brokers != null
+            ? brokers
+            : FEWEST_BROKERS + Math.floorMod(seed, MOST_BROKERS - FEWEST_BROKERS + 1);
+    if (seconds < 1 || count < FEWEST_BROKERS) {
+      throw new IllegalArgumentException("A run needs at least a second, and three brokers.");
+    }
+    return new Plan(
+        seed,
+        Duration.ofSeconds(seconds),
+        count,
+        mishaps,
+        servers.stream().map(Address::parse).toList(),
+        Path.of(System.getProperty("keel.home", ".")));
+  }
+}
