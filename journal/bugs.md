@@ -37,3 +37,8 @@
 | A writer whose clock jumped a day ahead made its range forget every earlier producer, so a resent record could be stored twice. | Review | `ProducerTableTest.aProducerIsForgottenAfterADayOfSegmentsButNotByOneJumpOfAClock` |
 | A split of a range that had been merged away could halve its ancestors, meet the limit on ranges, and say `refused`. | Review | none |
 | A leader that knew of no broker as up threw when it placed a segment. | Review | none |
+| Beyond 50,000 producers a range forgot the longest silent without a word, and stored their resends again. | Known limit, then a story | `ManyProducersTest.aResendThatTheRangeCanNoLongerJudgeIsUnknownAndNotStoredAgain`, `aNameOutlastsAnyCrowdAndNewNamesWaitForOldOnesToAge` |
+| Of two changes to a topic's settings made at once, both succeeded and one was lost. | Review | `AlteringTest.changesMadeAtOnceAreAllKept` |
+| Only a whole frame was a sign of life, so a large record never crossed a slow line, in either direction. | Review | `SlowLineTest` |
+| A record in flight outlived its producer's timeout by up to 10 s. | Review of the client | `ProducerTest.aRecordInFlightFailsOnTimeAndLaterOnesCarryOn` |
+| Each silent seed cost a client its whole timeout, on top of the request's own limit. | Review of the client | `ClientTest.silentSeedsDoNotEachCostTheirTimeout` |

@@ -133,6 +133,6 @@ public final class BrokerNode {
   private <R> void passToControlPlane(Caller caller, Request<R> request, Callback<R> done) {
     Consumer<Notice> reply = notice -> dataLoop.execute(() -> caller.tell(notice));
     Callback<R> answer = result -> dataLoop.execute(() -> done.complete(result));
-    controlLoop.execute(() -> control.get().handle(request, reply, answer));
+    controlLoop.execute(() -> control.get().admit(caller, request, reply, answer));
   }
 }

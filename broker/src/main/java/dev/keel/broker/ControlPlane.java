@@ -12,6 +12,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.BetweenBrokers;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Notice;
@@ -30,16 +31,22 @@ import dev.keel.runtime.rpc.Retries;
 import dev.keel.runtime.rpc.Router;
 import dev.keel.runtime.rpc.Server;
 import dev.keel.runtime.rpc.Service;
+import dev.keel.runtime.rpc.Turnstile;
 import dev.keel.storage.Ledgers;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The control loop: gossip, Raft, and the vnodes that this broker leads. */
 final class ControlPlane implements Service {
+  private static final int REQUESTS_A_TURN = 256;
+  private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(2);
+
   private final Membership membership;
   private final RaftHost raft;
   private final Router router;
   private final Vnodes vnodes;
+  private final Turnstile clients;
   private final Server server;
   private @Nullable ClusterView view;
 
@@ -60,6 +67,7 @@ final class ControlPlane implements Service {
             new ControlContext(loop, self, replicas, router, retries, this::view),
             raft,
             membership);
+    this.clients = new Turnstile(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
     this.server = new Server(loop, self, this);
     membership.onChange(this::update);
     peers.listen(
@@ -86,11 +94,24 @@ final class ControlPlane implements Service {
 
   @Override
   public <R> void handle(Caller caller, Request<R> request, Callback<R> done) {
-    handle(request, caller::tell, done);
+    admit(caller, request, caller::tell, done);
   }
 
-  /** {@code reply} carries later notices back to whoever asked. */
-  void handle(Request<?> request, Consumer<Notice> reply, Callback<?> done) {
+  /**
+   * Clients' requests for vnodes take turns, so that Raft, other brokers and heartbeats never wait
+   * behind a crowd of them.
+   *
+   * @param reply carries later notices back to the caller
+   */
+  void admit(Caller caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {
+    if (request instanceof VnodeRequest && !(request instanceof BetweenBrokers)) {
+      clients.pass(caller, 1, done, () -> handle(request, reply, done));
+    } else {
+      handle(request, reply, done);
+    }
+  }
+
+  private void handle(Request<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
       case ClusterRequest<?> aboutCluster -> handle(aboutCluster, done);
       case Request<?> early when view == null -> done.fail(Failure.notLeader(null));

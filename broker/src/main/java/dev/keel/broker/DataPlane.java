@@ -37,7 +37,9 @@ import dev.keel.runtime.rpc.Retries;
 import dev.keel.runtime.rpc.Router;
 import dev.keel.runtime.rpc.Server;
 import dev.keel.runtime.rpc.Service;
+import dev.keel.runtime.rpc.Turnstile;
 import dev.keel.storage.SegmentStore;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,12 @@ final class DataPlane implements Service {
   private static final Failure STARTING =
       Failure.refused(ErrorCode.UNAVAILABLE, "The broker has not found its cluster yet.");
 
+  /** A turn takes this much, counting each batch as at least a small page. */
+  private static final int TURN_BYTES = 4 << 20;
+
+  private static final int BATCH_OVERHEAD_BYTES = 4 << 10;
+  private static final Duration LONGEST_QUEUEING = Duration.ofMillis(500);
+
   private final Service control;
   private final SegmentStore store;
   private final Router router;
@@ -53,6 +61,7 @@ final class DataPlane implements Service {
   private final Copies copies;
   private final DamageReporter damage;
   private final Subscriptions subscriptions;
+  private final Turnstile produces;
   private final Server server;
   private @Nullable ClusterView view;
 
@@ -69,6 +78,7 @@ final class DataPlane implements Service {
     this.copies = new Copies(context, writers);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
+    this.produces = new Turnstile(loop, TURN_BYTES, LONGEST_QUEUEING);
     this.server = new Server(loop, identity.disk(), this);
   }
 
@@ -95,7 +105,7 @@ final class DataPlane implements Service {
     } else if (view.inMinority() && request instanceof Produce) {
       done.fail(Failure.MINORITY);
     } else {
-      serve(aboutRecords, view.map(), done);
+      serve(caller, aboutRecords, view.map(), done);
     }
   }
 
@@ -117,9 +127,14 @@ final class DataPlane implements Service {
     subscriptions.closed(caller);
   }
 
-  private void serve(DataRequest<?> request, ClusterMap map, Callback<?> done) {
+  private void serve(Caller caller, DataRequest<?> request, ClusterMap map, Callback<?> done) {
     switch (request) {
-      case Produce produce -> writers.produce(produce, produce.replyTo(done));
+      case Produce produce ->
+          produces.pass(
+              caller,
+              produce.records().length() + BATCH_OVERHEAD_BYTES,
+              done,
+              () -> writers.produce(produce, produce.replyTo(done)));
       case Replicate replicate -> copies.replicate(replicate, replicate.replyTo(done));
       case Open open -> open.replyTo(done).complete(writers.open(open, map.maxRecordBytes()));
       case Stop stop -> writers.stop(stop.segment(), stop.replyTo(done));

@@ -6,6 +6,7 @@ import dev.keel.client.group.GroupConsumer;
 import dev.keel.client.group.Heartbeats;
 import dev.keel.client.produce.Producer;
 import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.produce.Throttles;
 import dev.keel.client.read.Reader;
 import dev.keel.client.read.Streams;
 import dev.keel.client.session.Session;
@@ -33,12 +34,14 @@ public final class KeelClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KeelClient.class);
 
   private final Session session;
+  private final Throttles throttles;
   private final Streams streams;
   private final Heartbeats heartbeats;
   private final Runnable release;
 
   private KeelClient(Loop loop, Network network, List<Address> seeds, Runnable release) {
     this.session = new Session(loop, network, seeds);
+    this.throttles = new Throttles(session);
     this.streams = new Streams(session);
     this.heartbeats = new Heartbeats(session);
     this.release = release;
@@ -73,7 +76,7 @@ public final class KeelClient implements AutoCloseable {
   }
 
   public Producer producer(ProducerOptions options) {
-    return new Producer(session, options);
+    return new Producer(session, throttles, options);
   }
 
   /** Begins to read a topic, outside any group. */

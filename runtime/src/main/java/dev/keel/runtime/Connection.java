@@ -9,6 +9,9 @@ public interface Connection {
     /** The frame's bytes are the handler's to keep. */
     void onFrame(Bytes frame);
 
+    /** Bytes have come that do not yet make a frame, of which there are now {@code soFarBytes}. */
+    default void onPartOfFrame(int soFarBytes) {}
+
     /** The other end closed or could not be reached. Nothing follows. */
     void onClosed();
   }

@@ -30,6 +30,7 @@ final class NetworkCard implements Network {
   private final Set<NetworkCard> cutFrom = new LinkedHashSet<>();
   private final Map<NetworkCard, Latency> latencies = new LinkedHashMap<>();
   private final Map<NetworkCard, Double> losses = new LinkedHashMap<>();
+  private final Map<NetworkCard, Long> bytesPerSecond = new LinkedHashMap<>();
   private boolean powered = true;
   private long framesSent;
   private long bytesSent;
@@ -118,7 +119,16 @@ final class NetworkCard implements Network {
     losses.put(other, share);
   }
 
+  void setSpeed(NetworkCard other, long speed) {
+    bytesPerSecond.put(other, speed);
+  }
+
+  long nanosToSend(int bytes, NetworkCard other) {
+    return bytes * 1_000_000_000L / bytesPerSecond.getOrDefault(other, Long.MAX_VALUE);
+  }
+
   void clearDelays() {
+    bytesPerSecond.clear();
     latencies.clear();
     losses.clear();
   }

@@ -9,5 +9,8 @@ sealed interface Packet {
 
   record Frame(Bytes bytes) implements Packet {}
 
+  /** The beginning of a frame that is slow to cross. */
+  record Part(int soFarBytes) implements Packet {}
+
   record Close() implements Packet {}
 }

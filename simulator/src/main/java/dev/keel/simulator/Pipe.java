@@ -9,6 +9,9 @@ final class Pipe {
   /** How much the network takes from a sender before the receiver has read any. */
   private static final long BUFFER_BYTES = 256 << 10;
 
+  /** On a slow line, the receiver hears this often of a frame that is on its way. */
+  private static final long PART_NANOS = 20_000_000;
+
   private record InFlight(Packet packet, long arrivalNanos) {}
 
   private final Timeline timeline;
@@ -19,6 +22,7 @@ final class Pipe {
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(2);
   private long unreadBytes;
   private long heldUntilNanos;
+  private long busyUntilNanos;
 
   Pipe(
       Timeline timeline,
@@ -37,8 +41,21 @@ final class Pipe {
     if (packet instanceof Packet.Frame(var bytes)) {
       from.countSent(bytes);
       unreadBytes += bytes.length();
+      occupyLine(bytes.length());
     }
-    long arrivalNanos = drawArrivalNanos();
+    arriveAt(Math.max(busyUntilNanos, drawArrivalNanos()), packet);
+  }
+
+  private void occupyLine(int bytes) {
+    long takesNanos = from.nanosToSend(bytes, to);
+    long startNanos = Math.max(busyUntilNanos, timeline.nowNanos());
+    for (long nanos = PART_NANOS; nanos < takesNanos; nanos += PART_NANOS) {
+      arriveAt(startNanos + nanos, new Packet.Part((int) (bytes * nanos / takesNanos)));
+    }
+    busyUntilNanos = startNanos + takesNanos;
+  }
+
+  private void arriveAt(long arrivalNanos, Packet packet) {
     inFlight.add(new InFlight(packet, arrivalNanos));
     timeline.at(arrivalNanos, this::deliver);
   }

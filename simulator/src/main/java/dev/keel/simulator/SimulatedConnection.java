@@ -166,6 +166,7 @@ final class SimulatedConnection implements Connection {
     switch (packet) {
       case Packet.Open open -> accept(card.acceptorFor(open));
       case Packet.Frame(var frame) -> receive(frame);
+      case Packet.Part(int soFarBytes) -> receivePart(soFarBytes);
       case Packet.Close() -> lose();
     }
   }
@@ -194,6 +195,17 @@ final class SimulatedConnection implements Connection {
     checksum.update(frame.array(), frame.offset(), frame.length());
     timeline.trace(checksum.getValue());
     loop.enqueue(() -> hear(frame));
+  }
+
+  private void receivePart(int soFarBytes) {
+    if (loop != null) {
+      loop.enqueue(
+          () -> {
+            if (handler != null) {
+              handler.onPartOfFrame(soFarBytes);
+            }
+          });
+    }
   }
 
   private void hear(Bytes frame) {

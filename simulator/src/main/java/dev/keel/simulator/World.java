@@ -151,7 +151,13 @@ public final class World {
     return Optional.ofNullable(timeline.running()).map(SimulatedLoop::name);
   }
 
-  /** Ends every {@link #setLatency} and {@link #losePackets}. */
+  /** Sets how much each connection between two machines carries, each way. */
+  public void setSpeed(Machine a, Machine b, long bytesPerSecond) {
+    a.card().setSpeed(b.card(), bytesPerSecond);
+    b.card().setSpeed(a.card(), bytesPerSecond);
+  }
+
+  /** Ends every {@link #setLatency}, {@link #setSpeed} and {@link #losePackets}. */
   public void clearDelays() {
     fabric.clearDelays();
   }

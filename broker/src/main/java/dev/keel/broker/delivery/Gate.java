@@ -14,10 +14,14 @@ import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.Router;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 
 /**
  * Asks coordinators whether members may have the batches that are ready for them. A batch's records
@@ -28,55 +32,83 @@ final class Gate {
   /** Long enough for an election. After it, the member had better try another broker. */
   private static final Duration LIMIT = Duration.ofMillis(1500);
 
-  /** A question is sent once its claims' keys have this many steps, so that it fits in a frame. */
+  /**
+   * A question takes no more claims once their keys have this many steps, so that it fits in a
+   * frame.
+   */
   private static final int FULL_STEPS = 3000;
 
-  private static final class Question {
-    final List<Claim> claims = new ArrayList<>();
-    final List<Callback<Done>> askers = new ArrayList<>();
-    int steps;
+  /** For each vnode. So a coordinator that is slow gets larger questions, and not more of them. */
+  private static final int MAX_UNANSWERED = 2;
+
+  private record Asker(Claim claim, Callback<Done> done) {}
+
+  /** A stream has one claim at most, which bounds these. */
+  private static final class Line {
+    final Deque<Asker> waiting = new ArrayDeque<>();
+    int unanswered;
   }
 
   private final Router router;
   private final Deferred asking;
-  private final Map<VnodeId, Question> unasked = new LinkedHashMap<>();
+  private final Map<VnodeId, Line> lines = new HashMap<>();
+  private final SequencedSet<VnodeId> due = new LinkedHashSet<>();
 
   Gate(Loop loop, Router router) {
     this.router = router;
-    this.asking = new Deferred(loop, () -> List.copyOf(unasked.keySet()).forEach(this::ask));
+    this.asking = new Deferred(loop, this::askAll);
   }
 
   void confirm(Claim claim, Callback<Done> done) {
     VnodeId vnode = router.ring().ownerOf(claim.seat().group().value());
-    Question question = unasked.computeIfAbsent(vnode, unused -> new Question());
-    question.claims.add(claim);
-    question.askers.add(done);
-    question.steps += claim.keys().marks().size();
-    if (question.steps >= FULL_STEPS) {
-      ask(vnode);
-    } else {
-      asking.request();
+    lines.computeIfAbsent(vnode, unused -> new Line()).waiting.add(new Asker(claim, done));
+    askSoon(vnode);
+  }
+
+  private void askSoon(VnodeId vnode) {
+    due.add(vnode);
+    asking.request();
+  }
+
+  private void askAll() {
+    while (!due.isEmpty()) {
+      VnodeId vnode = due.removeFirst();
+      Line line = requireNonNull(lines.get(vnode));
+      while (!line.waiting.isEmpty() && line.unanswered < MAX_UNANSWERED) {
+        ask(vnode, line);
+      }
     }
   }
 
-  private void ask(VnodeId vnode) {
-    Question question = requireNonNull(unasked.remove(vnode));
+  private void ask(VnodeId vnode, Line line) {
+    List<Asker> askers = new ArrayList<>();
+    List<Claim> claims = new ArrayList<>();
+    for (int steps = 0; steps < FULL_STEPS && !line.waiting.isEmpty(); ) {
+      askers.add(line.waiting.remove());
+      claims.add(askers.getLast().claim());
+      steps += claims.getLast().keys().marks().size();
+    }
+    line.unanswered++;
     router.call(
-        new Confirm(vnode, question.claims),
+        new Confirm(vnode, claims),
         LIMIT,
         result -> {
-          for (int i = 0; i < question.askers.size(); i++) {
-            Failure refusal =
-                switch (result) {
-                  case Result.Ok<Confirm.Verdicts>(var verdicts) -> verdicts.refusals().get(i);
-                  case Result.Failed<Confirm.Verdicts>(var failure) ->
-                      failure.withOutcome(Outcome.REFUSED);
-                };
-            question
-                .askers
-                .get(i)
-                .complete(refusal == null ? Result.ok(Done.DONE) : Result.failed(refusal));
+          line.unanswered--;
+          for (int i = 0; i < askers.size(); i++) {
+            askers.get(i).done().complete(verdictOn(i, result));
+          }
+          if (!line.waiting.isEmpty()) {
+            askSoon(vnode);
           }
         });
+  }
+
+  private static Result<Done> verdictOn(int index, Result<Confirm.Verdicts> result) {
+    Failure refusal =
+        switch (result) {
+          case Result.Ok<Confirm.Verdicts>(var verdicts) -> verdicts.refusals().get(index);
+          case Result.Failed<Confirm.Verdicts>(var failure) -> failure.withOutcome(Outcome.REFUSED);
+        };
+    return refusal == null ? Result.ok(Done.DONE) : Result.failed(refusal);
   }
 }

@@ -20,24 +20,34 @@ final class Subscriber {
   /** For the positions of all the streams together. */
   private static final int MAX_STEPS = 1 << 20;
 
-  private static final long MAX_HELD_BYTES = 16 << 20;
-  private static final Duration RETRY_WHEN_FULL = Duration.ofMillis(2);
+  /** It may have this many however full the broker is, so that greedy ones cannot shut it out. */
+  private static final int OWN_STEPS = 64;
+
+  private static final long MAX_TAIL_BYTES = 4 << 20;
+  private static final int SMALLEST_READ_BYTES = 32 << 10;
+  private static final int LONGEST_NAP_MILLIS = 128;
 
   private final Loop loop;
   private final Caller caller;
+  private final Commons commons;
   private final Map<Long, Subscription> streams = new LinkedHashMap<>();
-  private final SequencedSet<Subscription> stalled = new LinkedHashSet<>();
+  private final SequencedSet<Subscription> behind = new LinkedHashSet<>();
   private int steps;
-  private long heldBytes;
-  private boolean retrying;
+  private long tailBytes;
+  private long catchingUpBytes;
+  private int napMillis;
+  private boolean napping;
 
-  Subscriber(Loop loop, Caller caller) {
+  Subscriber(Loop loop, Caller caller, Commons commons) {
     this.loop = loop;
     this.caller = caller;
+    this.commons = commons;
+    commons.addSubscribers(1);
   }
 
   boolean isFull() {
-    return streams.size() >= MAX_STREAMS || steps >= MAX_STEPS;
+    return streams.size() >= MAX_STREAMS
+        || steps >= (commons.hasTooManyStreams() ? OWN_STEPS : MAX_STEPS);
   }
 
   @Nullable Subscription get(long stream) {
@@ -47,17 +57,20 @@ final class Subscriber {
   void add(Subscription subscription) {
     streams.put(subscription.stream(), subscription);
     steps += subscription.steps();
+    commons.addStreams(1, subscription.steps());
     subscription.start();
   }
 
   void remove(Subscription subscription) {
     streams.remove(subscription.stream());
     steps -= subscription.steps();
-    stalled.remove(subscription);
+    commons.addStreams(-1, subscription.steps());
+    behind.remove(subscription);
   }
 
   void close() {
     List.copyOf(streams.values()).forEach(Subscription::cancel);
+    commons.addSubscribers(-1);
   }
 
   void tell(Notice notice) {
@@ -65,18 +78,28 @@ final class Subscriber {
   }
 
   /** Counts bytes that are being read or confirmed. */
-  void hold(long bytes) {
-    heldBytes += bytes;
+  void hold(int bytes, boolean atTail) {
+    if (atTail) {
+      tailBytes += bytes;
+    } else {
+      catchingUpBytes += bytes;
+      commons.hold(bytes);
+      queueUp();
+    }
   }
 
-  /** Whether the stream may read now. If not, it gets its turn once there is room. */
-  boolean hasRoomFor(Subscription subscription) {
-    if (hasRoom()) {
-      return true;
-    }
-    stalled.add(subscription);
-    retryLater();
-    return false;
+  boolean hasRoomAtTail() {
+    return tailBytes < MAX_TAIL_BYTES && caller.backlogBytes() < commons.shareBytes();
+  }
+
+  void awaitTurn(Subscription subscription) {
+    behind.add(subscription);
+    queueUp();
+  }
+
+  /** Counts bytes that have been read, for a stream that is behind. */
+  void spend(int bytes) {
+    commons.spend(bytes);
   }
 
   /** Lets other work in between two batches of one stream. */
@@ -84,22 +107,33 @@ final class Subscriber {
     loop.execute(subscription::advanced);
   }
 
-  private boolean hasRoom() {
-    return heldBytes + caller.backlogBytes() < MAX_HELD_BYTES;
-  }
-
-  private void retryLater() {
-    if (!retrying && !stalled.isEmpty()) {
-      retrying = true;
-      loop.schedule(RETRY_WHEN_FULL, this::resumeStalled);
+  /** Serves the stream that has waited longest, if the client is taking what it is sent. */
+  void takeTurn() {
+    long roomBytes = commons.shareBytes() - catchingUpBytes - caller.backlogBytes();
+    if (roomBytes > 0 && !behind.isEmpty()) {
+      napMillis = 0;
+      behind.removeFirst().takeTurn((int) Math.max(roomBytes, SMALLEST_READ_BYTES));
+      queueUp();
+    } else if (catchingUpBytes == 0 && !behind.isEmpty() && !napping) {
+      nap();
     }
   }
 
-  private void resumeStalled() {
-    retrying = false;
-    while (!stalled.isEmpty() && hasRoom()) {
-      stalled.removeFirst().advanced();
+  private void queueUp() {
+    if (!behind.isEmpty() && !napping) {
+      commons.await(this);
     }
-    retryLater();
+  }
+
+  /** Nothing says when a connection has drained, so it is looked at, ever less often. */
+  private void nap() {
+    napping = true;
+    napMillis = Math.clamp(2L * napMillis, 1, LONGEST_NAP_MILLIS);
+    loop.schedule(
+        Duration.ofMillis(napMillis),
+        () -> {
+          napping = false;
+          queueUp();
+        });
   }
 }

@@ -35,6 +35,7 @@ final class Subscription implements Tail.Listener {
   private long credit;
   private boolean busy;
   private boolean toldCaughtUp;
+  private boolean keepingUp;
   private boolean ended;
 
   /** {@code tail} is the segment's writer, or null if the segment is sealed. */
@@ -89,8 +90,11 @@ final class Subscription implements Tail.Listener {
       return;
     }
     if (next < limit()) {
-      if (credit > 0 && subscriber.hasRoomFor(this)) {
-        read();
+      keepingUp = keepingUp && credit > 0 && subscriber.hasRoomAtTail();
+      if (keepingUp) {
+        read(MAX_READ_BYTES);
+      } else if (credit > 0) {
+        subscriber.awaitTurn(this);
       }
     } else if (!isGrowing()) {
       end(null);
@@ -104,6 +108,13 @@ final class Subscription implements Tail.Listener {
     end(ABANDONED);
   }
 
+  /** Reads what the stream has fallen behind by, now that there is room for it. */
+  void takeTurn(int roomBytes) {
+    if (!busy && !ended && next < limit() && credit > 0) {
+      read(Math.min(roomBytes, MAX_READ_BYTES));
+    }
+  }
+
   private long limit() {
     return tail == null ? request.until() : tail.committed();
   }
@@ -112,17 +123,17 @@ final class Subscription implements Tail.Listener {
     return tail != null && !tail.isClosed();
   }
 
-  private void read() {
-    int maxBytes = (int) Math.min(credit, MAX_READ_BYTES);
+  private void read(int roomBytes) {
+    int maxBytes = (int) Math.min(credit, roomBytes);
     busy = true;
-    subscriber.hold(maxBytes);
+    subscriber.hold(maxBytes, keepingUp);
     store.read(
         request.segment(),
         next,
         limit(),
         maxBytes,
         result -> {
-          subscriber.hold(-maxBytes);
+          subscriber.hold(-maxBytes, keepingUp);
           Callback.<List<Batch>>of(
                   batches -> release(sieve.sift(batches), batches.getLast().end()), this::end)
               .complete(result);
@@ -133,11 +144,14 @@ final class Subscription implements Tail.Listener {
     Notice.Deliver delivery =
         new Notice.Deliver(request.stream(), runs, reached, isGrowing() && reached >= limit());
     int weight = delivery.weight();
+    if (!keepingUp) {
+      subscriber.spend(weight);
+    }
     busy = true;
-    subscriber.hold(weight);
+    subscriber.hold(weight, keepingUp);
     Callback<Done> verdict =
         result -> {
-          subscriber.hold(-weight);
+          subscriber.hold(-weight, keepingUp);
           Callback.<Done>of(allowed -> send(delivery, weight), this::end).complete(result);
         };
     Notice.Subscribe.Pass pass = request.pass();
@@ -156,6 +170,7 @@ final class Subscription implements Tail.Listener {
       next = delivery.next();
       credit -= weight;
       toldCaughtUp |= delivery.caughtUp();
+      keepingUp = delivery.caughtUp();
       busy = false;
       if (next < limit() || !isGrowing() || !toldCaughtUp) {
         subscriber.resumeSoon(this);

@@ -21,17 +21,20 @@ public final class Subscriptions {
   private final DataContext context;
   private final Writers writers;
   private final Gate gate;
+  private final Commons commons;
   private final Map<Caller, Subscriber> subscribers = new HashMap<>();
 
   public Subscriptions(DataContext context, Writers writers) {
     this.context = context;
     this.writers = writers;
+    this.commons = new Commons(context.loop());
     this.gate = new Gate(context.loop(), context.router());
   }
 
   public void subscribe(Caller caller, Notice.Subscribe request) {
     Subscriber subscriber =
-        subscribers.computeIfAbsent(caller, unused -> new Subscriber(context.loop(), caller));
+        subscribers.computeIfAbsent(
+            caller, unused -> new Subscriber(context.loop(), caller, commons));
     boolean active = request.until() == Leg.OPEN;
     Tail tail = active ? writers.tail(request.segment()) : null;
     if (request.from().isEmpty() || subscriber.get(request.stream()) != null) {
@@ -43,7 +46,11 @@ public final class Subscriptions {
     } else if (Cursor.bounded(request.from()) instanceof Result.Failed<Steps>(var failure)) {
       caller.tell(new Notice.End(request.stream(), failure));
     } else if (subscriber.isFull()) {
-      refuse(caller, request, ErrorCode.OVERLOADED, "This connection has too many streams.");
+      refuse(
+          caller,
+          request,
+          ErrorCode.OVERLOADED,
+          "The broker, or this connection, has too many streams.");
     } else if (active && tail == null) {
       refuse(caller, request, ErrorCode.MOVED, "This broker is not writing that segment.");
     } else {

@@ -6,6 +6,7 @@ import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.ProducerId;
@@ -24,22 +25,41 @@ final class Intake {
   /** Keeps the segment's tally small enough to be sealed, however long the roll takes. */
   private static final int MAX_PRODUCERS = 2 * CROWDED_PRODUCERS;
 
+  private static final Failure FORGOTTEN =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "So many producers have written to the range since the record was sent that it cannot tell whether it has it.");
+  private static final Failure NO_ROOM_FOR_NAME =
+      Failure.refused(
+          ErrorCode.CONFLICT,
+          "The range remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");
+
   private final KeyRange keys;
   private final ProducerTable inherited;
   private final int maxRecordBytes;
+  private final long openedMillis;
 
   /** Every record of a producer in this range up to this number is stored, here or before. */
   private final Map<ProducerId, Long> accepted = new HashMap<>();
 
-  Intake(KeyRange keys, ProducerTable inherited, int maxRecordBytes) {
+  private int names;
+
+  Intake(KeyRange keys, ProducerTable inherited, int maxRecordBytes, long openedMillis) {
+    this.openedMillis = openedMillis;
     this.keys = keys;
     this.inherited = inherited;
     this.maxRecordBytes = maxRecordBytes;
+    this.names = inherited.names();
   }
 
-  /** Whether the segment should be rolled, before new producers have to be turned away. */
-  boolean isCrowded() {
-    return accepted.size() >= CROWDED_PRODUCERS;
+  /**
+   * Whether the segment should be rolled: before new producers have to be turned away, or so that
+   * old names age, which they do only at a seal.
+   */
+  boolean isCrowded(long nowMillis) {
+    return accepted.size() >= CROWDED_PRODUCERS
+        || (names >= ProducerTable.MAX_PRODUCERS
+            && nowMillis - openedMillis >= ProducerTable.MOST_A_SEGMENT.toMillis());
   }
 
   /** Takes the request or refuses it, whole. The caller must store what is fresh. */
@@ -51,10 +71,21 @@ final class Intake {
     if (accepted.size() >= MAX_PRODUCERS && !accepted.containsKey(request.producer())) {
       return Result.refused(ErrorCode.OVERLOADED, "The range has too many new producers at once.");
     }
+    if (!inherited.remembersSince(request.triedSince(), request.producer(), keys)) {
+      return Result.failed(FORGOTTEN);
+    }
+    boolean newName =
+        request.producer().isNamed()
+            && last == 0
+            && inherited.lastSequenceOf(request.producer()).isEmpty();
+    if (newName && names >= ProducerTable.MAX_PRODUCERS) {
+      return Result.failed(NO_ROOM_FOR_NAME);
+    }
     try {
       long[] hashes = validate(request);
       Fresh fresh = dropStored(request, hashes, last);
       accepted.put(request.producer(), Math.max(last, request.sequences()[hashes.length - 1]));
+      names += newName ? 1 : 0;
       meter.add(hashes, request.records().length());
       return Result.ok(fresh);
     } catch (KeelException e) {

@@ -67,7 +67,8 @@ final class Writer implements Tail {
     this.topic = open.topic();
     this.segment = open.segment();
     this.settings = open.settings();
-    this.intake = new Intake(segment.keys(), open.producers(), maxRecordBytes);
+    this.intake =
+        new Intake(segment.keys(), open.producers(), maxRecordBytes, context.loop().wallMillis());
     this.end = segment.start();
     this.flushedHere = end;
     this.committed = end;
@@ -199,7 +200,7 @@ final class Writer implements Tail {
     boolean due =
         bytes >= settings.rollAtBytes()
             || (bytes > 0 && lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis())
-            || intake.isCrowded();
+            || intake.isCrowded(context.loop().wallMillis());
     if (due && !rollRequested) {
       rollRequested = true;
       context

@@ -164,7 +164,13 @@ final class Sealer {
     context
         .leadership()
         .propose(
-            new TopicCommand.FinishSeal(job.topic.name(), job.ids(), kept, job.plan, placements),
+            new TopicCommand.FinishSeal(
+                job.topic.name(),
+                job.ids(),
+                kept,
+                job.plan,
+                placements,
+                context.loop().wallMillis()),
             done);
   }
 

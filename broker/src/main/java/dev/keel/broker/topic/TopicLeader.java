@@ -166,7 +166,8 @@ public final class TopicLeader {
     context
         .leadership()
         .propose(
-            new TopicCommand.Alter(request.topic(), request.id(), request.settings()),
+            new TopicCommand.Alter(
+                request.topic(), request.id(), request.expected(), request.settings()),
             done.after(
                 altered ->
                     with(

@@ -52,6 +52,8 @@ import java.util.function.UnaryOperator;
 public final class Admin {
   private static final Duration INSPECT_LIMIT = Duration.ofSeconds(2);
 
+  private static final int ALTER_ATTEMPTS = 32;
+
   private final Session session;
 
   /** Applications call {@code KeelClient.admin}. */
@@ -101,13 +103,13 @@ public final class Admin {
     return session.submit(done -> session.call(new DescribeTopic(new TopicName(topic)), done));
   }
 
+  /**
+   * Applies {@code change} to the settings; and again to the new ones, if another change gets in
+   * first.
+   */
   public CompletableFuture<TopicDescription> alterTopic(
       String topic, UnaryOperator<TopicSettings> change) {
-    return onTopic(
-        topic,
-        found ->
-            new AlterTopic(
-                found.name(), found.id(), requireNonNull(change.apply(found.settings()))));
+    return describeTopic(topic).thenCompose(found -> alter(found, change, ALTER_ATTEMPTS));
   }
 
   public CompletableFuture<Done> deleteTopic(String topic) {
@@ -177,6 +179,34 @@ public final class Admin {
                     done.fail(failure);
                   }
                 }));
+  }
+
+  private CompletableFuture<TopicDescription> alter(
+      TopicDescription found, UnaryOperator<TopicSettings> change, int attemptsLeft) {
+    var request =
+        new AlterTopic(
+            found.name(),
+            found.id(),
+            found.settings(),
+            requireNonNull(change.apply(found.settings())));
+    CompletableFuture<TopicDescription> attempt =
+        session.submit(done -> session.call(request, done));
+    return attempt.exceptionallyCompose(
+        thrown -> {
+          if (!(thrown instanceof KeelException lost
+              && lost.code() == ErrorCode.CONFLICT
+              && attemptsLeft > 1)) {
+            return attempt;
+          }
+          CompletableFuture<TopicDescription> latest = describeTopic(found.name().value());
+          if (lost.failure().isRefusal()) {
+            return latest.thenCompose(now -> alter(now, change, attemptsLeft - 1));
+          }
+          // What got in first may have been this very change, which must not be applied twice.
+          return latest
+              .handle((now, failed) -> now != null && now.settings().equals(request.settings()))
+              .thenCompose(applied -> applied ? latest : attempt);
+        });
   }
 
   /**

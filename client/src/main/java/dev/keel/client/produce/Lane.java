@@ -1,6 +1,5 @@
 package dev.keel.client.produce;
 
-import dev.keel.client.session.Session;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.result.Done;
@@ -11,51 +10,44 @@ import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.DataRequest.Produce;
-import dev.keel.runtime.Deferred;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The pipeline from one producer to one active segment. Each batch names the one before it, so the
  * writer takes none out of turn. At the first failure the lane is broken: it sends no more, waits
- * for its answers, and hands everything unacknowledged back to be sent again in order.
+ * for its answers, and has everything unacknowledged sent again in order.
  */
 final class Lane {
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
-  private static final int BATCH_BYTES = 256 << 10;
   private static final int PACKING_BYTES = 12;
   private static final Failure RETIRED =
       Failure.refused(ErrorCode.MOVED, "The range has been merged.");
 
   private static final class InFlight {
-    final List<Outgoing> records;
+    final List<Outgoing> records = new ArrayList<>();
     @Nullable Result<Done> result;
-
-    InFlight(List<Outgoing> records) {
-      this.records = records;
-    }
   }
 
-  private final Session session;
+  private final Throttle throttle;
   private final Outbox outbox;
   private final ProducerId producer;
   private final Leg leg;
-  private final Deferred sending;
   private final Deque<Outgoing> unsent = new ArrayDeque<>();
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
   private final List<Outgoing> unacknowledged = new ArrayList<>();
   private @Nullable Failure broken;
   private boolean proven;
 
-  Lane(Session session, Outbox outbox, ProducerId producer, Leg leg) {
-    this.session = session;
+  Lane(Throttle throttle, Outbox outbox, ProducerId producer, Leg leg) {
+    this.throttle = throttle;
     this.outbox = outbox;
     this.producer = producer;
     this.leg = leg;
-    this.sending = new Deferred(session.loop(), this::send);
   }
 
   KeyRange range() {
@@ -68,7 +60,9 @@ final class Lane {
 
   void add(Outgoing record) {
     unsent.add(record);
-    sending.request();
+    if (unsent.size() == 1) {
+      awaitTurn();
+    }
   }
 
   /** Breaks the lane, because its segment is known to be sealed. */
@@ -89,33 +83,51 @@ final class Lane {
     return all;
   }
 
-  private void send() {
-    while (broken == null && !unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT) {
-      long previous = inFlight.isEmpty() ? 0 : inFlight.getLast().records.getLast().sequence;
-      InFlight batch = new InFlight(new ArrayList<>());
-      int bytes = 0;
-      do {
-        batch.records.add(unsent.removeFirst());
-        bytes += (int) batch.records.getLast().size + PACKING_BYTES;
-      } while (!unsent.isEmpty() && bytes + unsent.getFirst().size <= BATCH_BYTES);
-      inFlight.add(batch);
-      session
-          .links()
-          .call(
-              leg.sources().getFirst(),
-              pack(batch.records, bytes, previous),
-              result -> answered(batch, result));
+  /** Gives up the records that {@code overdue} accepts. The others carry on undisturbed. */
+  void giveUp(Predicate<Outgoing> overdue) {
+    for (InFlight batch : inFlight) {
+      batch.records.stream().filter(overdue).forEach(record -> record.mayBeIn(segment()));
+    }
+    unacknowledged.removeIf(overdue);
+    unsent.removeIf(overdue);
+  }
+
+  void sendBatch(int maxBytes) {
+    if (!maySend()) {
+      return;
+    }
+    long previous = inFlight.isEmpty() ? 0 : inFlight.getLast().records.getLast().sequence;
+    InFlight batch = new InFlight();
+    int bytes = 0;
+    do {
+      batch.records.add(unsent.removeFirst());
+      bytes += (int) batch.records.getLast().size + PACKING_BYTES;
+    } while (!unsent.isEmpty() && bytes + unsent.getFirst().size <= maxBytes);
+    inFlight.add(batch);
+    throttle.send(pack(batch.records, bytes, previous), result -> answered(batch, result));
+    awaitTurn();
+  }
+
+  private boolean maySend() {
+    return broken == null && !unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT;
+  }
+
+  private void awaitTurn() {
+    if (maySend()) {
+      throttle.await(this);
     }
   }
 
   private Produce pack(List<Outgoing> records, int bytes, long previous) {
     RecordPacker packer = new RecordPacker(bytes);
     long[] sequences = new long[records.size()];
+    long triedSince = Produce.NEVER_TRIED;
     for (int i = 0; i < sequences.length; i++) {
       packer.add(records.get(i).record);
       sequences[i] = records.get(i).sequence;
+      triedSince = Math.min(triedSince, records.get(i).triedSince);
     }
-    return new Produce(leg.segment(), producer, previous, sequences, packer.finish());
+    return new Produce(leg.segment(), producer, previous, sequences, packer.finish(), triedSince);
   }
 
   /** Answers count in the order of their batches, so that acknowledgments are reported in order. */
@@ -140,15 +152,23 @@ final class Lane {
   }
 
   private void takeBack(List<Outgoing> records, boolean maybeStored) {
-    records.forEach(record -> record.maybeStored |= maybeStored);
-    unacknowledged.addAll(records);
+    if (maybeStored) {
+      records.forEach(record -> record.mayBeIn(segment()));
+    }
+    records.stream().filter(record -> !record.settled).forEach(unacknowledged::add);
   }
 
+  /** A writer that is overloaded is still the right one, so its vnode is not troubled. */
   private void proceed() {
-    if (broken != null && inFlight.isEmpty()) {
+    if (broken == null || !inFlight.isEmpty()) {
+      awaitTurn();
+    } else if (broken.code() == ErrorCode.OVERLOADED) {
+      outbox.note(broken);
+      broken = null;
+      unsent.addAll(stop());
+      awaitTurn();
+    } else {
       outbox.dissolve(this, stop(), broken);
-    } else if (!unsent.isEmpty()) {
-      sending.request();
     }
   }
 }

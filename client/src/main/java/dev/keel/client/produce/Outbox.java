@@ -15,11 +15,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class Outbox {
           "No broker took the record in time: check that a majority of them is up.");
 
   private final Session session;
+  private final Throttles throttles;
   private final Outboxes owner;
   private final TopicName topic;
   private final ProducerId producer;
@@ -47,7 +50,13 @@ final class Outbox {
   private boolean locating;
 
   Outbox(
-      Session session, Outboxes owner, TopicName topic, ProducerId producer, long firstSequence) {
+      Session session,
+      Throttles throttles,
+      Outboxes owner,
+      TopicName topic,
+      ProducerId producer,
+      long firstSequence) {
+    this.throttles = throttles;
     this.session = session;
     this.owner = owner;
     this.topic = topic;
@@ -77,9 +86,40 @@ final class Outbox {
   /** Takes back the records of a broken lane, which has nothing in flight any more. */
   void dissolve(Lane lane, List<Outgoing> records, Failure why) {
     lanes.remove(lane.range().from());
+    if (why.code() == ErrorCode.CONFLICT) {
+      records.forEach(record -> owner.fail(record, why)); // No writer would answer otherwise.
+      return;
+    }
     suspects.add(lane.segment());
     unrouted.addAll(records);
     tryAgain(why);
+  }
+
+  /** Keeps the reason to give for records that time out. */
+  void note(Failure why) {
+    lastFailure =
+        switch (why.code()) {
+          case UNAVAILABLE, OVERLOADED, MINORITY -> why;
+          default -> TIMED_OUT;
+        };
+  }
+
+  /** Fails the records whose time is up, and says how many nanoseconds the next has left. */
+  long expire(long now) {
+    List<Outgoing> overdue = new ArrayList<>();
+    LongSummaryStatistics left = new LongSummaryStatistics();
+    Predicate<Outgoing> isOverdue =
+        record -> {
+          if (record.deadlineNanos - now > 0) {
+            left.accept(record.deadlineNanos - now);
+            return false;
+          }
+          return overdue.add(record);
+        };
+    lanes.values().forEach(lane -> lane.giveUp(isOverdue));
+    unrouted.removeIf(isOverdue);
+    overdue.forEach(record -> owner.fail(record, lastFailure));
+    return left.getMin();
   }
 
   /** Fails all that is unacknowledged, and sends nothing more. */
@@ -98,11 +138,7 @@ final class Outbox {
 
   private void tryAgain(Failure why) {
     failures++;
-    lastFailure =
-        switch (why.code()) {
-          case UNAVAILABLE, OVERLOADED, MINORITY -> why;
-          default -> TIMED_OUT;
-        };
+    note(why);
     locateSoon();
   }
 
@@ -177,7 +213,8 @@ final class Outbox {
             .toList();
     inTheWay.forEach(Lane::retire);
     if (inTheWay.stream().noneMatch(lanes::containsValue)) {
-      lanes.put(range.from(), new Lane(session, this, producer, leg));
+      lanes.put(
+          range.from(), new Lane(throttles.to(leg.sources().getFirst()), this, producer, leg));
     }
   }
 

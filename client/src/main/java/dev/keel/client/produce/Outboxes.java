@@ -1,5 +1,7 @@
 package dev.keel.client.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.session.Session;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
@@ -10,6 +12,8 @@ import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.runtime.Timer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -27,6 +31,9 @@ final class Outboxes implements Session.Part {
           ErrorCode.OVERLOADED,
           "The producer's buffer is full: wait for room before sending more.");
 
+  /** How long after its deadline a record may be failed, so that many share one look. */
+  private static final Duration SLACK = Duration.ofMillis(100);
+
   /** Waits for the records up to a ticket, of which {@code remaining} have not settled. */
   private static final class Flush {
     final long lastTicket;
@@ -41,6 +48,7 @@ final class Outboxes implements Session.Part {
   }
 
   private final Session session;
+  private final Throttles throttles;
   private final ProducerOptions options;
   private final AtomicLong bufferedBytes;
   private final Map<String, Outbox> byTopic = new LinkedHashMap<>();
@@ -49,8 +57,11 @@ final class Outboxes implements Session.Part {
   private long tickets;
   private long unsettled;
   private @Nullable Failure refusal;
+  private @Nullable Timer expiry;
 
-  Outboxes(Session session, ProducerOptions options, AtomicLong bufferedBytes) {
+  Outboxes(
+      Session session, Throttles throttles, ProducerOptions options, AtomicLong bufferedBytes) {
+    this.throttles = throttles;
     this.session = session;
     this.options = options;
     this.bufferedBytes = bufferedBytes;
@@ -61,6 +72,7 @@ final class Outboxes implements Session.Part {
     record.deadlineNanos = session.loop().nanoTime() + options.timeout().toNanos();
     if (unsettled++ == 0) {
       session.add(this);
+      expireAt(record.deadlineNanos);
     }
     if (refusal != null || !fits) {
       turnAway(record, refusal != null ? refusal : FULL);
@@ -78,9 +90,7 @@ final class Outboxes implements Session.Part {
   }
 
   void fail(Outgoing record, Failure failure) {
-    settle(
-        record,
-        Result.failed(failure.withOutcome(record.maybeStored ? Outcome.UNKNOWN : Outcome.REFUSED)));
+    settle(record, Result.failed(failure.withOutcome(record.outcomeOfFailure())));
     if (options.name() != null) {
       stop(failure);
     }
@@ -133,14 +143,38 @@ final class Outboxes implements Session.Part {
   private Outbox open(String topic) {
     String name = options.name();
     ProducerId id =
-        name != null ? ProducerId.named(name) : new ProducerId(session.loop().random().nextLong());
-    return new Outbox(session, this, new TopicName(topic), id, options.firstSequence());
+        name != null ? ProducerId.named(name) : ProducerId.nameless(session.loop().random());
+    return new Outbox(session, throttles, this, new TopicName(topic), id, options.firstSequence());
   }
 
+  private void expireAt(long deadlineNanos) {
+    expiry =
+        session
+            .loop()
+            .schedule(SLACK.plusNanos(deadlineNanos - session.loop().nanoTime()), this::expire);
+  }
+
+  private void expire() {
+    long now = session.loop().nanoTime();
+    long leastLeftNanos = options.timeout().toNanos();
+    for (Outbox outbox : List.copyOf(byTopic.values())) {
+      leastLeftNanos = Math.min(leastLeftNanos, outbox.expire(now));
+    }
+    if (unsettled > 0) {
+      expireAt(now + leastLeftNanos);
+    }
+  }
+
+  /** Only the first word on a record counts: one that timed out in flight may yet be answered. */
   private void settle(Outgoing record, Result<Done> result) {
+    if (record.settled) {
+      return;
+    }
+    record.settled = true;
     bufferedBytes.addAndGet(-record.weight());
     if (--unsettled == 0) {
       session.remove(this);
+      requireNonNull(expiry).cancel();
     }
     for (Flush flush : flushes) {
       flush.remaining -= record.ticket <= flush.lastTicket ? 1 : 0;

@@ -3,6 +3,9 @@ package dev.keel.client.produce;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest.Produce;
 import java.util.concurrent.CompletableFuture;
 
 /** A record on its way. */
@@ -22,13 +25,24 @@ final class Outgoing {
 
   long deadlineNanos;
 
-  /** Whether some attempt ended without a refusal. */
-  boolean maybeStored;
+  /** The number of the first segment at which an attempt ended without a refusal. */
+  long triedSince = Produce.NEVER_TRIED;
+
+  /** Whether its sender has been told what became of it. */
+  boolean settled;
 
   Outgoing(NewRecord record) {
     this.record = record;
     this.size = record.size();
     this.keyHash = KeyRange.hash(record.key());
+  }
+
+  void mayBeIn(SegmentId segment) {
+    triedSince = Math.min(triedSince, segment.number());
+  }
+
+  Outcome outcomeOfFailure() {
+    return triedSince == Produce.NEVER_TRIED ? Outcome.REFUSED : Outcome.UNKNOWN;
   }
 
   /** About how much memory it holds. */

@@ -20,10 +20,10 @@ public final class Producer implements AutoCloseable {
   private final Outboxes outboxes;
 
   /** Applications call {@code KeelClient.producer}. */
-  public Producer(Session session, ProducerOptions options) {
+  public Producer(Session session, Throttles throttles, ProducerOptions options) {
     this.session = session;
     this.bufferBytes = options.bufferBytes();
-    this.outboxes = new Outboxes(session, options, bufferedBytes);
+    this.outboxes = new Outboxes(session, throttles, options, bufferedBytes);
   }
 
   public CompletableFuture<Done> send(String topic, String key, String value) {

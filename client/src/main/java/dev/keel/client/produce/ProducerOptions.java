@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a producer behaves.
  *
- * @param timeout how long a record is tried for; an attempt that is under way then is waited for
+ * @param timeout how long a record is tried for
  * @param bufferBytes how much may be unacknowledged, before more is refused as {@code OVERLOADED}
  * @param name makes two producers the same one, so that what both send under a number is stored
  *     once

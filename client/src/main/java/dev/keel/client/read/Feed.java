@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Feed {
   private static final int BUFFER_BYTES = 8 << 20;
-  private static final int SMALLEST_WINDOW_BYTES = 64 << 10;
+  private static final int SMALLEST_WINDOW_BYTES = 16 << 10;
   private static final int LARGEST_WINDOW_BYTES = 1 << 20;
 
   private final Session session;
@@ -118,7 +118,10 @@ final class Feed {
   }
 
   private void locateSoon() {
-    if (!locating && !halted && !unlocated.isEmpty() && bufferedBytes < BUFFER_BYTES) {
+    if (!locating
+        && !halted
+        && !unlocated.isEmpty()
+        && bufferedBytes < Math.clamp(streams.shareBytes(), SMALLEST_WINDOW_BYTES, BUFFER_BYTES)) {
       locating = true;
       session.retries().after(failures, this::locate);
     }
@@ -143,7 +146,7 @@ final class Feed {
   private void located(Locate.Legs found) {
     int windowBytes =
         Math.clamp(
-            BUFFER_BYTES / (inflows.size() + found.legs().size()),
+            Math.min(streams.shareBytes(), BUFFER_BYTES / (inflows.size() + found.legs().size())),
             SMALLEST_WINDOW_BYTES,
             LARGEST_WINDOW_BYTES);
     for (Leg leg : found.legs()) {

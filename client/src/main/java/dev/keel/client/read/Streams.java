@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 
 /** All of a client's open streams of records, by the numbers that they go by on the wire. */
 public final class Streams implements Links.Listener {
+  private static final int SHARED_BYTES = 128 << 20;
+
   private final Session session;
   private final Map<Long, Inflow> open = new LinkedHashMap<>();
   private long lastNumber;
@@ -20,6 +22,11 @@ public final class Streams implements Links.Listener {
   public Streams(Session session) {
     this.session = session;
     session.links().listen(this);
+  }
+
+  /** How far a new stream may run ahead of its application: the less, the more there are. */
+  int shareBytes() {
+    return SHARED_BYTES / (open.size() + 1);
   }
 
   long add(Inflow inflow) {

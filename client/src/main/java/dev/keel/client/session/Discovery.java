@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.Presence;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.runtime.rpc.Links;
 import java.time.Duration;
@@ -51,14 +52,8 @@ final class Discovery implements Links.Listener {
   void refresh(Callback<ClusterView> done) {
     waiting.add(done);
     if (waiting.size() == 1) {
-      askInTurn(
-          candidates(),
-          nobodyAnswers(),
-          result -> {
-            List<Callback<ClusterView>> answered = List.copyOf(waiting);
-            waiting.clear();
-            answered.forEach(callback -> callback.complete(result));
-          });
+      new Canvass(session.loop(), candidates(), this::ask, nobodyAnswers(), this::answerAll)
+          .askNext();
     }
   }
 
@@ -108,17 +103,10 @@ final class Discovery implements Links.Listener {
     return Stream.concat(seeds.stream(), others).distinct().toList();
   }
 
-  /** If none answers, the reason given is one that a broker gave, rather than mere silence. */
-  private void askInTurn(List<Address> brokers, Failure reason, Callback<ClusterView> done) {
-    if (brokers.isEmpty()) {
-      done.fail(reason);
-      return;
-    }
-    List<Address> rest = brokers.subList(1, brokers.size());
-    ask(
-        brokers.getFirst(),
-        Callback.of(
-            done::ok, failure -> askInTurn(rest, failure.isTransient() ? reason : failure, done)));
+  private void answerAll(Result<ClusterView> result) {
+    List<Callback<ClusterView>> answered = List.copyOf(waiting);
+    waiting.clear();
+    answered.forEach(callback -> callback.complete(result));
   }
 
   private void ask(Address address, Callback<ClusterView> done) {
@@ -137,6 +125,7 @@ final class Discovery implements Links.Listener {
                             + " now belongs to another cluster: connect afresh.");
                     return;
                   }
+
                   view = fresh;
                   session.router().update(fresh);
                   done.ok(fresh);

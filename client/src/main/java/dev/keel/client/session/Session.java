@@ -104,12 +104,13 @@ public final class Session {
   }
 
   public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
+    long startNanos = loop.nanoTime();
     view(
         done.after(
             view ->
                 router.call(
                     request,
-                    limit,
+                    limit.minusNanos(loop.nanoTime() - startNanos),
                     Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))))));
   }
 

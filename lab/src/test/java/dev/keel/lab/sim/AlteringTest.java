@@ -2,12 +2,58 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.simulator.Machine;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AlteringTest {
   private final SimCluster cluster = new SimCluster(1);
+
+  @Test
+  void changesMadeAtOnceAreAllKept() {
+    cluster.createTopic("arrivals");
+
+    IntStream.range(0, 5)
+        .mapToObj(
+            i ->
+                cluster
+                    .newClient()
+                    .keel()
+                    .admin()
+                    .alterTopic(
+                        "arrivals",
+                        old -> old.withSegments(old.segmentBytes() + 1, old.segmentMillis())))
+        .toList()
+        .forEach(cluster::await);
+
+    assertThat(cluster.describe("arrivals").settings().segmentBytes())
+        .isEqualTo(TopicSettings.DEFAULT.segmentBytes() + 5);
+  }
+
+  @Test
+  void aChangeWhoseAnswerIsLostIsMadeOnce() {
+    cluster.createTopic("arrivals");
+    SimClient client = cluster.newClient();
+    Machine leader = cluster.leaderFor("arrivals").machine();
+
+    var altered =
+        client
+            .keel()
+            .admin()
+            .alterTopic(
+                "arrivals",
+                old -> {
+                  cluster.world().cut(leader, client.machine());
+                  return old.withSegments(old.segmentBytes() + 1, old.segmentMillis());
+                });
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.world().heal();
+
+    assertThat(cluster.await(altered).settings().segmentBytes())
+        .isEqualTo(TopicSettings.DEFAULT.segmentBytes() + 1);
+  }
 
   @Test
   void aWriterThatIsJustBeingOpenedLearnsTheNewSettings() {

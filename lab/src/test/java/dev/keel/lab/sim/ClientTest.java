@@ -109,6 +109,19 @@ class ClientTest {
   }
 
   @Test
+  void silentSeedsDoNotEachCostTheirTimeout() {
+    cluster
+        .brokers()
+        .subList(0, 2)
+        .forEach(seed -> cluster.world().cut(client.machine(), seed.machine()));
+    Duration start = cluster.world().now();
+
+    cluster.await(keel.admin().view());
+
+    assertThat(cluster.world().now().minus(start)).isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
   void shuttingDownFinishesRecordsAndLeavesGroups() {
     joinGroups(1);
     var sent = keel.producer().send("arrivals", "a", "a1");

@@ -2,22 +2,29 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.produce.ProducerOptions;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.storage.StorageSettings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A seal carries each producer's last number, and must fit in an entry however many there are. */
@@ -58,6 +65,74 @@ class ManyProducersTest {
     assertThat(cluster.describe("arrivals").sealedSegments()).isEqualTo(1);
   }
 
+  @Test
+  void aResendThatTheRangeCanNoLongerJudgeIsUnknownAndNotStoredAgain() {
+    cluster.createTopic("arrivals");
+    SimClient feed = cluster.newClient();
+    var producer = feed.keel().producer();
+    cluster.await(producer.send("arrivals", "a", "a0"));
+    cluster.brokers().forEach(broker -> cluster.world().cut(broker.machine(), feed.machine()));
+    var resent = producer.send("arrivals", "a", "a1");
+
+    passThrough(7, i -> new ProducerId(FAR + i));
+    cluster.world().heal();
+    cluster.runUntil(resent::isDone);
+    cluster.await(producer.send("arrivals", "a", "a2"));
+
+    assertThat(storedUnderA()).containsExactly("a0", "a1", "a2");
+    assertThat(cluster.awaitFailure(resent).outcome()).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
+  void aNameOutlastsAnyCrowdAndNewNamesWaitForOldOnesToAge() {
+    cluster.createTopic("arrivals");
+    cluster.await(sendAs("berth-7", "a1"));
+
+    passThrough(7, i -> ProducerId.named("passer-" + i));
+    passThrough(7, i -> new ProducerId(FAR + i));
+    cluster.await(sendAs("berth-7", "a1"));
+
+    assertThat(storedUnderA()).containsExactly("a1");
+    assertThat(cluster.awaitFailure(sendAs("berth-8", "a2")))
+        .extracting(Failure::code, Failure::outcome)
+        .containsExactly(ErrorCode.CONFLICT, Outcome.REFUSED);
+    for (int hours = 0; hours < 24; hours++) {
+      cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofHours(1)));
+      cluster.awaitFailure(sendAs("berth-8", "a2"));
+      cluster.runFor(Duration.ofMillis(200));
+      openWriters();
+    }
+    cluster.await(sendAs("berth-8", "a2"));
+  }
+
+  private CompletableFuture<Done> sendAs(String name, String value) {
+    return cluster
+        .client()
+        .producer(ProducerOptions.DEFAULT.named(name, 0))
+        .send("arrivals", "a", value);
+  }
+
+  /** Has crowds of 10,000 producers, which is enough for a roll, offer one record each. */
+  private void passThrough(int crowds, IntFunction<ProducerId> ids) {
+    for (int i = 0; i < crowds; i++) {
+      openWriters();
+      Segment segment = cluster.describe("arrivals").ranges().getFirst();
+      crowd(
+              new Probe(cluster),
+              writerOf(segment),
+              segment,
+              IntStream.range(10_000 * i, 10_000 * (i + 1)).mapToObj(ids))
+          .forEach(answer -> cluster.runUntil(answer::isDone));
+      cluster.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  private List<String> storedUnderA() {
+    return cluster.readValues("arrivals", Start.EARLIEST).stream()
+        .filter(value -> !value.isEmpty())
+        .toList();
+  }
+
   private void openWriters() {
     cluster.await(cluster.client().read("arrivals", Start.LATEST)).close();
   }
@@ -69,12 +144,20 @@ class ManyProducersTest {
   /** Sends one record from each of {@code count} producers. */
   private static List<CompletableFuture<Done>> crowd(
       Probe probe, SimBroker writer, Segment segment, int first, int count) {
+    return crowd(
+        probe,
+        writer,
+        segment,
+        IntStream.range(first, first + count).mapToObj(i -> new ProducerId(FAR + i)));
+  }
+
+  private static List<CompletableFuture<Done>> crowd(
+      Probe probe, SimBroker writer, Segment segment, Stream<ProducerId> producers) {
     RecordPacker packer = new RecordPacker(0);
     packer.add(NewRecord.of(keyIn(segment.keys()), ""));
     Bytes record = packer.finish();
-    return IntStream.range(first, first + count)
-        .mapToObj(
-            i -> new Produce(segment.id(), new ProducerId(FAR + i), 0, new long[] {FAR}, record))
+    return producers
+        .map(producer -> new Produce(segment.id(), producer, 0, new long[] {FAR}, record))
         .map(request -> probe.send(writer, request))
         .toList();
   }

@@ -93,6 +93,25 @@ class ProducerTest {
   }
 
   @Test
+  void aRecordInFlightFailsOnTimeAndLaterOnesCarryOn() {
+    var producer = underWay(HASTY);
+    cluster
+        .brokers()
+        .forEach(broker -> broker.machine().drive().slowFlushesBy(Duration.ofMinutes(1)));
+    Duration start = cluster.world().now();
+
+    var failure = cluster.awaitFailure(producer.send("arrivals", "a", "a1"));
+
+    assertThat(cluster.world().now().minus(start))
+        .isBetween(HASTY.timeout(), HASTY.timeout().plusMillis(200));
+    assertThat(failure.outcome()).isEqualTo(UNKNOWN);
+    cluster.brokers().forEach(broker -> broker.machine().drive().slowFlushesBy(Duration.ZERO));
+    cluster.runFor(Duration.ofSeconds(70));
+    cluster.await(producer.send("arrivals", "a", "a2"));
+    assertThat(stored()).containsExactly("a0", "a1", "a2");
+  }
+
+  @Test
   void anOversizedRecordIsRefusedAndItsNeighboursAreStored() {
     var sent =
         send(feed.keel().producer(), "a1", "a".repeat(ClusterMap.DEFAULT_MAX_RECORD_BYTES), "a3");

@@ -3,11 +3,24 @@ package dev.keel.protocol.segment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.random.RandomGenerator;
 
-/** Names a source of numbered records, so that one which is sent twice is stored once. */
+/**
+ * Names a source of numbered records, so that one which is sent twice is stored once. Those made
+ * from a name are negative.
+ */
 public record ProducerId(long value) {
   /** The identity of every producer that goes by this name. */
   public static ProducerId named(String name) {
-    return new ProducerId(Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8)));
+    return new ProducerId(Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8)) | Long.MIN_VALUE);
+  }
+
+  /** An identity for one run of one producer. */
+  public static ProducerId nameless(RandomGenerator random) {
+    return new ProducerId(random.nextLong() >>> 1);
+  }
+
+  public boolean isNamed() {
+    return value < 0;
   }
 }

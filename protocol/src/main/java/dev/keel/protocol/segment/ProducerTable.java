@@ -14,45 +14,56 @@ import java.util.Map;
  * The number of each producer's last stored record, by key. A segment inherits it from those that
  * it follows, so a record that is sent again after a roll, split or merge is still stored only
  * once.
+ *
+ * <p>It must fit in one message. A nameless producer knows when it is resending, so it may be
+ * forgotten early and told so. A named one may be a successor that does not know, so it is kept for
+ * the whole of {@link #MEMORY}, and new names are refused while there is no room.
+ *
+ * @param forgottenThrough the number of the latest segment with a record of a forgotten producer
+ * @param asOfMillis the time up to which silences are counted
  */
-public record ProducerTable(Map<ProducerId, ProducerTable.Entry> entries) {
-  public static final ProducerTable EMPTY = new ProducerTable(Map.of());
+public record ProducerTable(
+    Map<ProducerId, ProducerTable.Entry> entries, long forgottenThrough, long asOfMillis) {
+  public static final ProducerTable EMPTY = new ProducerTable(Map.of(), 0, 0);
 
-  /** How long a silent producer is remembered at least: far longer than any library retries. */
+  /** How long a silent producer is remembered: far longer than any library retries. */
   public static final Duration MEMORY = Duration.ofDays(1);
 
-  /** The most producers that a range remembers, so that the table fits in one message. */
+  /** The most that one segment adds to a silence, so that no jump of a clock wipes the table. */
+  public static final Duration MOST_A_SEGMENT = Duration.ofHours(1);
+
+  /** How many nameless producers a range remembers, and how many names it takes. */
   public static final int MAX_PRODUCERS = 50_000;
 
   /** Likewise for all their entries' steps: a merge leaves a step for each range that it joined. */
-  private static final int MAX_STEPS = 250_000;
+  private static final int MAX_STEPS = 150_000;
 
-  /** The most that one segment adds to a silence, so that no jump of a clock wipes the table. */
-  private static final Duration MOST_A_SEGMENT = Duration.ofHours(1);
-
-  /** {@code silentMillis} is how long the range has taken records with none from this producer. */
-  public record Entry(Steps lastSequence, long silentMillis) {
+  /** {@code segment} is the number of the latest that has a record of this producer. */
+  public record Entry(Steps lastSequence, long segment, long silentMillis) {
     Entry plus(Entry other) {
       return new Entry(
-          lastSequence.max(other.lastSequence), Math.min(silentMillis, other.silentMillis));
+          lastSequence.max(other.lastSequence),
+          Math.max(segment, other.segment),
+          Math.min(silentMillis, other.silentMillis));
     }
   }
 
-  /**
-   * The table after a segment of {@code keys}, which by its writer's clock took so long to fill.
-   */
-  public ProducerTable after(KeyRange keys, Tally tally, long tookMillis) {
-    long passed = Math.clamp(tookMillis, 0, MOST_A_SEGMENT.toMillis());
+  /** The table after a segment of {@code keys}, which was sealed at {@code nowMillis}. */
+  public ProducerTable after(SegmentId segment, KeyRange keys, Tally tally, long nowMillis) {
+    long passed = Math.clamp(nowMillis - asOfMillis, 0, MOST_A_SEGMENT.toMillis());
     Map<ProducerId, Entry> next = new LinkedHashMap<>();
     entries.forEach(
         (producer, entry) ->
-            next.put(producer, new Entry(entry.lastSequence(), entry.silentMillis() + passed)));
+            next.put(
+                producer,
+                new Entry(entry.lastSequence(), entry.segment(), entry.silentMillis() + passed)));
     tally
         .lastSequences()
         .forEach(
             (producer, last) ->
-                next.merge(producer, new Entry(Steps.over(keys, last), 0), Entry::plus));
-    return new ProducerTable(next);
+                next.merge(
+                    producer, new Entry(Steps.over(keys, last), segment.number(), 0), Entry::plus));
+    return new ProducerTable(next, forgottenThrough, Math.max(asOfMillis, nowMillis));
   }
 
   public Steps lastSequenceOf(ProducerId producer) {
@@ -60,31 +71,60 @@ public record ProducerTable(Map<ProducerId, ProducerTable.Entry> entries) {
     return entry == null ? Steps.NONE : entry.lastSequence();
   }
 
+  /** Whether it can tell which of a producer's records were stored in that segment or later. */
+  public boolean remembersSince(long segment, ProducerId producer, KeyRange keys) {
+    return segment > forgottenThrough
+        || new KeySet(lastSequenceOf(producer)).containsAll(KeySet.of(keys));
+  }
+
+  public int names() {
+    return (int) entries.keySet().stream().filter(ProducerId::isNamed).count();
+  }
+
+  /** Whether ranges with these tables may be merged, given that no name can be dropped. */
+  public static boolean fitInOne(List<ProducerTable> tables) {
+    ProducerTable merged = tables.stream().reduce(EMPTY, ProducerTable::plus);
+    int steps =
+        merged.entries.entrySet().stream()
+            .filter(row -> row.getKey().isNamed())
+            .mapToInt(row -> row.getValue().lastSequence().size())
+            .sum();
+    return merged.names() <= MAX_PRODUCERS && steps <= MAX_STEPS;
+  }
+
   public ProducerTable plus(ProducerTable other) {
     Map<ProducerId, Entry> both = new LinkedHashMap<>(entries);
     other.entries.forEach((producer, entry) -> both.merge(producer, entry, Entry::plus));
-    return new ProducerTable(both);
+    return new ProducerTable(
+        both,
+        Math.max(forgottenThrough, other.forgottenThrough),
+        Math.max(asOfMillis, other.asOfMillis));
   }
 
   /** The part that a range of {@code keys} needs. */
   public ProducerTable inheritedBy(KeyRange keys) {
     KeySet mine = KeySet.of(keys);
     List<Map.Entry<ProducerId, Entry>> latestFirst = new ArrayList<>(entries.entrySet());
-    latestFirst.sort(Comparator.comparingLong(row -> row.getValue().silentMillis()));
+    latestFirst.sort(Comparator.comparingLong(row -> -row.getValue().segment()));
     Map<ProducerId, Entry> kept = new LinkedHashMap<>();
+    long forgotten = forgottenThrough;
+    int nameless = 0;
     int steps = 0;
     for (var row : latestFirst) {
-      Entry entry =
-          new Entry(mine.select(row.getValue().lastSequence()), row.getValue().silentMillis());
-      boolean recent = entry.silentMillis() <= MEMORY.toMillis();
-      if (recent
-          && !entry.lastSequence().isEmpty()
-          && kept.size() < MAX_PRODUCERS
-          && steps < MAX_STEPS) {
-        kept.put(row.getKey(), entry);
-        steps += entry.lastSequence().size();
+      Entry whole = row.getValue();
+      Steps part = mine.select(whole.lastSequence());
+      if (part.isEmpty()) {
+        continue;
+      }
+      boolean fits =
+          row.getKey().isNamed()
+              || (++nameless <= MAX_PRODUCERS && (steps += part.size()) <= MAX_STEPS);
+      if (fits && whole.silentMillis() <= MEMORY.toMillis()) {
+        kept.put(row.getKey(), new Entry(part, whole.segment(), whole.silentMillis()));
+      } else {
+        forgotten = Math.max(forgotten, whole.segment());
       }
     }
-    return kept.isEmpty() ? EMPTY : new ProducerTable(kept);
+    return new ProducerTable(kept.isEmpty() ? Map.of() : kept, forgotten, asOfMillis);
   }
 }

@@ -23,14 +23,28 @@ public sealed interface DataRequest<R> extends Request<R> {
    * @param previous the last number in the batch that this one must not overtake, or 0 if all the
    *     producer's earlier records in this range are settled
    * @param sequences the producer's number for each record, rising, from 1
+   * @param triedSince the number of the earliest segment that may have stored any of these records
    */
   @SuppressWarnings(
       "ArrayRecordComponent") // Never compared, and boxing would cost on every record.
   record Produce(
-      SegmentId segment, ProducerId producer, long previous, long[] sequences, Bytes records)
+      SegmentId segment,
+      ProducerId producer,
+      long previous,
+      long[] sequences,
+      Bytes records,
+      long triedSince)
       implements DataRequest<Done> {
+    public static final long NEVER_TRIED = Long.MAX_VALUE;
+
     /** A batch of several records is no larger than this. */
     public static final int MAX_BYTES = 1 << 20;
+
+    /** A first attempt. */
+    public Produce(
+        SegmentId segment, ProducerId producer, long previous, long[] sequences, Bytes records) {
+      this(segment, producer, previous, sequences, records, NEVER_TRIED);
+    }
   }
 
   /** All that one writing broker has for one follower. It is answered once that is flushed. */

@@ -16,6 +16,7 @@ public sealed interface Frame
         Frame.Answer,
         Frame.Refusal,
         Frame.Ping,
+        Frame.Hearing,
         Notice {
   Codec<Frame> CODEC = Codec.of(Frame.class);
 
@@ -39,4 +40,7 @@ public sealed interface Frame
 
   /** Asks for a sign of life, and is echoed as one. */
   record Ping() implements Frame {}
+
+  /** A sign of life for a caller whose ping is held up behind a frame that is slow to arrive. */
+  record Hearing() implements Frame {}
 }

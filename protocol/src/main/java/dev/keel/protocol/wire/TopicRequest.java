@@ -31,7 +31,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record CreateTopic(TopicName topic, TopicSettings settings)
       implements TopicRequest<TopicDescription> {}
 
-  record AlterTopic(TopicName topic, TopicId id, TopicSettings settings)
+  /** Fails with {@code CONFLICT} unless the topic still has the {@code expected} settings. */
+  record AlterTopic(TopicName topic, TopicId id, TopicSettings expected, TopicSettings settings)
       implements TopicRequest<TopicDescription> {}
 
   /** Succeeds too if the topic of this identity is gone already. */

@@ -35,6 +35,11 @@ final class FrameReader {
     return filled == length ? take() : null;
   }
 
+  /** How much has come of a frame that is not yet whole. */
+  int filledBytes() {
+    return filled;
+  }
+
   /** Whether the stream has announced a frame longer than any may be. */
   boolean isBroken() {
     return length > Network.MAX_FRAME_BYTES;

@@ -87,6 +87,8 @@ final class RealConnection implements Connection {
       } else if (reader.isBroken()) {
         shut();
         abandon();
+      } else {
+        loop.run(() -> requireNonNull(handler).onPartOfFrame(reader.filledBytes()));
       }
     }
   }

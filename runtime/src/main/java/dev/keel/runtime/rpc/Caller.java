@@ -12,8 +12,10 @@ import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
-import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,25 +23,37 @@ import org.slf4j.LoggerFactory;
 /** The answering end of a conversation. Whatever it cannot make sense of closes only this one. */
 public final class Caller implements Connection.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
-  private static final int MAX_OPEN_CALLS = 100_000;
+  private static final long MAX_OPEN_BYTES = 128 << 20;
+
+  /** About what a call in progress holds, beyond its frame. */
+  private static final int CALL_OVERHEAD_BYTES = 512;
+
+  private static final Duration HEARING_GAP = Duration.ofMillis(100);
   private static final long MAX_BACKLOG_BYTES = 128 << 20;
   private static final Failure ANSWER_TOO_LARGE =
       Failure.unknown(ErrorCode.TOO_LARGE, "The answer is too large to send.");
 
+  private final Loop loop;
   private final Connection connection;
   private final DiskId self;
   private final Service service;
-  private final Consumer<Caller> onGone;
+  private final Callers callers;
   private Frame.@Nullable Hello hello;
-  private int openCalls;
+  private long openBytes;
+  private int partBytes;
+
+  /** When part of a frame first came with nothing sent since. */
+  private OptionalLong quietSinceNanos = OptionalLong.empty();
+
   private boolean heard = true;
   private boolean closed;
 
-  Caller(Connection connection, DiskId self, Service service, Consumer<Caller> onGone) {
+  Caller(Loop loop, Connection connection, DiskId self, Service service, Callers callers) {
+    this.loop = loop;
     this.connection = connection;
     this.self = self;
     this.service = service;
-    this.onGone = onGone;
+    this.callers = callers;
   }
 
   /** The disk of the broker that is calling, or null if it is a client. */
@@ -48,7 +62,7 @@ public final class Caller implements Connection.Handler {
   }
 
   public void tell(Notice notice) {
-    connection.send(Frame.CODEC.encode(notice));
+    send(Frame.CODEC.encode(notice));
   }
 
   public long backlogBytes() {
@@ -58,6 +72,7 @@ public final class Caller implements Connection.Handler {
   @Override
   public void onFrame(Bytes bytes) {
     heard = true;
+    partBytes = 0;
     Frame frame;
     try {
       frame = Frame.CODEC.decode(bytes);
@@ -71,10 +86,24 @@ public final class Caller implements Connection.Handler {
     }
     switch (frame) {
       case Frame.Hello first when hello == null -> greet(first);
-      case Frame.Ping ping when hello != null -> connection.send(bytes);
-      case Frame.Call call when mayAsk(call.request()) -> serve(call.id(), call.request());
+      case Frame.Ping ping when hello != null -> send(bytes);
+      case Frame.Call call when mayAsk(call.request()) ->
+          serve(call.id(), call.request(), bytes.length() + CALL_OVERHEAD_BYTES);
       case Notice notice when mayAsk(notice) -> service.hear(this, notice);
       default -> reject("a frame that it had no business to send");
+    }
+  }
+
+  @Override
+  public void onPartOfFrame(int soFarBytes) {
+    heard = true;
+    callers.buffered(soFarBytes - partBytes);
+    partBytes = soFarBytes;
+    if (quietSinceNanos.isEmpty()) {
+      quietSinceNanos = OptionalLong.of(loop.nanoTime());
+    } else if (hello != null
+        && loop.nanoTime() - quietSinceNanos.getAsLong() > HEARING_GAP.toNanos()) {
+      send(Frame.CODEC.encode(new Frame.Hearing()));
     }
   }
 
@@ -83,9 +112,14 @@ public final class Caller implements Connection.Handler {
     if (!closed) {
       closed = true;
       connection.close();
-      onGone.accept(this);
+      callers.remove(this);
       service.closed(this);
     }
+  }
+
+  /** The memory that waits on the other end: for it to read, or to send the rest of a frame. */
+  long bufferedBytes() {
+    return connection.backlogBytes() + partBytes;
   }
 
   /** A link that is in use says something every few seconds, and one that is not closes itself. */
@@ -97,9 +131,11 @@ public final class Caller implements Connection.Handler {
   }
 
   private void greet(Frame.Hello first) {
-    if (first.to() == null || first.to().equals(self)) {
+    if (first.from() == null && callers.areTooMany()) {
+      onClosed();
+    } else if (first.to() == null || first.to().equals(self)) {
       hello = first;
-      connection.send(Frame.CODEC.encode(new Frame.Welcome()));
+      send(Frame.CODEC.encode(new Frame.Welcome()));
     } else {
       onClosed(); // It wants a disk that was once at this address.
     }
@@ -109,10 +145,11 @@ public final class Caller implements Connection.Handler {
     return hello != null && (hello.from() != null || !(message instanceof BetweenBrokers));
   }
 
-  private <R> void serve(long id, Request<R> request) {
+  private <R> void serve(long id, Request<R> request, int weight) {
     Callback<R> done =
         result -> {
-          openCalls--;
+          openBytes -= weight;
+          callers.opened(-weight);
           Frame answer =
               switch (result) {
                 case Result.Ok<R>(var reply) ->
@@ -120,16 +157,27 @@ public final class Caller implements Connection.Handler {
                 case Result.Failed<R>(var failure) -> new Frame.Refusal(id, failure);
               };
           Bytes frame = Frame.CODEC.encode(answer);
-          connection.send(
+          send(
               frame.length() <= Network.MAX_FRAME_BYTES
                   ? frame
                   : Frame.CODEC.encode(new Frame.Refusal(id, ANSWER_TOO_LARGE)));
         };
-    if (++openCalls > MAX_OPEN_CALLS) {
-      done.refuse(ErrorCode.OVERLOADED, "This connection has too many requests in progress.");
+    boolean full =
+        openBytes >= MAX_OPEN_BYTES
+            || (broker() == null && !callers.haveRoomFor(openBytes + weight));
+    openBytes += weight;
+    callers.opened(weight);
+    if (full) {
+      done.refuse(ErrorCode.OVERLOADED, "The broker has too many requests in progress: slow down.");
     } else {
       service.handle(this, request, done);
     }
+  }
+
+  private void send(Bytes frame) {
+    quietSinceNanos = OptionalLong.empty();
+    connection.send(frame);
+    callers.buffered(frame.length());
   }
 
   private void reject(String what) {

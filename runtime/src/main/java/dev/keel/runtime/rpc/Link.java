@@ -26,9 +26,14 @@ import org.jspecify.annotations.Nullable;
 /** The calling end of a conversation with one broker. When that fails, it dials again by itself. */
 final class Link implements Connection.Handler {
   private static final Duration CALL_LIMIT = Duration.ofSeconds(10);
+
+  /** On a slow line, sending a call again would only put it further back. */
+  private static final Duration SLOW_CALL_LIMIT = Duration.ofMinutes(3);
+
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
+  private static final long NEVER = Long.MAX_VALUE;
   private static final Failure REQUEST_TOO_LARGE =
       Failure.refused(ErrorCode.TOO_LARGE, "The request is too large to send.");
 
@@ -64,6 +69,8 @@ final class Link implements Connection.Handler {
   private long lastUsed;
   private long lastSent;
   private long nextDial;
+  private long slowUntil;
+  private long partSince = NEVER;
   private int silence;
 
   /** Whether something was sent since the peer was last heard. */
@@ -115,7 +122,7 @@ final class Link implements Connection.Handler {
     Patience patience = shared.patience();
     now++;
     calls.failOlderThan(
-        now - patience.ticksIn(CALL_LIMIT),
+        now - patience.ticksIn(now < slowUntil ? SLOW_CALL_LIMIT : CALL_LIMIT),
         () -> Failure.unknown(ErrorCode.UNAVAILABLE, "No answer came in time from " + this + "."));
     if (watchers == 0 && now - lastUsed > patience.ticksIn(IDLE_LIMIT)) {
       close();
@@ -149,14 +156,25 @@ final class Link implements Connection.Handler {
     }
     silence = 0;
     expecting = false;
+    partSince = NEVER;
     switch (frame) {
       case Frame.Welcome welcome -> welcomed();
       case Frame.Answer answer -> calls.answer(answer);
       case Frame.Refusal refusal -> calls.fail(refusal);
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
       case Frame.Ping echo -> {}
+      case Frame.Hearing slow -> noteSlowLine();
       case Frame.Hello hello -> fail();
       case Frame.Call call -> fail();
+    }
+  }
+
+  @Override
+  public void onPartOfFrame(int soFarBytes) {
+    silence = 0;
+    partSince = Math.min(partSince, now);
+    if (now - partSince > 1) {
+      noteSlowLine();
     }
   }
 
@@ -165,9 +183,14 @@ final class Link implements Connection.Handler {
     fail();
   }
 
+  private void noteSlowLine() {
+    slowUntil = now + shared.patience().ticksIn(CALL_LIMIT);
+  }
+
   private void dial() {
     silence = 0;
     expecting = true;
+    partSince = NEVER;
     address
         .get()
         .ifPresent(

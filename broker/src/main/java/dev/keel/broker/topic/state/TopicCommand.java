@@ -19,7 +19,8 @@ public sealed interface TopicCommand {
   record Create(TopicName topic, TopicId id, TopicSettings settings, List<Placement> placements)
       implements TopicCommand {}
 
-  record Alter(TopicName topic, TopicId id, TopicSettings settings) implements TopicCommand {}
+  record Alter(TopicName topic, TopicId id, TopicSettings expected, TopicSettings settings)
+      implements TopicCommand {}
 
   /** Records that these segments, the active ones within the plan's keys, are being sealed. */
   record BeginSeal(TopicName topic, List<SegmentId> segments, Plan plan) implements TopicCommand {}
@@ -33,7 +34,8 @@ public sealed interface TopicCommand {
       List<SegmentId> segments,
       List<Tally> ends,
       Plan plan,
-      List<Placement> placements)
+      List<Placement> placements,
+      long nowMillis)
       implements TopicCommand {}
 
   /**

@@ -90,12 +90,7 @@ public final class Topics {
     return switch (command) {
       case TopicCommand.Create create -> create(create);
       case TopicCommand.Alter alter ->
-          find(alter.topic(), alter.id())
-              .map(
-                  topic -> {
-                    topic.alter(alter.settings());
-                    return Done.DONE;
-                  });
+          find(alter.topic(), alter.id()).then(topic -> alter(topic, alter));
       case TopicCommand.BeginSeal begin ->
           find(begin.topic()).then(topic -> beginSeal(topic, begin));
       case TopicCommand.FinishSeal finish ->
@@ -137,6 +132,16 @@ public final class Topics {
     return APPLIED;
   }
 
+  private static Result<Done> alter(Topic topic, TopicCommand.Alter alter) {
+    if (!topic.settings().equals(alter.expected())) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "Others are changing the topic's settings: look at them, and try again.");
+    }
+    topic.alter(alter.settings());
+    return APPLIED;
+  }
+
   private Result<Done> beginSeal(Topic topic, TopicCommand.BeginSeal begin) {
     Plan plan = begin.plan();
     List<Range> ending = topic.rangesOver(plan.keys().from(), plan.keys().to());
@@ -155,6 +160,12 @@ public final class Topics {
       return Result.refused(
           ErrorCode.CONFLICT,
           "That would leave fewer ranges than the topic's minRanges: lower that first.");
+    }
+    if (change < 0
+        && !plan.equals(Plan.DELETE)
+        && !ProducerTable.fitInOne(ending.stream().map(Range::producers).toList())) {
+      return Result.refused(
+          ErrorCode.CONFLICT, "Those ranges remember more named producers than one range can.");
     }
     ending.forEach(
         range ->
@@ -186,8 +197,9 @@ public final class Topics {
       start = Math.max(start, Math.max(range.segment().start(), tally.end()));
       notBeforeMillis =
           Math.max(notBeforeMillis, Math.max(range.notBeforeMillis(), tally.lastTimestampMillis()));
-      long tookMillis = tally.lastTimestampMillis() - range.notBeforeMillis();
-      producers = producers.plus(range.producers().after(range.keys(), tally, tookMillis));
+      producers =
+          producers.plus(
+              range.producers().after(range.id(), range.keys(), tally, finish.nowMillis()));
     }
     topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
     if (plan.successors().size() != ending.size()) {

@@ -143,6 +143,11 @@ final class Wiretap implements Network {
     }
 
     @Override
+    public void onPartOfFrame(int soFarBytes) {
+      client.onPartOfFrame(soFarBytes);
+    }
+
+    @Override
     public void onClosed() {
       cutOff();
       client.onClosed();
