@@ -16,6 +16,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.Caller;
 import dev.keel.storage.Storage;
+import dev.keel.storage.space.ReservedDisk;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -91,7 +92,9 @@ public final class BrokerNode {
    */
   public static BrokerNode start(
       Host host, Disk disk, BrokerSettings settings, Consumer<String> mustStop) {
-    BrokerNode node = new BrokerNode(host, disk, settings, mustStop);
+    Disk reserved =
+        new ReservedDisk(disk, host.newLoop("reserve"), settings.storage().headroomBytes());
+    BrokerNode node = new BrokerNode(host, reserved, settings, mustStop);
     host.network()
         .listen(
             settings.listen(),

@@ -7,8 +7,9 @@ import java.util.Optional;
 
 /**
  * One directory of files. Every call blocks, and throws {@link java.io.UncheckedIOException} if it
- * fails. A power cut may undo any write that was not flushed, wholly or in part, and any creation,
- * renaming or deletion since the last {@link #flushDirectory}.
+ * fails, which is a {@link DiskFullException} if it was for want of room. A power cut may undo any
+ * write that was not flushed, wholly or in part, and any creation, renaming or deletion since the
+ * last {@link #flushDirectory}.
  */
 public interface Disk {
   /** The names of the files, sorted. */

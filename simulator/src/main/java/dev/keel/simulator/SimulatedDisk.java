@@ -2,7 +2,7 @@ package dev.keel.simulator;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
-import java.io.IOException;
+import dev.keel.runtime.DiskFullException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -178,8 +178,7 @@ final class SimulatedDisk implements Disk {
       if (excess > 0) {
         int fitting = (int) Math.max(0, from.remaining() - excess);
         inode().write(offset, from.slice(from.position(), fitting));
-        throw new UncheckedIOException(
-            "Cannot write: No space left on device", new IOException("No space left on device"));
+        throw new DiskFullException("Cannot write: No space left on device");
       }
       inode().write(offset, from);
     }

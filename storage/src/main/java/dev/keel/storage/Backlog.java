@@ -1,6 +1,7 @@
 package dev.keel.storage;
 
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.runtime.Disk;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.Entry;
 import dev.keel.storage.journal.FileStart;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -25,8 +27,13 @@ final class Backlog {
   /** The part of one file that must hold records before an idle journal is worth emptying. */
   private static final int WORTH_EMPTYING_DIVISOR = 32;
 
+  /** The disk is measured each time that records have taken this part of its headroom. */
+  private static final int MEASURE_DIVISOR = 64;
+
+  private final Disk disk;
   private final StorageSettings settings;
   private final Sorter sorter;
+  private final Scrubber scrubber;
   private final Consumer<VnodeId> askToReplace;
 
   /** The file in which each ledger's oldest live record is. */
@@ -37,6 +44,7 @@ final class Backlog {
 
   private List<Change> unsorted = new ArrayList<>();
   private long unsortedBytes;
+  private long unmeasuredBytes;
   private long units;
   private FileStart newest;
   private FileStart keptFrom;
@@ -44,13 +52,21 @@ final class Backlog {
   private long emptiedBelow;
   private long appendedBytesSinceEmptied;
   private boolean deletedSinceEmptied;
+  private boolean grownSinceEmptied;
   private boolean appendedSinceTick;
   private boolean wasBusy;
 
   Backlog(
-      StorageSettings settings, FileStart keptFrom, Sorter sorter, Consumer<VnodeId> askToReplace) {
+      Disk disk,
+      StorageSettings settings,
+      FileStart keptFrom,
+      Sorter sorter,
+      Scrubber scrubber,
+      Consumer<VnodeId> askToReplace) {
     this.settings = settings;
+    this.disk = disk;
     this.sorter = sorter;
+    this.scrubber = scrubber;
     this.askToReplace = askToReplace;
     this.newest = keptFrom;
     this.keptFrom = keptFrom;
@@ -77,6 +93,9 @@ final class Backlog {
     boolean justEmptied = keptFrom.number() < emptiedBelow && keepFrom().number() >= emptiedBelow;
     if (unsortedBytes >= settings.sortBytes() || justEmptied) {
       handOver();
+    } else if (unmeasuredBytes >= settings.headroomBytes() / MEASURE_DIVISOR) {
+      unmeasuredBytes = 0;
+      sorter.measureSoon();
     }
   }
 
@@ -93,8 +112,7 @@ final class Backlog {
     if ((wasBusy && !appendedSinceTick) || !unsorted.isEmpty() || !keepFrom().equals(keptFrom)) {
       handOver();
     }
-    long worthBytes = settings.journal().fileBytes() / WORTH_EMPTYING_DIVISOR;
-    if (!appendedSinceTick && deletedSinceEmptied && appendedBytesSinceEmptied >= worthBytes) {
+    if (isWorthEmptying()) {
       empty(journal);
     } else {
       askForOldLedgers();
@@ -102,18 +120,31 @@ final class Backlog {
     appendedSinceTick = false;
     List<JournalScrub.Filled> filled = new ArrayList<>();
     endUnits.forEach((file, endUnit) -> filled.add(new JournalScrub.Filled(file, endUnit)));
-    sorter.expectInJournal(filled);
+    scrubber.expectInJournal(filled);
+  }
+
+  /** In the headroom, Raft can go on for ever only if its old entries give way to its new ones. */
+  private boolean isWorthEmptying() {
+    long worthBytes = settings.journal().fileBytes() / WORTH_EMPTYING_DIVISOR;
+    return (!appendedSinceTick && deletedSinceEmptied && appendedBytesSinceEmptied >= worthBytes)
+        || (grownSinceEmptied && disk.freeBytes() < settings.headroomBytes());
   }
 
   private void empty(Journal journal) {
-    emptiedBelow = journal.startAfresh();
-    appendedBytesSinceEmptied = 0;
-    deletedSinceEmptied = false;
+    OptionalLong fresh = journal.startAfresh();
+    if (fresh.isPresent()) {
+      emptiedBelow = fresh.getAsLong();
+      appendedBytesSinceEmptied = 0;
+      deletedSinceEmptied = false;
+      grownSinceEmptied = false;
+    }
   }
 
   private void noteLedger(LedgerWrite write) {
     if (write.replaces()) {
       ledgerStarts.remove(write.ledger());
+    } else {
+      grownSinceEmptied = true;
     }
     if (!write.records().isEmpty()) {
       ledgerStarts.putIfAbsent(write.ledger(), newest);
@@ -121,6 +152,7 @@ final class Backlog {
   }
 
   private void noteChange(Change change, boolean isSorted) {
+    grownSinceEmptied = true;
     switch (change) {
       case Change.Append append -> {
         appendedBytesSinceEmptied += append.weightBytes();
@@ -133,6 +165,7 @@ final class Backlog {
     if (!isSorted) {
       unsorted.add(change);
       unsortedBytes += change.weightBytes();
+      unmeasuredBytes += change.weightBytes();
     }
   }
 

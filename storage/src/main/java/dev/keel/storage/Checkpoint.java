@@ -2,6 +2,7 @@ package dev.keel.storage;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.Chunks;
@@ -62,6 +63,9 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
       catalog.put(out);
       out.endChunk();
       out.flush();
+    } catch (DiskFullException e) {
+      disk.delete(draft);
+      throw e;
     }
     disk.rename(draft, NAME);
     disk.flushDirectory();

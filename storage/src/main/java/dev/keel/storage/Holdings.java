@@ -16,6 +16,8 @@ import dev.keel.storage.journal.Change;
 import dev.keel.storage.sorted.Reading;
 import dev.keel.storage.sorted.Shelf;
 import dev.keel.storage.sorted.SortedFile;
+import dev.keel.storage.space.Room;
+import dev.keel.storage.space.Space;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,7 +28,7 @@ final class Holdings {
   private final Catalog catalog;
   private final Tails tails;
   private final long overloadBytes;
-  private final Room room;
+  private final Room room = new Room();
   private Shelf shelf;
 
   Holdings(Loop data, StorageSettings settings, Checkpoint from, Readers readers) {
@@ -35,7 +37,7 @@ final class Holdings {
     this.catalog = from.catalog();
     this.tails = new Tails(settings.cacheBytes(), catalog.appends());
     this.overloadBytes = settings.overloadBytes();
-    this.room = new Room(settings.headroomBytes() / 4);
+
     this.shelf = from.shelf();
   }
 
@@ -59,13 +61,13 @@ final class Holdings {
     return tails.weightBytes() > overloadBytes;
   }
 
-  boolean isFull() {
-    return room.isFull();
+  Room room() {
+    return room;
   }
 
   /** Any loop may call this. See {@link Room#onMeasured}. */
-  void publishRoom(long roomBytes, long sortedBytes) {
-    data.execute(() -> room.onMeasured(roomBytes, sortedBytes));
+  void publishSpace(Space space, long sortedBytes) {
+    data.execute(() -> room.onMeasured(space, sortedBytes));
   }
 
   /** Says whether the change made any difference. */

@@ -37,7 +37,12 @@ final class JournalledSegments implements SegmentStore {
 
   @Override
   public boolean isFull() {
-    return holdings.isFull();
+    return holdings.room().isFull();
+  }
+
+  @Override
+  public boolean hasHeadroom() {
+    return holdings.room().hasHeadroom();
   }
 
   @Override

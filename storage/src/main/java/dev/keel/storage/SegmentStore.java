@@ -33,6 +33,9 @@ public interface SegmentStore {
    */
   boolean isFull();
 
+  /** Whether even a full disk can still take the few records that a seal may be waiting for. */
+  boolean hasHeadroom();
+
   /**
    * How slow the disk is: the time that the last flush took, or that the oldest unflushed change
    * has waited, if that is longer. It falls again by itself, even if nothing more is written.

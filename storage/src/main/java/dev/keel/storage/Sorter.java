@@ -1,39 +1,31 @@
 package dev.keel.storage;
 
-import dev.keel.protocol.segment.Batch;
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.catalog.Catalog;
-import dev.keel.storage.catalog.Span;
-import dev.keel.storage.format.DamageException;
-import dev.keel.storage.format.EditionId;
-import dev.keel.storage.format.Pass;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.FileStart;
-import dev.keel.storage.journal.JournalScrub;
 import dev.keel.storage.journal.Spares;
 import dev.keel.storage.sorted.Archive;
-import dev.keel.storage.sorted.ShelfScrub;
+import dev.keel.storage.sorted.Runs;
+import dev.keel.storage.sorted.Shelf;
 import dev.keel.storage.sorted.SortedFile;
+import dev.keel.storage.space.Space;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The background work, on a loop of its own. Flushed changes become a sorted file and a checkpoint,
- * which lets the journal's old files go. Between sorts, the archive is tidied in small steps.
+ * which lets the journal's old files go. Between sorts, the archive is tidied in small steps. What
+ * finds no room on the disk waits in memory, and is tried again.
  */
 final class Sorter {
-  private static final Logger LOG = LoggerFactory.getLogger(Sorter.class);
-
   /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
   private static final int TIDIED_BYTES_PER_SORTED_BYTE = 4;
 
-  private static final Duration MEASURE_PERIOD = Duration.ofSeconds(1);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
 
   private final Disk disk;
   private final Loop loop;
@@ -42,10 +34,11 @@ final class Sorter {
   private final Holdings holdings;
   private final Catalog catalog;
   private final Archive archive;
-  private final Alarms alarms;
-  private List<JournalScrub.Filled> inJournal = List.of();
+  private final List<SortedFile> retired = new ArrayList<>();
+  private Runs runs;
   private FileStart keepFrom;
   private long sortedUnits;
+  private boolean unsaved;
   private boolean tidying;
 
   Sorter(
@@ -61,36 +54,23 @@ final class Sorter {
     this.settings = settings;
     this.spares = spares;
     this.holdings = holdings;
-    this.alarms = alarms;
     this.catalog = from.catalog();
     this.archive =
         new Archive(
-            disk, settings.sorted(), from.shelf(), catalog, this::checkpoint, alarms::sortedFile);
-    alarms.onSortedFile(
-        loop,
-        damage -> {
-          archive.condemn(damage);
-          beginTidying();
-        });
+            disk, settings.sorted(), from.shelf(), catalog, this::retire, alarms::sortedFile);
+    this.runs = new Runs(catalog.appends());
     this.keepFrom = from.keepFrom();
     this.sortedUnits = from.sortedUnits();
+    alarms.onSortedFile(loop, archive::condemn);
   }
 
   /** Takes up any tidying that the last run left undone. Any thread may call this. */
   void start() {
     loop.execute(
         () -> {
-          measureRoom(0);
-          loop.every(MEASURE_PERIOD, () -> measureRoom(0));
-          new Scrub(loop, settings, "the sorted files", this::scrubShelf).start();
-          new Scrub(loop, settings, "the checkpoint and the journal", this::scrubJournal).start();
-          beginTidying();
+          review();
+          loop.every(PERIOD, this::review);
         });
-  }
-
-  /** Says what the next scrub should find in the journal. Any loop may call this. */
-  void expectInJournal(List<JournalScrub.Filled> filled) {
-    loop.execute(() -> inJournal = filled);
   }
 
   /**
@@ -102,41 +82,91 @@ final class Sorter {
   void submit(List<Change> changes, long units, FileStart needed) {
     loop.execute(
         () -> {
-          boolean busy = sort(changes);
+          changes.forEach(this::apply);
+          boolean idle = runs.weightBytes() == 0;
           sortedUnits = units;
           keepFrom = needed;
-          checkpoint(List.of());
-          spares.releaseBelow(needed.number());
-          if (!busy) {
+          save();
+          if (idle) {
             spares.discard();
           }
           keepUpWithDeletions(changes);
-          measureRoom(
-              changes.stream()
-                  .filter(Change.Append.class::isInstance)
-                  .mapToLong(Change::weightBytes)
-                  .sum());
           beginTidying();
         });
   }
 
-  private void measureRoom(long sortedBytes) {
-    holdings.publishRoom(disk.freeBytes() - settings.headroomBytes(), sortedBytes);
+  /** Has the data loop told afresh how much room there is. Any loop may call this. */
+  void measureSoon() {
+    loop.execute(() -> holdings.publishSpace(measure(), 0));
   }
 
-  /** Says whether there were any records. */
-  private boolean sort(List<Change> changes) {
-    long firstAppend = catalog.appends();
-    Map<EditionId, List<Batch>> runs = new LinkedHashMap<>();
-    for (Change change : changes) {
-      catalog.apply(change, archive::onDead);
-      if (change instanceof Change.Append(var segment, var batch)) {
-        EditionId edition = catalog.copy(segment).current().idIn(segment);
-        runs.computeIfAbsent(edition, absent -> new ArrayList<>()).add(batch);
-      }
+  Shelf shelf() {
+    return archive.shelf();
+  }
+
+  /** Whether the disk should hold a checkpoint. */
+  boolean hasSaved() {
+    return sortedUnits > 0 && !unsaved;
+  }
+
+  /** Writes what has not been sorted yet, and then a checkpoint. */
+  void save() {
+    unsaved = true;
+    long sortedBytes = 0;
+    try {
+      archive.add(runs, catalog.appends());
+      sortedBytes = runs.weightBytes();
+      runs = new Runs(catalog.appends());
+      new Checkpoint(keepFrom, sortedUnits, archive.shelf(), catalog)
+          .write(disk, settings.journal().bufferBytes());
+      unsaved = false;
+      release();
+    } catch (DiskFullException e) {
+      spares.discard();
     }
-    archive.add(new Span(firstAppend, catalog.appends()), runs);
-    return !runs.isEmpty();
+    holdings.publishSpace(measure(), sortedBytes);
+  }
+
+  private void apply(Change change) {
+    catalog.apply(change, archive::onDead);
+    if (change instanceof Change.Append append) {
+      runs.add(catalog.copy(append.segment()).current().idIn(append.segment()), append);
+    }
+  }
+
+  private void retire(List<SortedFile> files) {
+    retired.addAll(files);
+    save();
+  }
+
+  /** Lets go of the files that the checkpoint no longer names. */
+  private void release() {
+    List<SortedFile> gone = List.copyOf(retired);
+    retired.clear();
+    holdings.publish(
+        archive.shelf(),
+        catalog.appends(),
+        gone,
+        () -> loop.execute(() -> gone.forEach(file -> disk.delete(file.name()))));
+    spares.releaseBelow(keepFrom.number());
+  }
+
+  private void review() {
+    if (unsaved) {
+      save();
+    }
+    Space space = measure();
+    if (space.isTight()) {
+      spares.discard();
+    }
+    holdings.publishSpace(space, 0);
+    beginTidying();
+  }
+
+  /** A write that has found no room outweighs the device's own figure, which knows of no quota. */
+  private Space measure() {
+    long keptBytes = settings.headroomBytes() + archive.shelf().largestFileBytes();
+    return new Space(unsaved ? 0 : disk.freeBytes(), keptBytes);
   }
 
   /**
@@ -146,43 +176,9 @@ final class Sorter {
   private void keepUpWithDeletions(List<Change> sorted) {
     long owedBytes =
         TIDIED_BYTES_PER_SORTED_BYTE * sorted.stream().mapToLong(Change::weightBytes).sum();
-    while (owedBytes > 0 && archive.mayFreeSpace()) {
-      archive.tidy();
+    while (owedBytes > 0 && archive.mayFreeSpace(measure()) && tidyALittle()) {
       owedBytes -= settings.sorted().stepBytes();
     }
-  }
-
-  private void checkpoint(List<SortedFile> retired) {
-    new Checkpoint(keepFrom, sortedUnits, archive.shelf(), catalog)
-        .write(disk, settings.journal().bufferBytes());
-    holdings.publish(
-        archive.shelf(),
-        catalog.appends(),
-        retired,
-        () -> loop.execute(() -> retired.forEach(file -> disk.delete(file.name()))));
-  }
-
-  private Pass scrubShelf() {
-    return new ShelfScrub(disk, archive::shelf, loop.random(), alarms::sortedFile);
-  }
-
-  private Pass scrubJournal() {
-    try {
-      if (sortedUnits > 0) {
-        Checkpoint.verify(disk);
-      }
-    } catch (DamageException e) {
-      LOG.warn("{} It is being written again from memory.", e.getMessage());
-      checkpoint(List.of());
-    }
-    return new JournalScrub(
-        disk,
-        spares,
-        inJournal,
-        (number, e) -> {
-          LOG.warn("{} It is being written again from memory.", e.getMessage());
-          alarms.journalFile(number);
-        });
   }
 
   private void beginTidying() {
@@ -192,9 +188,18 @@ final class Sorter {
   }
 
   private void tidy() {
-    tidying = archive.tidy();
+    tidying = tidyALittle();
     if (tidying) {
       loop.execute(this::tidy);
     }
+  }
+
+  /** Tidying needs room for a while before it frees any, so a sort that is waiting goes first. */
+  private boolean tidyALittle() {
+    if (unsaved) {
+      archive.abandonMerge();
+      return false;
+    }
+    return archive.tidy(measure());
   }
 }

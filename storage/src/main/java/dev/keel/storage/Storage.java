@@ -43,7 +43,8 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     Sorter sorter =
         new Sorter(disk, sorterLoop, settings, Checkpoint.read(disk), spares, holdings, alarms);
     ReplaceRequests requests = new ReplaceRequests(control);
-    Backlog backlog = new Backlog(settings, keepFrom, sorter, requests::ask);
+    Scrubber scrubber = new Scrubber(disk, sorterLoop, sorter, spares, alarms);
+    Backlog backlog = new Backlog(disk, settings, keepFrom, sorter, scrubber, requests::ask);
 
     Recovery recovery = new Recovery(checkpoint.sortedUnits(), holdings, backlog);
     FileStart next = Replay.run(disk, keepFrom, checkpoint.sortedUnits(), recovery::replay);
@@ -58,10 +59,11 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     alarms.onJournalFile(journalLoop, file -> backlog.onDamaged(file, journal));
     journalLoop.execute(
         () -> {
-          journal.startAfresh();
+          journal.start();
           journalLoop.every(settings.sortPeriod(), () -> backlog.tick(journal));
         });
     sorter.start();
+    scrubber.start(settings);
     return new Storage(
         new JournalledLedgers(
             new Turns(control, journal, next.unit()), requests, recovery.ledgers()),

@@ -38,7 +38,7 @@ public record StorageSettings(
           Duration.ofSeconds(10),
           48 * MIB,
           128 * MIB,
-          64 * MIB,
+          128 * MIB,
           8 * MIB,
           2);
 
@@ -51,7 +51,7 @@ public record StorageSettings(
           Duration.ofSeconds(1),
           24 * KIB,
           256 * KIB,
-          64 * KIB,
+          512 * KIB,
           256 * KIB,
           2);
 

@@ -6,6 +6,7 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
+import dev.keel.simulator.Drive;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +29,25 @@ class CrashTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void whatWasFlushedSurvivesAndTheRestIsAPrefixOfWholeTurns(long seed) {
-    var rig = new Rig(seed);
+    liveAndCrash(new Rig(seed), () -> {});
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theSameHoldsWhileOthersFillTheDevice(long seed) {
+    var rig = new Rig(seed).reserving();
+    Drive drive = rig.machine.drive();
+    RandomGenerator random = rig.world.random();
+    liveAndCrash(
+        rig,
+        () -> {
+          if (random.nextInt(20) == 0) {
+            drive.limitTo(Math.max(0, drive.usedBytes() + random.nextLong(-300_000, 100_000)));
+          }
+        });
+  }
+
+  private static void liveAndCrash(Rig rig, Runnable betweenTurns) {
     var segments = new SegmentTraffic(rig);
     var ledgers = new LedgerTraffic(rig);
     RandomGenerator random = rig.world.random();
@@ -46,6 +65,7 @@ class CrashTest {
         } else {
           rig.data().execute(segments::turn);
         }
+        betweenTurns.run();
         runAWhile(rig, random.nextInt(100) == 0 ? 3_000_000 : 2_000);
       }
       if (random.nextInt(4) == 0) {

@@ -8,14 +8,17 @@ import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.runtime.Disk;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.format.FileKind;
+import dev.keel.storage.space.ReservedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Storage with tiny sizes, on one simulated machine. */
@@ -23,6 +26,8 @@ final class Rig {
   final World world;
   final Machine machine;
   private final StorageSettings settings;
+  private UnaryOperator<Disk> faults = UnaryOperator.identity();
+  private boolean reserving;
   private @Nullable Running running;
 
   private record Running(Storage storage, Loop control, Loop data) {}
@@ -55,9 +60,28 @@ final class Rig {
     Loop data = host.newLoop("data");
     main.execute(
         () -> {
-          var storage = Storage.open(host, machine.disk(), control, data, settings, units -> {});
+          Disk device = faults.apply(machine.disk());
+          Disk disk = reserving ? new ReservedDisk(device, main, settings.headroomBytes()) : device;
+          var storage = Storage.open(host, disk, control, data, settings, units -> {});
           main.execute(() -> running = new Running(storage, control, data));
         });
+  }
+
+  /** Keeps a reserve from the next start on, as a broker does. */
+  Rig reserving() {
+    reserving = true;
+    return this;
+  }
+
+  /** Puts something between storage and the disk, from the next start on. */
+  Rig through(UnaryOperator<Disk> faulty) {
+    faults = faulty;
+    return this;
+  }
+
+  /** Lets someone else take all that is left of the device. */
+  void fillToTheLastByte() {
+    machine.drive().limitTo(machine.drive().usedBytes());
   }
 
   Rig start() {

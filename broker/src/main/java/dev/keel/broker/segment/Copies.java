@@ -40,6 +40,10 @@ public final class Copies {
   }
 
   public void replicate(Replicate request, Callback<Replicate.Shortfalls> done) {
+    if (store.isFull()) {
+      done.fail(Filler.NO_ROOM);
+      return;
+    }
     if (store.isOverloaded()) {
       done.refuse(ErrorCode.OVERLOADED, "The follower's disk is behind.");
       return;

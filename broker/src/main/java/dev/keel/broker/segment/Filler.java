@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
@@ -22,6 +23,11 @@ import java.util.List;
 final class Filler {
   /** That a copy should hold its segment from {@code start} to {@code end}, and who else may. */
   record Want(SegmentId segment, long start, long end, List<DiskId> replicas) {}
+
+  static final Failure NO_ROOM =
+      Failure.refused(
+          ErrorCode.DISK_FULL,
+          "The brokers' disks are nearly full: delete a topic, shorten its retention, or add room.");
 
   private static final int CHUNK_BYTES = 512 << 10;
 
@@ -63,6 +69,11 @@ final class Filler {
 
   /** Lengthens the copy by the next chunk of what it lacks, and gives that chunk. */
   void fetchChunk(Want want, boolean urgent, Callback<List<Batch>> done) {
+    // A full disk helps a seal if it can, for without seals no topic could be deleted.
+    if (urgent ? !store.hasHeadroom() : store.isFull()) {
+      done.fail(NO_ROOM);
+      return;
+    }
     long from = reach(want);
     Copy request = new Copy(want.segment(), from, want.end(), CHUNK_BYTES, urgent);
     Gather.<DiskId, List<Batch>>first(

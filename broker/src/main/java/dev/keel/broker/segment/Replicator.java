@@ -1,6 +1,8 @@
 package dev.keel.broker.segment;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Segment;
@@ -27,6 +29,8 @@ final class Replicator {
 
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
 
+  private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(500);
+
   private final DataContext context;
   private final DiskId disk;
   private final Deferred sending;
@@ -38,6 +42,7 @@ final class Replicator {
   private long unansweredBytes;
   private boolean reading;
   private boolean paused;
+  private boolean full;
 
   Replicator(DataContext context, DiskId disk) {
     this.context = context;
@@ -49,11 +54,20 @@ final class Replicator {
   void offer(Follower follower, Batch batch) {
     if (follower.sent == batch.position()
         && unansweredBytes < LIVE_WINDOW_BYTES
-        && !context.peers().isDown(disk)) {
+        && takesRecords()) {
       enqueue(follower, List.of(batch));
     } else {
       fallBehind(follower);
     }
+  }
+
+  /** Whether the follower has said that its disk is full, and nothing else since. */
+  boolean isFull() {
+    return full;
+  }
+
+  boolean takesRecords() {
+    return !full && !context.peers().isDown(disk);
   }
 
   void forget(Follower follower) {
@@ -107,7 +121,12 @@ final class Replicator {
               switch (result) {
                 case Result.Ok<Replicate.Shortfalls>(var shortfalls) ->
                     answered(whose, request, shortfalls);
-                case Result.Failed<Replicate.Shortfalls> lost -> lost(whose);
+                case Result.Failed<Replicate.Shortfalls>(var failure) -> {
+                  lost(whose);
+                  if (failure.code() == ErrorCode.DISK_FULL) {
+                    awaitRoom();
+                  }
+                }
               }
               if (!behind.isEmpty()) {
                 catchingUp.request();
@@ -140,6 +159,33 @@ final class Replicator {
     pause();
   }
 
+  private void awaitRoom() {
+    if (!full) {
+      full = true;
+      askForRoomLater();
+    }
+  }
+
+  /** An empty message finds out, and writers whose records it strands give up. */
+  private void askForRoomLater() {
+    Callback<Replicate.Shortfalls> answered =
+        result -> {
+          full =
+              result instanceof Result.Failed<?>(var failure)
+                  && failure.code() == ErrorCode.DISK_FULL;
+          if (full) {
+            List.copyOf(behind).forEach(follower -> follower.writer.onFollowerFull());
+            askForRoomLater();
+          } else {
+            catchingUp.request();
+          }
+        };
+    context
+        .loop()
+        .schedule(
+            WAIT_FOR_ROOM, () -> context.peers().call(disk, new Replicate(List.of()), answered));
+  }
+
   private void pause() {
     if (!paused) {
       paused = true;
@@ -160,7 +206,7 @@ final class Replicator {
         && !reading
         && !paused
         && unansweredBytes < CATCH_UP_WINDOW_BYTES
-        && !context.peers().isDown(disk)) {
+        && takesRecords()) {
       Follower follower = behind.removeFirst();
       if (follower.sent < follower.writer.end()) {
         resend(follower, follower.sent);

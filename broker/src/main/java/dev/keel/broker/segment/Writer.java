@@ -99,6 +99,10 @@ final class Writer implements Tail {
       done.fail(GONE);
       return;
     }
+    if (context.store().isFull() || lacksFollowersWithRoom()) {
+      done.fail(Filler.NO_ROOM);
+      return;
+    }
     Callback<Intake.Fresh> taken =
         done.after(
             fresh -> {
@@ -134,6 +138,24 @@ final class Writer implements Tail {
     List.copyOf(listeners).forEach(Listener::abandoned);
     if (followers.stream().anyMatch(follower -> follower.flushed < end)) {
       insistOnRoll();
+    }
+  }
+
+  /** Whether followers with full disks leave too few to commit anything more. */
+  boolean lacksFollowersWithRoom() {
+    int others = 0;
+    boolean anyFull = false;
+    for (Follower follower : followers) {
+      anyFull |= follower.replicator.isFull();
+      others += follower.replicator.takesRecords() ? 1 : 0;
+    }
+    return anyFull && 1 + others < segment.placement().majority();
+  }
+
+  /** Gives up if what it has taken can never be committed, so that its producers are not kept. */
+  void onFollowerFull() {
+    if (committed < end && lacksFollowersWithRoom()) {
+      abandon();
     }
   }
 

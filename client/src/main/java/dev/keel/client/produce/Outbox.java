@@ -99,7 +99,7 @@ final class Outbox {
   void note(Failure why) {
     lastFailure =
         switch (why.code()) {
-          case UNAVAILABLE, OVERLOADED, MINORITY -> why;
+          case UNAVAILABLE, OVERLOADED, MINORITY, DISK_FULL -> why;
           default -> TIMED_OUT;
         };
   }

@@ -87,6 +87,7 @@ record Problem(HttpResponseStatus status, Failure failure, @Nullable String allo
           OUT_OF_ORDER,
           MINORITY ->
           HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case DISK_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
     };
   }
 }

@@ -35,5 +35,7 @@ public enum ErrorCode {
   /** An earlier batch of this producer was not taken. Libraries send both again, in order. */
   OUT_OF_ORDER,
   /** This broker can reach fewer than half of the cluster's brokers. Libraries try elsewhere. */
-  MINORITY
+  MINORITY,
+  /** The brokers that would store the record have no room for it. Libraries keep trying. */
+  DISK_FULL
 }

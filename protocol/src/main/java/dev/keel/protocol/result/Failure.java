@@ -36,7 +36,7 @@ public record Failure(
   /** Whether the same request may succeed later, or at another broker. */
   public boolean isTransient() {
     return switch (code) {
-      case UNAVAILABLE, OVERLOADED, NOT_LEADER, MOVED, OUT_OF_ORDER, MINORITY -> true;
+      case UNAVAILABLE, OVERLOADED, NOT_LEADER, MOVED, OUT_OF_ORDER, MINORITY, DISK_FULL -> true;
       default -> false;
     };
   }

@@ -9,6 +9,7 @@ import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -20,11 +21,13 @@ import java.util.stream.Stream;
 /** A directory that this process has to itself until it closes it, or dies. */
 public final class RealDisk implements Disk, AutoCloseable {
   private final Path directory;
+  private final FileStore device;
   private final DirectoryLock lock;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  private RealDisk(Path directory, DirectoryLock lock) {
+  private RealDisk(Path directory, FileStore device, DirectoryLock lock) {
+    this.device = device;
     this.directory = directory;
     this.lock = lock;
   }
@@ -37,7 +40,7 @@ public final class RealDisk implements Disk, AutoCloseable {
   public static RealDisk open(Path directory) {
     try {
       create(directory.toAbsolutePath());
-      return new RealDisk(directory, DirectoryLock.take(directory));
+      return new RealDisk(directory, Files.getFileStore(directory), DirectoryLock.take(directory));
     } catch (DirectoryLock.HeldException e) {
       throw new UncheckedIOException(
           "The data directory " + directory + " is in use by another process.", e);
@@ -54,7 +57,7 @@ public final class RealDisk implements Disk, AutoCloseable {
   @Override
   public DiskFile open(String name) {
     Path path = pathOf(name);
-    var channel = Io.get("open", path, () -> Uninterruptible.open(path, CREATE, READ, WRITE));
+    var channel = Io.grow("open", path, () -> Uninterruptible.open(path, CREATE, READ, WRITE));
     DiskFile file = new RealFile(path, channel, openFiles::remove);
     openFiles.add(file);
     return file;
@@ -63,7 +66,9 @@ public final class RealDisk implements Disk, AutoCloseable {
   @Override
   public void rename(String from, String to) {
     Path source = pathOf(from);
-    Io.run("rename", source, () -> Files.move(source, pathOf(to), StandardCopyOption.ATOMIC_MOVE));
+    var unused =
+        Io.grow(
+            "rename", source, () -> Files.move(source, pathOf(to), StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
@@ -74,7 +79,7 @@ public final class RealDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return Io.get("measure", directory, () -> Files.getFileStore(directory).getUsableSpace());
+    return Io.get("measure", directory, device::getUsableSpace);
   }
 
   @Override

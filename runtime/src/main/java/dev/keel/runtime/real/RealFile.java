@@ -39,7 +39,13 @@ final class RealFile implements DiskFile {
 
   @Override
   public void write(long offset, ByteBuffer from) {
-    Io.run("write", path, () -> transfer(offset, from, channel::write));
+    Io.grow(
+        "write",
+        path,
+        () -> {
+          transfer(offset, from, channel::write);
+          return from;
+        });
   }
 
   @Override

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A group is written only once the one before it is flushed, and each unit says how many were
  * flushed before it. That is how {@link Replay} tells damage from a torn tail. A file is written by
  * one run of the process only, so what a recovery has dropped can never be completed or come back.
+ *
+ * <p>A group that finds no room waits, and is written again in the same place with the same bytes.
  */
 public final class Journal {
   /** How soon an empty unit follows the last group, to witness that it was flushed. */
   private static final Duration WITNESS_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(250);
 
   private record Submission(List<Entry> entries, LongConsumer flushed) {}
 
@@ -40,6 +46,7 @@ public final class Journal {
   private long flushedUnits;
   private boolean spareOrdered;
   private boolean witnessDue;
+  private boolean awaitingRoom;
 
   /**
    * Carries on from where a replay ended.
@@ -63,20 +70,28 @@ public final class Journal {
     this.flushedUnits = next.unit();
   }
 
+  /** Begins this run's first file. Call it on the journal's loop. */
+  public void start() {
+    enqueueEmptyUnit();
+  }
+
   /**
    * Moves on to a new and empty file, so that all the others can go. Call it on the journal's loop.
    *
-   * @return the new file's number
+   * @return the new file's number, unless there is no room for one
    */
-  public long startAfresh() {
-    if (spare != null) {
-      spare.close();
+  public OptionalLong startAfresh() {
+    // Units that are half written here must be finished here, or a recovery would find them twice.
+    if (awaitingRoom) {
+      return OptionalLong.empty();
     }
-    long number = nextFile++;
-    String draft = FileKind.JOURNAL.draftName(number);
-    moveTo(JournalFile.create(disk, draft, number, newSalt(), settings.bufferBytes()));
-    enqueueEmptyUnit();
-    return number;
+    try {
+      long number = moveToNewFile().number();
+      enqueueEmptyUnit();
+      return OptionalLong.of(number);
+    } catch (DiskFullException e) {
+      return OptionalLong.empty();
+    }
   }
 
   /** Any loop may call this. {@code flushed} hears, on the journal's, how many units now are. */
@@ -86,7 +101,9 @@ public final class Journal {
 
   private void enqueue(Submission submission) {
     waiting.add(submission);
-    commit.request();
+    if (!awaitingRoom) {
+      commit.request();
+    }
   }
 
   private void enqueueEmptyUnit() {
@@ -94,7 +111,23 @@ public final class Journal {
   }
 
   private void commit() {
-    JournalFile file = requireNonNull(current);
+    List<Unit> group;
+    try {
+      group = write(current != null ? current : moveToNewFile());
+    } catch (DiskFullException e) {
+      awaitRoom();
+      return;
+    }
+    awaitingRoom = false;
+    flushedUnits += group.size();
+    group.forEach(onFlushed);
+    waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
+    waiting.clear();
+    arrangeWitness(group);
+    rollIfFull(requireNonNull(current));
+  }
+
+  private List<Unit> write(JournalFile file) {
     List<Unit> group = new ArrayList<>(waiting.size());
     for (Submission submission : waiting) {
       Unit unit = new Unit(start, flushedUnits + group.size(), submission.entries());
@@ -102,12 +135,15 @@ public final class Journal {
       group.add(unit);
     }
     file.flush();
-    flushedUnits += group.size();
-    group.forEach(onFlushed);
-    waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
-    waiting.clear();
-    arrangeWitness(group);
-    rollIfFull(file);
+    return group;
+  }
+
+  private void awaitRoom() {
+    if (current != null) {
+      current.rewind();
+    }
+    awaitingRoom = true;
+    loop.schedule(WAIT_FOR_ROOM, this::commit);
   }
 
   private void arrangeWitness(List<Unit> group) {
@@ -138,6 +174,17 @@ public final class Journal {
     } else {
       ready.close();
     }
+  }
+
+  private JournalFile moveToNewFile() {
+    String draft = FileKind.JOURNAL.draftName(nextFile);
+    JournalFile file = JournalFile.create(disk, draft, nextFile, newSalt(), settings.bufferBytes());
+    nextFile++;
+    if (spare != null) {
+      spare.close();
+    }
+    moveTo(file);
+    return file;
   }
 
   private void moveTo(JournalFile next) {

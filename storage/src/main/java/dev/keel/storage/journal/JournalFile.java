@@ -2,6 +2,7 @@ package dev.keel.storage.journal;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
 
@@ -10,12 +11,15 @@ final class JournalFile {
   private final long number;
   private final long salt;
   private final DiskFile file;
-  private final ChunkWriter out;
+  private final int bufferBytes;
+  private ChunkWriter out;
+  private long flushedBytes;
 
   private JournalFile(long number, long salt, DiskFile file, int bufferBytes) {
     this.number = number;
     this.salt = salt;
     this.file = file;
+    this.bufferBytes = bufferBytes;
     this.out = new ChunkWriter(file, 0, bufferBytes);
   }
 
@@ -25,9 +29,15 @@ final class JournalFile {
    */
   static JournalFile create(Disk disk, String draft, long number, long salt, int bufferBytes) {
     JournalFile created = new JournalFile(number, salt, disk.open(draft), bufferBytes);
-    FileKind.JOURNAL.writeHeader(created.out, salt);
-    created.flush();
-    disk.rename(draft, FileKind.JOURNAL.fileName(number));
+    try {
+      FileKind.JOURNAL.writeHeader(created.out, salt);
+      created.flush();
+      disk.rename(draft, FileKind.JOURNAL.fileName(number));
+    } catch (DiskFullException e) {
+      created.close();
+      disk.delete(draft);
+      throw e;
+    }
     disk.flushDirectory();
     return created;
   }
@@ -55,6 +65,12 @@ final class JournalFile {
 
   void flush() {
     out.flush();
+    flushedBytes = out.offset();
+  }
+
+  /** Goes back to the end of the last flush, so that what follows it can be written again. */
+  void rewind() {
+    out = new ChunkWriter(file, flushedBytes, bufferBytes);
   }
 
   void close() {

@@ -2,9 +2,11 @@ package dev.keel.storage.journal;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.FileKind;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -14,6 +16,11 @@ import java.util.function.Consumer;
  * blocks flushes faster than one that grows, so a spare is an old file, or is filled with zeros.
  */
 public final class Spares {
+  /** With room for fewer files than this, a spare is not filled in advance. */
+  private static final int FILES_OF_ROOM_TO_FILL = 4;
+
+  private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
+
   private final Disk disk;
   private final Loop loop;
   private final JournalSettings settings;
@@ -46,13 +53,23 @@ public final class Spares {
 
   /** Any loop may call this. {@code ready} runs on the spares' loop. */
   void order(long number, long salt, Consumer<JournalFile> ready) {
-    loop.execute(
-        () -> {
-          String draft =
-              reusable.isEmpty() ? FileKind.JOURNAL.draftName(number) : reusable.remove();
-          fill(draft);
-          ready.accept(JournalFile.create(disk, draft, number, salt, settings.bufferBytes()));
-        });
+    loop.execute(() -> prepare(number, salt, ready));
+  }
+
+  private void prepare(long number, long salt, Consumer<JournalFile> ready) {
+    if (isReleased(number)) {
+      return; // The journal has started afresh meanwhile.
+    }
+    String draft = reusable.isEmpty() ? FileKind.JOURNAL.draftName(number) : reusable.remove();
+    try {
+      if (disk.freeBytes() / FILES_OF_ROOM_TO_FILL >= settings.fileBytes()) {
+        fill(draft);
+      }
+      ready.accept(JournalFile.create(disk, draft, number, salt, settings.bufferBytes()));
+    } catch (DiskFullException e) {
+      disk.delete(draft);
+      loop.schedule(WAIT_FOR_ROOM, () -> prepare(number, salt, ready));
+    }
   }
 
   /** Flushes as it goes, so that the journal's own flush never waits behind much. */

@@ -1,17 +1,21 @@
 package dev.keel.storage.sorted;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.protocol.segment.Batch;
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.catalog.Edition;
 import dev.keel.storage.catalog.Span;
 import dev.keel.storage.format.EditionId;
+import dev.keel.storage.format.SegmentFormat;
+import dev.keel.storage.space.Space;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +27,15 @@ public final class Archive {
 
   private final Disk disk;
   private final SortedSettings settings;
-  private final MergePolicy policy;
+
   private final Catalog catalog;
   private final Consumer<List<SortedFile>> onRetired;
 
   private final Consumer<Damage> onDamage;
   private final Quarantine quarantine;
+
+  /** The files whose count of dead bytes is exact, since nothing in them has died since. */
+  private final Set<SortedFile> surveyed = new HashSet<>();
 
   private Shelf shelf;
   private long nextNumber;
@@ -50,7 +57,7 @@ public final class Archive {
       Consumer<Damage> onDamage) {
     this.disk = disk;
     this.settings = settings;
-    this.policy = new MergePolicy(settings);
+
     this.shelf = shelf;
     this.catalog = catalog;
     this.onRetired = onRetired;
@@ -67,13 +74,25 @@ public final class Archive {
     return shelf;
   }
 
-  /** Writes the newest file, from each edition's batches of that span. */
-  public void add(Span span, Map<EditionId, List<Batch>> runs) {
-    List<EditionId> live = runs.keySet().stream().filter(catalog::isLive).sorted().toList();
-    if (!live.isEmpty()) {
-      SortedFileWriter writer = newWriter();
-      live.forEach(edition -> writer.add(edition, requireNonNull(runs.get(edition))));
+  /** Writes the newest file, which covers the appends up to {@code endAppend}, or leaves none. */
+  public void add(Runs runs, long endAppend) {
+    SortedMap<EditionId, List<Batch>> live = runs.live(catalog);
+    if (live.isEmpty()) {
+      return;
+    }
+    // Trying in vain would use up the room that the journal needs.
+    if (live.values().stream().flatMap(List::stream).mapToLong(SegmentFormat::sizeOf).sum()
+        > disk.freeBytes()) {
+      throw new DiskFullException("There is no room for a sorted file.");
+    }
+    Span span = new Span(runs.firstAppend(), endAppend);
+    SortedFileWriter writer = newWriter();
+    try {
+      live.forEach(writer::add);
       shelf = shelf.with(span, writer.finish(0, span).stream().toList());
+    } catch (DiskFullException e) {
+      writer.abandon();
+      throw e;
     }
   }
 
@@ -95,39 +114,65 @@ public final class Archive {
     }
   }
 
-  /** Whether some file may be half dead. */
-  public boolean mayFreeSpace() {
-    return shelf.files().stream().anyMatch(MergePolicy::needsSurvey);
+  /** Whether some file may be worth writing again for the room that it would free. */
+  public boolean mayFreeSpace(Space space) {
+    MergePolicy policy = new MergePolicy(settings, space);
+    return find(file -> needsSurvey(file, policy) || needsRewrite(file, policy)).isPresent();
   }
 
-  /** Does a little of whatever needs doing, and says whether there was anything. */
-  public boolean tidy() {
-    if (merge != null) {
+  /** Does a little of whatever needs doing, and says whether it could. */
+  public boolean tidy(Space space) {
+    try {
+      if (merge == null) {
+        return beginSomething(new MergePolicy(settings, space));
+      }
       continueMerge(merge);
       return true;
+    } catch (DiskFullException e) {
+      abandonMerge();
+      return false;
     }
-    Optional<SortedFile> doubtful =
-        shelf.files().stream().filter(MergePolicy::needsSurvey).findFirst();
+  }
+
+  public void abandonMerge() {
+    if (merge != null) {
+      merge.abandon();
+      merge = null;
+    }
+  }
+
+  private boolean beginSomething(MergePolicy policy) {
+    Optional<SortedFile> doubtful = find(file -> needsSurvey(file, policy));
     if (doubtful.isPresent()) {
       survey(doubtful.get());
       return true;
     }
-    shelf.files().stream()
-        .filter(file -> file.damaged() && quarantine.isHarmless(file))
-        .findFirst()
+    find(file -> needsRewrite(file, policy))
         .map(List::of)
         .or(() -> policy.nextMerge(shelf.files()))
-        .ifPresent(this::beginMerge);
+        .ifPresent(inputs -> merge = new Merge(disk, inputs, newWriter(), onDamage));
     return merge != null;
+  }
+
+  private boolean needsSurvey(SortedFile file, MergePolicy policy) {
+    return policy.needsSurvey(file) && !surveyed.contains(file);
+  }
+
+  private boolean needsRewrite(SortedFile file, MergePolicy policy) {
+    boolean wanted =
+        file.damaged()
+            ? quarantine.isHarmless(file)
+            : policy.needsRewrite(file) && surveyed.contains(file);
+    return wanted && policy.hasRoomToRewrite(file);
   }
 
   private void survey(SortedFile file) {
     long deadBytes = deadBytesIn(file);
-    change(file.span(), same -> same.withDeadBytesAtMost(deadBytes));
     if (deadBytes == file.bytes()) {
       replace(file.span(), Optional.empty());
-    } else if (MergePolicy.needsRewrite(file, deadBytes) && quarantine.isHarmless(file)) {
-      beginMerge(List.of(file));
+    } else {
+      change(file.span(), same -> same.withDeadBytesAtMost(deadBytes));
+      surveyed.addAll(shelf.during(file.span()));
     }
   }
 
@@ -141,34 +186,37 @@ public final class Archive {
     return deadBytes;
   }
 
-  private void beginMerge(List<SortedFile> inputs) {
-    merge = new Merge(disk, inputs, newWriter(), onDamage);
-  }
-
   /** A merge that meets damage still reads to the end, which finds all the rest of it. */
   private void continueMerge(Merge running) {
     if (!running.step(catalog, settings.stepBytes())) {
       return;
     }
-    merge = null;
     List<SortedFile> inputs = shelf.during(running.span());
     if (inputs.stream().allMatch(quarantine::isHarmless)) {
       // Editions that died while the merge ran may have been copied already.
       long bound = inputs.stream().mapToLong(SortedFile::deadBytesAtMost).sum();
-      replace(running.span(), running.finish().map(file -> file.withDeadBytesAtMost(bound)));
+      Optional<SortedFile> output = running.finish();
+      merge = null;
+      replace(running.span(), output.map(file -> file.withDeadBytesAtMost(bound)));
     } else {
-      running.abandon();
+      abandonMerge();
     }
   }
 
   private void replace(Span span, Optional<SortedFile> replacement) {
     List<SortedFile> retired = shelf.during(span);
     shelf = shelf.with(span, replacement.stream().toList());
+    retired.forEach(surveyed::remove);
     onRetired.accept(retired);
     retired.forEach(quarantine::onRetired);
   }
 
+  private Optional<SortedFile> find(Predicate<SortedFile> test) {
+    return shelf.files().stream().filter(test).findFirst();
+  }
+
   private void change(Span span, UnaryOperator<SortedFile> how) {
+    shelf.during(span).forEach(surveyed::remove);
     shelf = shelf.with(span, shelf.during(span).stream().map(how).toList());
   }
 

@@ -1,18 +1,27 @@
 package dev.keel.storage.sorted;
 
+import dev.keel.storage.space.Space;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides which files are worth the cost of writing again. */
-record MergePolicy(SortedSettings settings) {
+/** Decides which files are worth the cost of writing again, with the room that there is. */
+record MergePolicy(SortedSettings settings, Space space) {
+  /** No merge takes more than this part of what is free, so a small disk has only small files. */
+  private static final int MERGE_ROOM_DIVISOR = 8;
+
   /** Whether so much of a file may be dead that its index should be read to find out. */
-  static boolean needsSurvey(SortedFile file) {
-    return !file.damaged() && file.deadBytesAtMost() * 2 >= file.bytes();
+  boolean needsSurvey(SortedFile file) {
+    return !file.damaged() && file.deadBytesAtMost() >= worthFreeing(file);
   }
 
-  /** The bar is lower than for a survey, or a file just under it would be surveyed endlessly. */
-  static boolean needsRewrite(SortedFile file, long deadBytes) {
-    return deadBytes * 5 >= file.bytes() * 2;
+  /** For a surveyed file. The bar is lower, or one just under it would be surveyed very often. */
+  boolean needsRewrite(SortedFile file) {
+    return file.deadBytesAtMost() * 5 >= worthFreeing(file) * 4;
+  }
+
+  boolean hasRoomToRewrite(SortedFile file) {
+    double liveShare = 1 - (double) file.deadBytesAtMost() / file.bytes();
+    return file.sizeBytes() * liveShare <= space.freeBytes();
   }
 
   /** The oldest run of neighbours, all of one tier, that would be better as one file. */
@@ -24,6 +33,10 @@ record MergePolicy(SortedSettings settings) {
       }
     }
     return Optional.empty();
+  }
+
+  private long worthFreeing(SortedFile file) {
+    return Math.ceilDiv(file.bytes(), space.isTight() ? 16 : 2);
   }
 
   /** Large files of long runs, as a firehose makes, already read well, and are left alone. */
@@ -39,6 +52,7 @@ record MergePolicy(SortedSettings settings) {
     }
     boolean small = bytes / run.size() < settings.smallFileBytes();
     boolean scattered = bytes / segments < settings.longRunBytes();
-    return bytes <= settings.largestFileBytes() && (small || scattered);
+    long roomBytes = (space.freeBytes() - space.keptBytes()) / MERGE_ROOM_DIVISOR;
+    return bytes <= Math.min(settings.largestFileBytes(), roomBytes) && (small || scattered);
   }
 }

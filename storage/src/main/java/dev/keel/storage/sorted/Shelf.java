@@ -17,6 +17,10 @@ public record Shelf(List<SortedFile> files) {
     return files.subList(indexOfFirstDuring(span), indexOfFirstAfter(span));
   }
 
+  public long largestFileBytes() {
+    return files.stream().mapToLong(SortedFile::sizeBytes).max().orElse(0);
+  }
+
   boolean has(SortedFile file) {
     return during(file.span()).stream().anyMatch(each -> each.number() == file.number());
   }

@@ -29,6 +29,11 @@ public record SortedFile(
     return FileKind.SORTED.fileName(number);
   }
 
+  /** The whole of it, index and all. */
+  long sizeBytes() {
+    return rootOffset + rootLength;
+  }
+
   SortedFile withDeadBytesAtMost(long bound) {
     return new SortedFile(
         number,

@@ -1,0 +1,78 @@
+package dev.keel.storage;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.format.DamageException;
+import dev.keel.storage.format.Pass;
+import dev.keel.storage.journal.JournalScrub;
+import dev.keel.storage.journal.Spares;
+import dev.keel.storage.sorted.ShelfScrub;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The two scrubs, on the sorter's loop. The journal has one of its own, since a pass through the
+ * sorted files may take days, and damage in the journal must be found before the next restart.
+ */
+final class Scrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+
+  private final Disk disk;
+  private final Loop loop;
+  private final Sorter sorter;
+  private final Spares spares;
+  private final Alarms alarms;
+  private List<JournalScrub.Filled> inJournal = List.of();
+
+  Scrubber(Disk disk, Loop loop, Sorter sorter, Spares spares, Alarms alarms) {
+    this.disk = disk;
+    this.loop = loop;
+    this.sorter = sorter;
+    this.spares = spares;
+    this.alarms = alarms;
+  }
+
+  /** Any thread may call this. */
+  void start(StorageSettings settings) {
+    loop.execute(new Scrub(loop, settings, "the sorted files", this::beginShelf)::start);
+    loop.execute(
+        new Scrub(loop, settings, "the checkpoint and the journal", this::beginJournal)::start);
+  }
+
+  /** Says what the next pass should find in the journal. Any loop may call this. */
+  void expectInJournal(List<JournalScrub.Filled> filled) {
+    loop.execute(() -> inJournal = filled);
+  }
+
+  private Pass beginShelf() {
+    return new ShelfScrub(disk, sorter::shelf, loop.random(), alarms::sortedFile);
+  }
+
+  private Pass beginJournal() {
+    checkCheckpoint();
+    return new JournalScrub(
+        disk,
+        spares,
+        inJournal,
+        (number, damage) -> {
+          warnOf(damage);
+          alarms.journalFile(number);
+        });
+  }
+
+  private void checkCheckpoint() {
+    try {
+      if (sorter.hasSaved()) {
+        Checkpoint.verify(disk);
+      }
+    } catch (DamageException e) {
+      warnOf(e);
+      sorter.save();
+    }
+  }
+
+  private static void warnOf(DamageException damage) {
+    LOG.warn("{} It will be written again from memory.", damage.getMessage());
+  }
+}

@@ -1,0 +1,162 @@
+package dev.keel.storage.space;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.format.FileKind;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * A disk that draws on a {@link Reserve} when the device is full, whoever filled it.
+ *
+ * <p>The more that a kind of file is needed, the deeper it may dig. Sorted files stop first, then
+ * the journal, then the checkpoint, which is what lets the other two go. The last of the reserve is
+ * for the small files that a broker must write to start.
+ */
+public final class ReservedDisk implements Disk {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private final Disk disk;
+  private final Loop loop;
+  private final Reserve reserve;
+  private final long coreBytes;
+  private final AtomicLong writtenBytes = new AtomicLong();
+
+  /** The reserve grows on {@code loop}, up to half of the headroom. */
+  public ReservedDisk(Disk disk, Loop loop, long headroomBytes) {
+    this.disk = disk;
+    this.loop = loop;
+    this.reserve = new Reserve(disk, headroomBytes / 2);
+    this.coreBytes = headroomBytes / 32;
+    loop.execute(
+        () -> {
+          replenish();
+          loop.every(PERIOD, this::replenish);
+        });
+  }
+
+  /** Counts as much of the reserve as any file may have. */
+  @Override
+  public long freeBytes() {
+    return disk.freeBytes() + Math.max(0, reserve.bytes() - coreBytes);
+  }
+
+  @Override
+  public List<String> list() {
+    return disk.list().stream().filter(name -> !name.equals(Reserve.NAME)).toList();
+  }
+
+  @Override
+  public DiskFile open(String name) {
+    return new ReservedFile(name, insist(name, 0, () -> disk.open(name)));
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    var unused =
+        insist(
+            to,
+            0,
+            () -> {
+              disk.rename(from, to);
+              return to;
+            });
+    loop.execute(this::replenish);
+  }
+
+  /** What this frees is taken back at once, before another user of the device can have it. */
+  @Override
+  public void delete(String name) {
+    disk.delete(name);
+    loop.execute(this::replenish);
+  }
+
+  @Override
+  public void flushDirectory() {
+    disk.flushDirectory();
+  }
+
+  /** A broker that has written little has little to sort or to free, and needs little reserve. */
+  private void replenish() {
+    if (reserve.growTowards(coreBytes * (1 + Math.ceilDiv(writtenBytes.get(), coreBytes)))) {
+      loop.execute(this::replenish);
+    }
+  }
+
+  private <T> T insist(String name, long bytes, Supplier<T> attempt) {
+    while (true) {
+      try {
+        return attempt.get();
+      } catch (DiskFullException e) {
+        if (!reserve.release(bytes, floorFor(name))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private long floorFor(String name) {
+    if (FileKind.SORTED.owns(name)) {
+      return coreBytes;
+    }
+    if (FileKind.JOURNAL.owns(name)) {
+      return coreBytes / 2;
+    }
+    return FileKind.CHECKPOINT.owns(name) ? coreBytes / 4 : 0;
+  }
+
+  private final class ReservedFile implements DiskFile {
+    private final String name;
+    private final DiskFile file;
+
+    ReservedFile(String name, DiskFile file) {
+      this.name = name;
+      this.file = file;
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer from) {
+      int length = from.remaining();
+      var unused =
+          insist(
+              name,
+              length,
+              () -> {
+                file.write(offset, from.duplicate());
+                return from;
+              });
+      from.position(from.limit());
+      writtenBytes.addAndGet(length);
+    }
+
+    @Override
+    public long size() {
+      return file.size();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer into) {
+      file.read(offset, into);
+    }
+
+    @Override
+    public void truncate(long size) {
+      file.truncate(size);
+    }
+
+    @Override
+    public void flush() {
+      file.flush();
+    }
+
+    @Override
+    public void close() {
+      file.close();
+    }
+  }
+}
