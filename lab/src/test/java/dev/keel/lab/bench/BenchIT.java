@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.keel.lab.bench.judge.Breach;
 import dev.keel.lab.bench.judge.Scores;
 import dev.keel.lab.bench.result.ResultJson;
 import dev.keel.lab.process.Child;
 import dev.keel.lab.process.DevCluster;
 import dev.keel.lab.process.Ran;
 import dev.keel.lab.process.Sandbox;
+import dev.keel.lab.rules.Breach;
 import dev.keel.lab.workload.Cast;
 import dev.keel.lab.workload.WorkloadFile;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.keel.lab.bench.judge;
 
+import dev.keel.lab.rules.Breach;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

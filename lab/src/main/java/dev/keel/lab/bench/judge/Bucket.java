@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.lab.bench.judge.Layout.Rows;
 import dev.keel.lab.bench.system.Answer;
+import dev.keel.lab.rules.Breach;
+import dev.keel.lab.rules.ReadingCheck;
+import dev.keel.lab.rules.Referee;
 import dev.keel.protocol.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,10 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Joins one bucket's rows to the schedule, and has each of its keys checked. */
-final class Bucket {
+final class Bucket implements Referee {
   private static final int LEAST_DELIVERIES_AT_ONCE = 1_000_000;
 
   // Upper estimates, with the lists and arrays that refer to them.
@@ -38,6 +42,16 @@ final class Bucket {
     this.tally = tally;
   }
 
+  @Override
+  public boolean precedes(long firstNanos, long secondNanos) {
+    return firstNanos != Waits.NEVER && firstNanos + run.clockErrorNanos() < secondNanos;
+  }
+
+  @Override
+  public void report(Breach kind, Supplier<String> evidence) {
+    tally.breaches.add(kind, evidence);
+  }
+
   /** How much memory {@link #judge} may take. */
   long bytes() {
     long scheduled = rows(Rows.SCHEDULED);
@@ -56,8 +70,8 @@ final class Bucket {
       judgeReadings(pass, passes);
     }
     for (Key key : keys.values()) {
-      new LogCheck(run, key, tally.breaches).check();
-      key.events.forEach(tally::event);
+      key.check(this);
+      key.sent().forEach(tally::event);
     }
   }
 
@@ -69,11 +83,11 @@ final class Bucket {
           each < run.subscriptions().end(key.topic);
           each++) {
         if (isItsTurn.test(each)) {
-          List<Delivery> deliveries =
-              Objects.requireNonNullElseGet(key.deliveries.remove(each), ArrayList::new);
-          deliveries.sort(Delivery.AS_READ);
-          new ReadingCheck(run, key, deliveries, tally.breaches).check();
-          tally.reading(key, each, deliveries);
+          List<Handout> handouts =
+              Objects.requireNonNullElseGet(key.handouts.remove(each), ArrayList::new);
+          handouts.sort(Handout.AS_READ);
+          new ReadingCheck(key, handouts, this).checkFrom(0);
+          tally.reading(key, each, handouts);
         }
       }
     }
@@ -88,34 +102,35 @@ final class Bucket {
             (long) topic * run.cast().workload().keysPerTopic() + keyNumber,
             unused -> new Key(topic, keyNumber));
     Event event = new Event(id, key, row.nextInt(), row.next());
-    key.events.add(event);
+    key.add(event);
     events.add(event);
   }
 
   private void sent(Block.Numbers row) {
     Event event = find(Name.read(row));
     Invariant.check(
-        event != null && event.answer == null, "the generator sends what is scheduled, once");
+        event != null && !event.answered, "the generator sends what is scheduled, once");
     long offeredNanos = row.next();
     Invariant.check(
         offeredNanos >= requireNonNull(event).intendedNanos, "the generator offers no event early");
     tally.lag(event, row.next());
     long answeredNanos = offeredNanos + row.next();
-    event.offeredNanos = offeredNanos;
-    event.answer = ANSWERS.get(row.nextInt());
-    event.acknowledgedNanos = event.answer == Answer.OK ? answeredNanos : Waits.NEVER;
+    event.answered = true;
+    event.offer(offeredNanos);
+    switch (ANSWERS.get(row.nextInt())) {
+      case OK -> event.acknowledge(answeredNanos);
+      case REFUSED -> event.refuse();
+      case UNKNOWN -> {}
+    }
   }
 
   private void audited(Block.Numbers row) {
     Name name = Name.read(row);
     Event event = find(name);
     if (event == null) {
-      tally.breaches.add(Breach.INVENTED, () -> name + " is stored, but was never scheduled");
-    } else if (event.position != Event.NOT_STORED) {
-      tally.breaches.add(Breach.STORED_TWICE, () -> event + " is stored again");
+      report(Breach.INVENTED, () -> name + " is stored, but was never scheduled");
     } else {
-      event.position = event.key.log.size();
-      event.key.log.add(event);
+      event.key.audit(event, this);
     }
   }
 
@@ -134,18 +149,18 @@ final class Bucket {
     }
     Event event = find(name);
     if (event == null || subscription < 0) {
-      tally.breaches.add(
+      report(
           Breach.INVENTED,
           () -> name + " reached group " + group + ", for which no such event was scheduled");
       return;
     }
-    event.seenNanos = Math.min(event.seenNanos, polledNanos);
+    event.see(polledNanos);
     event
         .key
-        .deliveries
+        .handouts
         .computeIfAbsent(subscription, unused -> new ArrayList<>())
         .add(
-            new Delivery(
+            new Handout(
                 event,
                 member,
                 life,

@@ -1,6 +1,7 @@
 package dev.keel.lab.bench.judge;
 
 import dev.keel.lab.bench.judge.Layout.Rows;
+import dev.keel.lab.rules.Breach;
 import dev.keel.lab.workload.Arrivals;
 import dev.keel.lab.workload.Cast;
 import java.io.IOException;

@@ -13,9 +13,4 @@ record Run(
     Traces traces,
     Subscriptions subscriptions,
     Commits commits,
-    long clockErrorNanos) {
-  /** Whether one thing surely happened before another. */
-  boolean precedes(long firstNanos, long secondNanos) {
-    return firstNanos != Waits.NEVER && firstNanos + clockErrorNanos < secondNanos;
-  }
-}
+    long clockErrorNanos) {}

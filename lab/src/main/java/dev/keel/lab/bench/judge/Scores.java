@@ -1,5 +1,6 @@
 package dev.keel.lab.bench.judge;
 
+import dev.keel.lab.rules.Breach;
 import dev.keel.lab.workload.Workload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

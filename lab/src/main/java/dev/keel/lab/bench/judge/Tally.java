@@ -58,7 +58,7 @@ final class Tally {
 
   void event(Event event) {
     if (windows.isScored(event.intendedNanos)) {
-      long wait = wait(event.intendedNanos, event.acknowledgedNanos);
+      long wait = wait(event.intendedNanos, event.acknowledgedNanos());
       scheduled++;
       acknowledged += wait == Waits.NEVER ? 0 : 1;
       if (!windows.isInFault(event.intendedNanos)) {
@@ -79,22 +79,22 @@ final class Tally {
   }
 
   /** Counts a pair for every event that was scheduled for the key, whatever became of it. */
-  void reading(Key key, int subscription, List<Delivery> deliveries) {
-    long[] heldNanos = new long[key.events.size()];
+  void reading(Key key, int subscription, List<Handout> handouts) {
+    long[] heldNanos = new long[key.sent().size()];
     Arrays.fill(heldNanos, Waits.NEVER);
-    for (Delivery delivery : deliveries) {
-      Event event = delivery.event();
-      if (heldNanos[event.index] != Waits.NEVER && windows.isScored(event.intendedNanos)) {
+    for (Handout handout : handouts) {
+      Event event = handout.fate();
+      if (heldNanos[event.index()] != Waits.NEVER && windows.isScored(event.intendedNanos)) {
         redelivered++;
       }
-      heldNanos[event.index] = Math.min(heldNanos[event.index], delivery.heldNanos());
+      heldNanos[event.index()] = Math.min(heldNanos[event.index()], handout.heldNanos());
     }
     int group = subscriptions.group(subscription);
     boolean isLate = cast.groups().get(group).pace() == Cast.Pace.LATE;
-    for (Event event : key.events) {
-      long wait = wait(event.intendedNanos, heldNanos[event.index]);
+    for (Event event : key.sent()) {
+      long wait = wait(event.intendedNanos, heldNanos[event.index()]);
       if (isLate && event.intendedNanos < windows.lateJoinNanos()) {
-        catchingUp.add(wait(windows.lateJoinNanos(), heldNanos[event.index]));
+        catchingUp.add(wait(windows.lateJoinNanos(), heldNanos[event.index()]));
       }
       undelivered += wait == Waits.NEVER ? 1 : 0;
       if (windows.isScored(event.intendedNanos)) {

@@ -1,5 +1,6 @@
 package dev.keel.lab.bench.judge;
 
+import dev.keel.lab.rules.Fate;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Lengths of time, accurate to 1%. Those that never ended stay in every percentile. */
 final class Waits {
   /** The time of what never happened, and the length of a wait for it. */
-  static final long NEVER = Long.MAX_VALUE;
+  static final long NEVER = Fate.NEVER;
 
   private final Histogram finite = new Histogram(2);
   private long infinite;

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.keel.lab.bench.judge.History.Planned;
 import dev.keel.lab.bench.system.Answer;
+import dev.keel.lab.rules.Breach;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -1,6 +1,7 @@
 package dev.keel.lab.bench.judge;
 
 import dev.keel.lab.bench.system.Answer;
+import dev.keel.lab.rules.Breach;
 import dev.keel.lab.workload.Arrivals;
 import dev.keel.lab.workload.Cast;
 import dev.keel.lab.workload.Span;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.bench.judge.History.Planned;
 import dev.keel.lab.bench.judge.History.Publish;
 import dev.keel.lab.bench.system.Answer;
+import dev.keel.lab.rules.Breach;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;

@@ -6,6 +6,7 @@ import static dev.keel.lab.bench.system.Answer.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.bench.judge.History.Planned;
+import dev.keel.lab.rules.Breach;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,7 @@ class ReadingCheckTest {
     wakeOwnerBehindItsSuccessor();
     owner.commits(23, 24, OK);
 
-    assertThat(breaches()).isEqualTo(Map.of(Breach.TWO_HOLDERS, 5L));
+    assertThat(breaches()).isEqualTo(Map.of(Breach.COMMITTED_TWICE, 5L));
   }
 
   @Test
@@ -97,7 +98,7 @@ class ReadingCheckTest {
     restarted.reads(events(0, 9), 13);
     restarted.commits(14, 15, OK);
 
-    assertThat(breaches()).isEqualTo(Map.of(Breach.TWO_HOLDERS, 2L));
+    assertThat(breaches()).isEqualTo(Map.of(Breach.COMMITTED_TWICE, 2L));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.lab.bench.system.Answer;
+import dev.keel.lab.rules.Breach;
 import dev.keel.lab.workload.Cast;
 import dev.keel.lab.workload.Span;
 import java.io.IOException;

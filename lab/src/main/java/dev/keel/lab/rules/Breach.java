@@ -1,4 +1,4 @@
-package dev.keel.lab.bench.judge;
+package dev.keel.lab.rules;
 
 /** The ways in which a history can break a promise. */
 public enum Breach {
@@ -15,10 +15,14 @@ public enum Breach {
   LOG_OUT_OF_ORDER,
   /** Given to a member after a later record of its key. */
   READ_OUT_OF_ORDER,
-  /** A member began or jumped past a record that no earlier commit could have covered. */
+  /**
+   * A member began or jumped past a record that no earlier commit covered, or within a generation.
+   */
   SKIPPED,
-  /** Two members had a key in one generation, or both committed one record. */
+  /** Two members had a key in one generation. */
   TWO_HOLDERS,
+  /** Two members, or two lives of one, both committed one record. */
+  COMMITTED_TWICE,
   /** Delivered again after a commit that covered it had succeeded. */
   REPLAYED,
   /** Delivered again with no change of owner. */

@@ -1,35 +1,30 @@
 package dev.keel.lab.bench.judge;
 
+import dev.keel.lab.rules.Covers;
+import dev.keel.lab.rules.Delivery;
 import java.util.Comparator;
 import java.util.Locale;
 
 /** An event in the hands of a member. */
-record Delivery(
-    Event event,
+record Handout(
+    Event fate,
     int member,
     int life,
     long ordinal,
     long generation,
     long polledNanos,
     long heldNanos,
-    Commits.Cover cover) {
+    Covers.Cover cover)
+    implements Delivery {
   /** Life by life, each in the order of its reading. */
-  static final Comparator<Delivery> AS_READ =
+  static final Comparator<Handout> AS_READ =
       (a, b) ->
           a.member != b.member
               ? Integer.compare(a.member, b.member)
               : Long.compare(a.ordinal, b.ordinal);
 
-  boolean isOfSameLife(Delivery other) {
-    return member == other.member && life == other.life;
-  }
-
-  /** Whether it was served under an earlier ownership, whenever it may have been handed over. */
-  boolean isOfEarlierOwnerThan(Delivery other) {
-    return member == other.member ? life < other.life : generation < other.generation;
-  }
-
-  String holder() {
+  @Override
+  public String holder() {
     return String.format(
         Locale.ROOT,
         "member %d (life %d, generation %d, at %.3f s)",
