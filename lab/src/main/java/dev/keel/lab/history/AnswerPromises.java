@@ -1,79 +1,97 @@
 package dev.keel.lab.history;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.keel.lab.history.Operation.Healed;
+import dev.keel.lab.history.Operation.Fenced;
 import dev.keel.lab.history.Operation.InGroup;
-import dev.keel.lab.history.Operation.Open;
-import dev.keel.lab.history.Operation.Produce;
-import dev.keel.lab.history.Operation.Reshape;
+import dev.keel.lab.history.Operation.Join;
+import dev.keel.lab.rules.Fate;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
-/** A failure never denies what is known to exist, and no produce fails after healing. */
+/** A failure never denies what is known to exist, or to be current. */
 final class AnswerPromises {
   private final History history;
+  private final Trails trails;
+  private final Retention retention;
+  private final Sightings sightings;
   private final Findings findings;
   private final Map<String, Long> topicsKnown = new HashMap<>();
   private final Map<String, Long> groupsKnown = new HashMap<>();
-  private final Map<String, String> topicsOfReaders = new HashMap<>();
-  private final long healed;
 
-  AnswerPromises(History history, Findings findings) {
+  AnswerPromises(
+      History history, Trails trails, Retention retention, Sightings sightings, Findings findings) {
     this.history = history;
+    this.trails = trails;
+    this.retention = retention;
+    this.sightings = sightings;
     this.findings = findings;
-    this.healed =
-        history
-            .all(Healed.class)
-            .map(end -> end.call().returned())
-            .reduce(Long.MAX_VALUE, Math::min);
-    history
-        .all(Open.class)
-        .forEach(open -> topicsOfReaders.put(open.call().client(), open.topic()));
     history.ok(Operation.class).forEach(this::learn);
   }
 
   void check() {
-    history.all(Operation.class).filter(operation -> !operation.call().isOk()).forEach(this::check);
+    for (Operation operation : history.operations()) {
+      Failure failure = operation.call().failure();
+      if (failure != null && isWrong(failure.code(), operation)) {
+        findings.breach(Promise.NO_WRONG_ANSWERS, "%s: %s", operation, failure.message());
+      }
+    }
   }
 
-  private void check(Operation failed) {
-    boolean wrong =
-        switch (requireNonNull(failed.call().failure()).code()) {
-          case NO_SUCH_TOPIC -> wasKnown(topicOf(failed), topicsKnown, failed.call());
-          case NO_SUCH_GROUP -> wasKnown(groupOf(failed), groupsKnown, failed.call());
-          case INVALID_CURSOR, CURSOR_EXPIRED ->
-              true; // A history uses only cursors that Keel gave.
-          default -> false;
-        };
-    if (wrong) {
-      findings.breach(Promise.NO_WRONG_ANSWERS, failed.toString());
-    }
-    if (failed instanceof Produce && healed < failed.call().invoked()) {
-      findings.breach(Promise.PROGRESS, failed + " came after healing");
-    }
+  private boolean isWrong(ErrorCode code, Operation failed) {
+    Call call = failed.call();
+    return switch (code) {
+      case NO_SUCH_TOPIC -> !trails.topicsOf(failed).isEmpty() && allTopicsExist(failed);
+      case NO_SUCH_GROUP ->
+          failed instanceof InGroup inGroup && wasKnown(groupsKnown, inGroup.group(), call);
+      // A history uses only cursors that Keel gave.
+      case INVALID_CURSOR -> !anyTopic(failed, retention::mayBeDeleted);
+      case CURSOR_EXPIRED -> {
+        findings.reach(HardCase.CURSOR_EXPIRED);
+        yield !anyTopic(failed, retention::mayHaveExpired);
+      }
+      case STALE_TERM -> wasCurrent(failed, sightings::terms, token -> token.term().value());
+      case STALE_GENERATION ->
+          wasCurrent(failed, sightings::generations, token -> token.generation().value());
+      default -> false;
+    };
+  }
+
+  private boolean allTopicsExist(Operation failed) {
+    return !anyTopic(failed, retention::mayBeDeleted)
+        && trails.topicsOf(failed).stream()
+            .allMatch(topic -> wasKnown(topicsKnown, topic, failed.call()));
+  }
+
+  private boolean anyTopic(Operation failed, BiPredicate<String, Long> byTheEnd) {
+    return trails.topicsOf(failed).stream()
+        .anyMatch(topic -> byTheEnd.test(topic, failed.call().returned()));
+  }
+
+  private static boolean wasCurrent(
+      Operation failed, Function<String, Sightings.Series> series, ToLongFunction<Token> part) {
+    return failed instanceof Fenced request
+        && request.token() != null
+        && series
+            .apply(request.group())
+            .wasCurrentThroughout(part.applyAsLong(request.token()), request.call());
+  }
+
+  private static boolean wasKnown(Map<String, Long> known, String name, Call call) {
+    return known.getOrDefault(name, Fate.NEVER) < call.invoked();
   }
 
   private void learn(Operation ok) {
     long time = ok.call().returned();
-    topicOf(ok).ifPresent(topic -> topicsKnown.merge(topic, time, Math::min));
-    groupOf(ok).ifPresent(group -> groupsKnown.merge(group, time, Math::min));
-  }
-
-  private static boolean wasKnown(Optional<String> name, Map<String, Long> known, Call call) {
-    return name.map(known::get).filter(since -> since < call.invoked()).isPresent();
-  }
-
-  private Optional<String> topicOf(Operation operation) {
-    return switch (operation) {
-      case Produce produce -> Optional.of(produce.event().key().topic());
-      case Reshape reshape -> Optional.of(reshape.topic());
-      default -> Optional.ofNullable(topicsOfReaders.get(operation.call().client()));
-    };
-  }
-
-  private static Optional<String> groupOf(Operation operation) {
-    return operation instanceof InGroup inGroup ? Optional.of(inGroup.group()) : Optional.empty();
+    if (ok instanceof InGroup inGroup) {
+      groupsKnown.merge(inGroup.group(), time, Math::min);
+    }
+    if (ok instanceof Join || !(ok instanceof InGroup)) {
+      trails.topicsOf(ok).forEach(topic -> topicsKnown.merge(topic, time, Math::min));
+    }
   }
 }

@@ -1,64 +1,63 @@
 package dev.keel.lab.history;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.lab.history.Operation.Commit;
-import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Healed;
-import dev.keel.lab.history.Operation.InGroup;
 import dev.keel.lab.history.Operation.Open;
+import dev.keel.lab.rules.Fate;
+import dev.keel.lab.rules.ReadingCheck;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Every group that bills on commit bills each record once. Each key has its own {@link Ledger}. */
-record BillingPromises(History history, Findings findings) {
+record BillingPromises(History history, Logs logs, Trails trails, Findings findings) {
   void check() {
     history.all(Commit.class).forEach(this::count);
-    history.all(InGroup.class).map(InGroup::group).distinct().forEach(this::check);
-  }
-
-  private void check(String group) {
-    List<Trail> members =
+    Set<String> drained =
         history
-            .ok(Fetch.class)
-            .filter(fetch -> fetch.group().equals(group))
-            .map(fetch -> history.trailOf(fetch.call().client()))
-            .distinct()
-            .toList();
-    List<Open> queries =
-        history
-            .ok(Open.class)
-            .filter(
-                open ->
-                    open.beginning() instanceof Beginning.Committed at && at.group().equals(group))
-            .toList();
-    Set<String> topics = topicsOf(group);
-    boolean drained = history.all(Healed.class).anyMatch(healed -> healed.groups().contains(group));
-    for (Key key : history.keys()) {
-      Ledger ledger = new Ledger(group, key, members, findings);
-      ledger.checkHolders();
-      for (Open query : queries) {
-        history.trailOf(query.call().client()).of(key).stream()
-            .findFirst()
-            .ifPresent(
-                first ->
-                    ledger.checkQuery((Beginning.Committed) query.beginning(), first.position()));
+            .all(Healed.class)
+            .flatMap(healed -> healed.groups().stream())
+            .collect(Collectors.toSet());
+    Map<String, List<Open>> queries = new HashMap<>();
+    for (Open open : trails.opens()) {
+      if (open.beginning() instanceof Beginning.Committed at) {
+        queries.computeIfAbsent(at.group(), group -> new ArrayList<>()).add(open);
       }
-      if (drained && topics.contains(key.topic())) {
-        ledger.checkBilledUpTo(history.positionAfter(key, Call::isOk));
-      }
+    }
+    for (String group : trails.groups()) {
+      check(group, queries.getOrDefault(group, List.of()), drained.contains(group));
     }
   }
 
-  private Set<String> topicsOf(String group) {
-    return history
-        .answered()
-        .filter(ask -> ask.group().equals(group))
-        .flatMap(ask -> requireNonNull(ask.answer()).members().stream())
-        .flatMap(member -> member.holdings().stream())
-        .map(holding -> holding.topic().value())
-        .collect(Collectors.toSet());
+  private void check(String group, List<Open> queries, boolean drained) {
+    Map<Key, Ledger> ledgers = new HashMap<>();
+    trails
+        .receiptsOf(group)
+        .forEach(
+            (key, receipts) -> {
+              new ReadingCheck(logs.of(key), receipts, findings).checkFrom(0);
+              ledgers.put(key, new Ledger(group, key, receipts, findings));
+            });
+    Function<Key, Ledger> ledgerOf =
+        key -> ledgers.computeIfAbsent(key, k -> new Ledger(group, key, List.of(), findings));
+    for (Open query : queries) {
+      Trail trail = trails.of(query.call().client());
+      for (Key key : trail.keys()) {
+        int position = Math.max(0, trail.of(key).getFirst().fate().position());
+        ledgerOf.apply(key).addQuery((Beginning.Committed) query.beginning(), position);
+      }
+    }
+    if (drained) {
+      trails.topicsOf(group).stream()
+          .flatMap(topic -> logs.ofTopic(topic).stream())
+          .forEach(
+              log -> ledgerOf.apply(log.key()).checkBilledUpTo(log.acknowledgedBefore(Fate.NEVER)));
+    }
+    ledgers.values().forEach(Ledger::check);
   }
 
   private void count(Commit commit) {

@@ -1,5 +1,6 @@
 package dev.keel.lab.history;
 
+import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,15 @@ public record Call(
 
   public boolean isUnknown() {
     return failure != null && !failure.isRefusal();
+  }
+
+  /** Whether it got no answer to its question, not even a no. */
+  boolean isUnserved() {
+    return failure != null && (failure.isTransient() || !failure.isRefusal());
+  }
+
+  boolean failedWith(ErrorCode code) {
+    return failure != null && failure.code() == code;
   }
 
   /** Whether this was ok before the other began. What is unknown may yet take effect. */

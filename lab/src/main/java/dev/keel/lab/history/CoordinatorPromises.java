@@ -9,7 +9,9 @@ import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.KeySet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,14 +34,18 @@ final class CoordinatorPromises {
   }
 
   void check() {
-    history.answered().forEach(ask -> check(ask, requireNonNull(ask.answer())));
+    Set<List<Object>> said = new HashSet<>();
+    history
+        .answered()
+        .filter(ask -> said.add(List.of(ask.group(), requireNonNull(ask.answer()))))
+        .forEach(ask -> check(ask, requireNonNull(ask.answer())));
   }
 
   private void check(Ask ask, Standing answer) {
     Era generation = new Era(ask.group(), answer.token().generation().value());
     Map<MemberId, Member> known = members.computeIfAbsent(generation, era -> new LinkedHashMap<>());
     for (Member member : answer.members()) {
-      known.putIfAbsent(member.id(), member);
+      known.merge(member.id(), member, (old, told) -> old.holdings().isEmpty() ? told : old);
       known.values().stream()
           .filter(other -> contradict(member, other))
           .forEach(other -> breach(ask, other));
@@ -69,20 +75,21 @@ final class CoordinatorPromises {
     }
   }
 
-  /** One member always holds the same keys, and two never hold the same key. */
+  /** One member always holds the same keys, and two never hold the same key. HTTP may not tell. */
   private static boolean contradict(Member one, Member other) {
-    return one.holdings().stream()
-        .anyMatch(
-            holding -> {
-              Holding rival = other.holding(holding.topic());
-              KeySet theirs = rival == null ? KeySet.NONE : rival.keys();
-              return one.id().equals(other.id())
-                  ? !holding.keys().equals(theirs)
-                  : !holding.keys().minus(theirs).equals(holding.keys());
-            });
+    return !other.holdings().isEmpty()
+        && one.holdings().stream()
+            .anyMatch(
+                holding -> {
+                  Holding rival = other.holding(holding.topic());
+                  KeySet theirs = rival == null ? KeySet.NONE : rival.keys();
+                  return one.id().equals(other.id())
+                      ? !holding.keys().equals(theirs)
+                      : !holding.keys().minus(theirs).equals(holding.keys());
+                });
   }
 
   private void breach(Ask ask, Object other) {
-    findings.breach(Promise.ONE_COORDINATOR, ask + " disagrees with " + other);
+    findings.breach(Promise.ONE_COORDINATOR, "%s disagrees with %s", ask, other);
   }
 }

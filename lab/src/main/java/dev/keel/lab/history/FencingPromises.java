@@ -5,46 +5,41 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Fenced;
 import dev.keel.lab.history.Operation.Fetch;
-import dev.keel.lab.history.Operation.InGroup;
 import dev.keel.lab.history.Operation.Leave;
 import dev.keel.protocol.group.Token;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Once any client knows a token to be stale, or a member to have left, no broker honours it. */
-final class FencingPromises {
-  private final History history;
-  private final Findings findings;
-  private final Map<String, Sightings> sightings = new HashMap<>();
-  private final Map<String, Call> leaves = new HashMap<>();
-
-  FencingPromises(History history, Findings findings) {
-    this.history = history;
-    this.findings = findings;
-    history.ok(InGroup.class).forEach(operation -> sightingsOf(operation).add(operation));
+record FencingPromises(
+    History history, Logs logs, Sightings sightings, Weather weather, Findings findings) {
+  void check() {
+    Map<String, Call> leaves = new HashMap<>();
     history
         .ok(Leave.class)
         .forEach(leave -> leaves.putIfAbsent(leave.call().client(), leave.call()));
-  }
-
-  void check() {
     history.answered().forEach(this::checkRising);
-    history.all(Fenced.class).forEach(this::checkStillMember);
-    history.all(Fenced.class).forEach(this::checkToken);
+    history
+        .all(Fenced.class)
+        .forEach(
+            request -> {
+              checkStillMember(request, leaves.get(request.call().client()));
+              checkToken(request);
+            });
   }
 
   private void checkRising(Ask ask) {
-    long stale = sightingsOf(ask).staleSince(requireNonNull(ask.answer()).token());
+    long stale = sightings.staleSince(ask.group(), requireNonNull(ask.token()));
     if (stale < ask.call().invoked()) {
-      findings.breach(Promise.TOKENS_RISE, ask + " gave a token that was stale since " + stale);
+      findings.breach(Promise.TOKENS_RISE, "%s gave a token that was stale since %d", ask, stale);
     }
   }
 
-  private void checkStillMember(Fenced request) {
-    Call leave = leaves.get(request.call().client());
+  private void checkStillMember(Fenced request, @Nullable Call leave) {
     if (leave != null && leave.precedes(request.call())) {
       if (request.call().isOk()) {
-        findings.breach(Promise.LEFT_IS_REFUSED, request + " came after the leave " + leave);
+        findings.breach(Promise.LEFT_IS_REFUSED, "%s came after the leave %s", request, leave);
       } else if (request.call().isRefused()) {
         findings.reach(HardCase.LEFT_MEMBER_REFUSED);
       }
@@ -57,32 +52,42 @@ final class FencingPromises {
       return;
     }
     Call call = request.call();
-    long stale = sightingsOf(request).staleSince(token);
+    long stale = sightings.staleSince(request.group(), token);
     if (stale >= call.invoked()) {
       if (request instanceof Fetch fetch && stale < call.returned()) {
         checkOvertaken(fetch, stale);
       }
     } else if (call.isOk()) {
-      findings.breach(Promise.STALE_IS_REFUSED, request + " was stale since " + stale);
+      findings.breach(Promise.STALE_IS_REFUSED, "%s was stale since %d", request, stale);
     } else if (call.isRefused()) {
-      boolean byTerm = sightingsOf(request).staleSince(token.term()) < call.invoked();
-      findings.reach(byTerm ? HardCase.STALE_TERM_REFUSED : HardCase.STALE_GENERATION_REFUSED);
+      count(call, sightings.terms(request.group()).staleSince(token.term().value()));
     }
   }
 
   private void checkOvertaken(Fetch fetch, long stale) {
     findings.reach(HardCase.FETCH_OVERTAKEN);
     for (Event event : fetch.events()) {
-      if (history.produceOf(event).filter(produce -> stale < produce.invoked()).isPresent()) {
+      Sent record = logs.find(event);
+      if (record != null && stale < record.offeredNanos()) {
         findings.breach(
             Promise.WAITING_FETCH_IS_FENCED,
-            "%s got %s, sent after %s was seen stale at %d"
-                .formatted(fetch.call(), event, fetch.token(), stale));
+            "%s got %s, sent after %s was seen stale at %d",
+            fetch.call(),
+            record,
+            fetch,
+            stale);
       }
     }
   }
 
-  private Sightings sightingsOf(InGroup operation) {
-    return sightings.computeIfAbsent(operation.group(), group -> new Sightings());
+  private void count(Call refusal, long deposed) {
+    if (deposed >= refusal.invoked()) {
+      findings.reach(HardCase.STALE_GENERATION_REFUSED);
+      return;
+    }
+    findings.reach(HardCase.STALE_TERM_REFUSED);
+    if (weather.isPinned(refusal.host()) && weather.isWaking(deposed, refusal)) {
+      findings.reach(HardCase.STALE_TERM_AT_WAKING);
+    }
   }
 }

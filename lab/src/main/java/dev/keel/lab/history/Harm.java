@@ -2,8 +2,10 @@ package dev.keel.lab.history;
 
 /** What a fault does to its victims. */
 public enum Harm {
-  /** Killed, stopped or without power, until it runs again. */
+  /** Killed or stopped, until it serves again. */
   DOWN,
+  /** Down, and without what it had not flushed. */
+  UNPLUGGED,
   PAUSED,
   /** Cut off from all the others, both ways. */
   CUT_OFF,
@@ -12,5 +14,10 @@ public enum Harm {
   /** A clock that jumps, drifts or stands still. */
   CLOCK,
   /** Anything else that slows or loses messages or work, such as a cut in one direction. */
-  HINDERED
+  HINDERED;
+
+  /** Whether the victim is simply gone, as far as the others can tell. */
+  boolean isLoss() {
+    return this == DOWN || this == UNPLUGGED || this == PAUSED || this == CUT_OFF;
+  }
 }

@@ -17,15 +17,25 @@ public sealed interface Operation {
 
   sealed interface InGroup extends Operation {
     String group();
+
+    /** The token that it carried or was told, unless it had none or a library kept that. */
+    default @Nullable Token token() {
+      return null;
+    }
+
+    /** Whether it was answered with a description of the whole group, which anyone may ask for. */
+    default boolean isDescription() {
+      return false;
+    }
   }
 
   /** What a coordinator must refuse once its token is stale or its member has left. */
-  sealed interface Fenced extends InGroup {
-    /** The token that it carried, or null if a library chose and refreshed that. */
-    @Nullable Token token();
-  }
+  sealed interface Fenced extends InGroup {}
 
   record Produce(Call call, Event event) implements Operation {}
+
+  /** A record was delivered with this id. Once is enough for each such pair. */
+  record Identify(Call call, Event event, String id) implements Operation {}
 
   /** A reader outside any group begins. */
   record Open(Call call, String topic, Beginning beginning) implements Operation {}
@@ -38,7 +48,7 @@ public sealed interface Operation {
   /** A reader has gone on to the end, after the last produce. */
   record Finish(Call call) implements Operation {}
 
-  /** All of a topic, read from its start when the run is over. */
+  /** A topic, read from its start when the run is over. It may come in several parts. */
   record Audit(Call call, List<Event> events) implements Receiving {}
 
   /** A member reads on from its last cursor, holding its keys under {@code generation}. */
@@ -54,7 +64,17 @@ public sealed interface Operation {
   record Leave(Call call, String group) implements InGroup {}
 
   /** A join, a heartbeat or a description, with its answer if the client was shown one. */
-  record Ask(Call call, String group, @Nullable Standing answer) implements InGroup {}
+  record Ask(Call call, String group, @Nullable Standing answer) implements InGroup {
+    @Override
+    public @Nullable Token token() {
+      return answer == null ? null : answer.token();
+    }
+
+    @Override
+    public boolean isDescription() {
+      return answer != null && answer.coordinator() != null;
+    }
+  }
 
   /**
    * What a coordinator said of a group.

@@ -2,15 +2,17 @@ package dev.keel.lab.history;
 
 /** What Keel promises, as far as a history can show it. */
 public enum Promise {
-  /** An acknowledged record is stored. */
+  /** An acknowledged record is stored, until retention or a deletion may take it. */
   NO_LOSS,
   /** A record that is delivered was sent before that, and not refused. */
   NO_INVENTION,
   /** A record is stored once at most, and one that anybody has seen stays. */
   STORED_ONCE,
+  /** A record has one id, and no other record has it. */
+  ONE_ID,
   /** A key's records lie in the order of their acknowledgments, and of one producer's sending. */
   ACKNOWLEDGMENT_ORDER,
-  /** Reading, from any cursor and across any splits and merges, leaves nothing out. */
+  /** Reading, from any cursor and across any splits and merges, leaves nothing out unasked. */
   NO_GAPS,
   /** Nor does it give anything twice, out of order, or from behind the cursor. */
   NO_REPLAY,
@@ -32,8 +34,12 @@ public enum Promise {
   ONLY_OWNERS_COMMIT,
   /** No record that is covered by an ok commit is delivered to a later holder, even if earlier. */
   BILLED_ONCE,
-  /** What exists is not said to be missing, and "the latest" is not behind an acknowledgment. */
+  /** The smaller side of a partition takes no produce or commit, and makes no assignment. */
+  MINORITY_REFUSES,
+  /** What exists, or is current, is never said to be missing, expired or stale. */
   NO_WRONG_ANSWERS,
-  /** After healing, produces succeed and groups get through all that was acknowledged. */
-  PROGRESS
+  /** While at most one broker is lost, produces, commits and deliveries are made in time. */
+  PROGRESS,
+  /** And so is every other call of a group. */
+  SETTLES
 }

@@ -3,101 +3,109 @@ package dev.keel.lab.history;
 import dev.keel.lab.history.Operation.Finish;
 import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.history.Operation.Reshape;
-import dev.keel.lab.history.Trail.Receipt;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import dev.keel.lab.rules.Fate;
+import dev.keel.lab.rules.ReadingCheck;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A reader gets each key's log from exactly where it began, with no gap and no repeat. */
 final class ReaderPromises {
-  private final History history;
+  private final Logs logs;
+  private final Trails trails;
   private final Findings findings;
-  private final Map<String, Open> opens = new LinkedHashMap<>();
-  private final Set<String> finished = new HashSet<>();
-  private final List<Reshape> reshapes;
+  private final Set<String> finished;
+  private final Map<String, List<Reshape>> reshapes;
 
-  ReaderPromises(History history, Findings findings) {
-    this.history = history;
+  ReaderPromises(History history, Logs logs, Trails trails, Findings findings) {
+    this.logs = logs;
+    this.trails = trails;
     this.findings = findings;
-    this.reshapes = history.ok(Reshape.class).toList();
-    history.ok(Open.class).forEach(open -> opens.put(open.call().client(), open));
-    history.ok(Finish.class).forEach(finish -> finished.add(finish.call().client()));
+    this.reshapes = history.ok(Reshape.class).collect(Collectors.groupingBy(Reshape::topic));
+    this.finished =
+        history.ok(Finish.class).map(finish -> finish.call().client()).collect(Collectors.toSet());
   }
 
   void check() {
-    for (Open open : opens.values()) {
+    for (Open open : trails.opens()) {
       if (crossesReshape(open)) {
         findings.reach(HardCase.RESUME_ACROSS_RESHAPE);
       }
-      history.keys().stream()
-          .filter(key -> key.topic().equals(open.topic()))
-          .forEach(key -> check(open, key));
-    }
-  }
-
-  private void check(Open open, Key key) {
-    List<Receipt> receipts = history.trailOf(open.call().client()).of(key);
-    if (open.beginning() instanceof Beginning.Latest && !receipts.isEmpty()) {
-      checkLatest(open, key, receipts.getFirst().position());
-    }
-    OptionalInt due = startOf(open, key);
-    for (Receipt receipt : receipts) {
-      int expected = due.orElse(receipt.position());
-      if (receipt.position() != expected) {
-        findings.breach(
-            receipt.position() > expected ? Promise.NO_GAPS : Promise.NO_REPLAY,
-            "%s got %s at %d where %d was due, after %s"
-                .formatted(receipt.page().call(), key, receipt.position(), expected, open));
+      Trail trail = trails.of(open.call().client());
+      trail.keys().forEach(key -> check(open, logs.of(key), trail.of(key)));
+      if (finished.contains(open.call().client())) {
+        logs.ofTopic(open.topic()).forEach(log -> checkEnd(open, log, trail.of(log.key())));
       }
-      due = OptionalInt.of(receipt.position() + 1);
-    }
-    int end = history.positionAfter(key, Call::isOk);
-    if (finished.contains(open.call().client()) && due.orElse(end) < end) {
-      findings.breach(Promise.NO_GAPS, "%s ended %s at %s of %d".formatted(open, key, due, end));
     }
   }
 
-  private void checkLatest(Open open, Key key, int start) {
-    if (start < history.positionAfter(key, produce -> produce.precedes(open.call()))) {
+  private void check(Open open, Log log, List<Receipt> receipts) {
+    if (!log.key().topic().equals(open.topic())) {
+      findings.breach(Promise.NO_INVENTION, "%s got %s", open, receipts.getFirst().fate());
+    }
+    int first = Math.max(0, receipts.getFirst().fate().position());
+    if (open.beginning() instanceof Beginning.Latest) {
+      checkLatest(open, log, first);
+    }
+    new ReadingCheck(log, receipts, findings).checkFrom(startOf(open, log.key()).orElse(first));
+  }
+
+  private void checkLatest(Open open, Log log, int start) {
+    if (start < log.acknowledgedBefore(open.call().invoked())) {
       findings.breach(
           Promise.NO_WRONG_ANSWERS,
-          "%s began %s at %d, behind an acknowledged record".formatted(open, key, start));
+          "%s began %s at %d, behind an acknowledged record",
+          open,
+          log.key(),
+          start);
     }
-    if (history.logOf(key).subList(0, start).stream()
-        .flatMap(event -> history.produceOf(event).stream())
-        .anyMatch(open.call()::precedes)) {
+    if (!log.wasSentBy(start, open.call().returned())) {
       findings.breach(
           Promise.NO_GAPS,
-          "%s began %s at %d, beyond a record that was sent later".formatted(open, key, start));
+          "%s began %s at %d, beyond a record that was sent later",
+          open,
+          log.key(),
+          start);
+    }
+  }
+
+  private void checkEnd(Open open, Log log, List<Receipt> receipts) {
+    int end = log.acknowledgedBefore(Fate.NEVER);
+    OptionalInt reached =
+        receipts.isEmpty()
+            ? startOf(open, log.key())
+            : OptionalInt.of(receipts.stream().mapToInt(Receipt::end).max().orElseThrow());
+    boolean isShort =
+        reached.isPresent()
+            ? reached.getAsInt() < end
+            : open.beginning() instanceof Beginning.Latest
+                && !log.wasSentBy(end, open.call().returned());
+    if (isShort) {
+      findings.breach(Promise.NO_GAPS, "%s ended %s at %s of %d", open, log.key(), reached, end);
     }
   }
 
   /** Where a reader must begin a key, if anything but its own first record shows that. */
-  private OptionalInt startOf(Open open, Key key) {
-    return switch (open.beginning()) {
-      case Beginning.Earliest() -> OptionalInt.of(0);
-      case Beginning.Saved(Mark cursor) -> positionOf(cursor, key);
-      case Beginning.Latest() -> OptionalInt.empty();
-      case Beginning.Committed committed -> OptionalInt.empty();
-    };
-  }
-
-  private OptionalInt positionOf(Mark cursor, Key key) {
-    OptionalInt reached = history.trailOf(cursor.client()).positionAfter(cursor.received(), key);
-    Open open = opens.get(cursor.client());
-    return reached.isPresent() || open == null ? reached : startOf(open, key);
+  private OptionalInt startOf(Open reader, Key key) {
+    Open open = reader;
+    while (open != null && open.beginning() instanceof Beginning.Saved(Mark cursor)) {
+      List<Receipt> behind = trails.of(cursor.client()).behind(cursor, key);
+      if (!behind.isEmpty()) {
+        return OptionalInt.of(behind.getLast().end());
+      }
+      open = trails.parentOf(open);
+    }
+    boolean earliest = open != null && open.beginning() instanceof Beginning.Earliest;
+    return earliest ? OptionalInt.of(0) : OptionalInt.empty();
   }
 
   private boolean crossesReshape(Open open) {
     return open.beginning() instanceof Beginning.Saved(Mark cursor)
-        && reshapes.stream()
+        && reshapes.getOrDefault(open.topic(), List.of()).stream()
+            .map(Reshape::call)
             .anyMatch(
-                reshape ->
-                    reshape.topic().equals(open.topic())
-                        && cursor.issued() < reshape.call().invoked()
-                        && reshape.call().precedes(open.call()));
+                reshape -> cursor.issued() < reshape.invoked() && reshape.precedes(open.call()));
   }
 }

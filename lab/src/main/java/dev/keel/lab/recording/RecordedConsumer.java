@@ -5,9 +5,9 @@ import dev.keel.client.group.Delivery;
 import dev.keel.client.group.GroupConsumer;
 import dev.keel.lab.history.Call;
 import dev.keel.lab.history.Mark;
-import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Commit;
 import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Join;
 import dev.keel.lab.history.Operation.Leave;
 import dev.keel.lab.history.Operation.Skip;
 import dev.keel.protocol.cursor.Cursor;
@@ -31,21 +31,23 @@ public final class RecordedConsumer {
   private String name;
   private int received;
 
-  private RecordedConsumer(Recorder recorder, String group, GroupConsumer consumer) {
+  private RecordedConsumer(Recorder recorder, String group, GroupConsumer consumer, String name) {
     this.recorder = recorder;
     this.group = group;
     this.consumer = consumer;
-    this.name = newName();
+    this.name = name;
   }
 
   public static CompletableFuture<Result<RecordedConsumer>> join(
       Recorder recorder, KeelClient client, String group, List<String> topics) {
+    String name = newName(recorder);
     return recorder
         .record(
             "joiner",
             () -> client.join(group, topics, Start.EARLIEST),
-            (call, consumer) -> new Ask(call, group, null))
-        .thenApply(joined -> joined.map(member -> new RecordedConsumer(recorder, group, member)));
+            (call, consumer) -> new Join(call.isOk() ? call.by(name) : call, group, topics))
+        .thenApply(
+            joined -> joined.map(member -> new RecordedConsumer(recorder, group, member, name)));
   }
 
   public CompletableFuture<Result<Received>> poll(int max, Duration wait) {
@@ -70,7 +72,7 @@ public final class RecordedConsumer {
 
   private Received take(Delivery delivery) {
     if (delivery.restarted()) {
-      name = newName();
+      name = newName(recorder);
       received = 0;
     }
     received += delivery.records().size();
@@ -91,7 +93,7 @@ public final class RecordedConsumer {
         delivery.map(Received::events).orElse(List.of()));
   }
 
-  private String newName() {
+  private static String newName(Recorder recorder) {
     return "consumer-" + recorder.now();
   }
 }

@@ -2,6 +2,7 @@ package dev.keel.lab.recording;
 
 import dev.keel.client.group.Delivery;
 import dev.keel.client.group.Fetch;
+import dev.keel.lab.history.Call;
 import dev.keel.lab.history.Mark;
 import dev.keel.lab.history.Operation;
 import dev.keel.protocol.group.Assignment;
@@ -13,7 +14,6 @@ import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One stay of a member that keeps its own token, and may be told to use an old one. */
@@ -31,13 +31,20 @@ public final class RecordedMember {
     this.calls = calls;
     this.seat = new Seat(new GroupName(group), joined.member());
     this.group = group;
-    this.name = group + "-" + joined.member();
+    this.name = nameOf(group, joined);
     this.token = joined.token();
   }
 
   public static CompletableFuture<Result<RecordedMember>> join(
       Recorder recorder, MemberCalls calls, String group, List<String> topics) {
-    return ask(recorder, "joiner", group, () -> calls.join(group, topics))
+    return recorder
+        .recordAll(
+            "joiner",
+            () -> calls.join(group, topics),
+            (call, answer) ->
+                answer
+                    .map(joined -> arrival(call.by(nameOf(group, joined)), group, topics, joined))
+                    .orElseGet(() -> List.of(new Operation.Join(call, group, topics))))
         .thenApply(
             result -> result.map(joined -> new RecordedMember(recorder, calls, group, joined)));
   }
@@ -52,7 +59,11 @@ public final class RecordedMember {
   }
 
   public CompletableFuture<Result<Assignment>> heartbeat() {
-    return ask(recorder, name, group, () -> calls.heartbeat(seat).thenApply(this::adopt));
+    return recorder.record(
+        name,
+        () -> calls.heartbeat(seat).thenApply(this::adopt),
+        (call, answer) ->
+            new Operation.Ask(call, group, answer.map(Recorder::standing).orElse(null)));
   }
 
   /** Reads on from its last cursor. One fetch may be outstanding at a time. */
@@ -82,16 +93,15 @@ public final class RecordedMember {
         name, () -> calls.leave(seat), (call, done) -> new Operation.Leave(call, group));
   }
 
-  private static CompletableFuture<Result<Assignment>> ask(
-      Recorder recorder,
-      String name,
-      String group,
-      Supplier<CompletableFuture<Assignment>> request) {
-    return recorder.record(
-        name,
-        request,
-        (call, answer) ->
-            new Operation.Ask(call, group, answer.map(Recorder::standing).orElse(null)));
+  private static List<Operation> arrival(
+      Call call, String group, List<String> topics, Assignment joined) {
+    return List.of(
+        new Operation.Join(call, group, topics),
+        new Operation.Ask(call, group, Recorder.standing(joined)));
+  }
+
+  private static String nameOf(String group, Assignment joined) {
+    return group + "-" + joined.member();
   }
 
   private Assignment adopt(Assignment assignment) {

@@ -11,6 +11,7 @@ import dev.keel.lab.history.History;
 import dev.keel.lab.history.Operation;
 import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.Pinned;
 import dev.keel.lab.history.Operation.Produce;
 import dev.keel.lab.history.Operation.Retain;
@@ -27,6 +28,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -183,9 +185,20 @@ public final class Recorder {
   }
 
   public List<Event> eventsOf(List<ReadRecord> records) {
-    return records.stream()
-        .map(read -> eventOf(read.topic(), new NewRecord(read.key(), read.value(), read.headers())))
-        .toList();
+    List<Event> events = new ArrayList<>(records.size());
+    for (ReadRecord read : records) {
+      Event event = eventOf(read.topic(), new NewRecord(read.key(), read.value(), read.headers()));
+      identify(event, read.id().toString());
+      events.add(event);
+    }
+    return events;
+  }
+
+  /** Notes the id with which a record was delivered. */
+  public void identify(Event event, String id) {
+    if (tape.isNews(event, id)) {
+      add(new Identify(moment("reader"), event, id));
+    }
   }
 
   /** A record as the history names it, whether it is sent or read. */

@@ -21,6 +21,7 @@ final class Tape {
   private final List<Operation> operations = new ArrayList<>();
   private final Map<Long, Unfinished> unfinished = new LinkedHashMap<>();
   private final Map<Event, Event> events = new ConcurrentHashMap<>();
+  private final Map<Event, String> ids = new ConcurrentHashMap<>();
   private long last = Long.MIN_VALUE;
 
   Tape(LongSupplier clock) {
@@ -54,6 +55,11 @@ final class Tape {
     long now = now();
     unfinished.forEach((began, fallback) -> all.addAll(fallback.between(began, now)));
     return all;
+  }
+
+  /** Whether a record was not last delivered with this id. */
+  boolean isNews(Event event, String id) {
+    return !id.equals(ids.put(event, id));
   }
 
   /** However often a record is read, the history holds one copy of it. */

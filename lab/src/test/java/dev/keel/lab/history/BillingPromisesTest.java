@@ -76,7 +76,7 @@ class BillingPromisesTest {
   void findsARefusedCommitThatTookEffect() {
     story.commit(story.failed("ann", Story.REFUSED), inHand);
     story.poll("bob", 2, "a3");
-    assertThat(story.broken(LOG)).containsExactly(Promise.ONLY_OWNERS_COMMIT);
+    assertThat(story.broken(LOG)).containsExactly(Promise.NO_GAPS, Promise.ONLY_OWNERS_COMMIT);
   }
 
   @Test

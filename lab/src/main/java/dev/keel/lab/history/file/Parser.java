@@ -16,6 +16,7 @@ import dev.keel.lab.history.Operation.Fault;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Finish;
 import dev.keel.lab.history.Operation.Healed;
+import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.Join;
 import dev.keel.lab.history.Operation.Leave;
 import dev.keel.lab.history.Operation.Open;
@@ -55,6 +56,7 @@ final class Parser {
     Call call = call(line);
     return switch (line.text("op")) {
       case "produce" -> new Produce(call, event(json.path("record")));
+      case "identify" -> new Identify(call, event(json.path("record")), line.text("id"));
       case "open" -> new Open(call, line.text("topic"), beginning(line));
       case "read" -> new Read(call, events(line));
       case "skip" -> new Skip(call);
@@ -122,15 +124,18 @@ final class Parser {
   private static Member member(String id, Line holdings) {
     return new Member(
         MemberId.parse(id),
-        holdings.fields().stream().map(topic -> holding(topic, holdings)).toList());
+        holdings.fields().stream().map(topic -> holding(topic, holdings.object(topic))).toList());
   }
 
-  private static Holding holding(String topic, Line holdings) {
+  private static Holding holding(String topic, Line held) {
+    return new Holding(new TopicName(topic), keys(held, "keys").marks(), keys(held, "revoking"));
+  }
+
+  private static KeySet keys(Line held, String field) {
     Steps.Builder keys = new Steps.Builder();
-    holdings
-        .list(topic, Function.identity())
+    held.list(field, Function.identity())
         .forEach(span -> keys.add(span.path(0).asLong(), span.path(1).asLong(), 0));
-    return new Holding(new TopicName(topic), keys.build(), KeySet.NONE);
+    return new KeySet(keys.build());
   }
 
   private Mark cursor(Line line) {

@@ -14,6 +14,7 @@ import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Fault;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Healed;
+import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.InGroup;
 import dev.keel.lab.history.Operation.Join;
 import dev.keel.lab.history.Operation.Open;
@@ -27,6 +28,7 @@ import dev.keel.lab.history.Operation.Standing;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Failure;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ final class Printer {
   private void putDetails(Operation operation) {
     switch (operation) {
       case Produce produce -> add(produce.event(), line.putArray("record"));
+      case Identify told -> add(told.event(), line.put("id", told.id()).putArray("record"));
       case Open open -> {
         line.put("topic", open.topic());
         put(open.beginning());
@@ -141,14 +144,19 @@ final class Printer {
     for (Member member : answer.members()) {
       ObjectNode holdings = members.putObject(member.id().toString());
       for (Holding holding : member.holdings()) {
-        ArrayNode spans = holdings.putArray(holding.topic().value());
-        holding.keys().marks().present().forEach(s -> spans.addArray().add(s.from()).add(s.to()));
+        ObjectNode ofTopic = holdings.putObject(holding.topic().value());
+        add(holding.keys(), ofTopic.putArray("keys"));
+        add(holding.revoking(), ofTopic.putArray("revoking"));
       }
     }
   }
 
   private static void add(Event event, ArrayNode record) {
     record.add(event.key().topic()).add(event.key().name()).add(event.value());
+  }
+
+  private static void add(KeySet keys, ArrayNode spans) {
+    keys.marks().present().forEach(span -> spans.addArray().add(span.from()).add(span.to()));
   }
 
   private static String word(String name) {

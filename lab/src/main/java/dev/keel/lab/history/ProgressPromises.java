@@ -1,0 +1,152 @@
+package dev.keel.lab.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Commit;
+import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Healed;
+import dev.keel.lab.history.Operation.InGroup;
+import dev.keel.lab.history.Operation.Open;
+import dev.keel.lab.history.Operation.Produce;
+import dev.keel.lab.history.Operation.Receiving;
+import dev.keel.lab.rules.Fate;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.result.ErrorCode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Nothing sticks: whoever keeps asking is served in time, and is given what was acknowledged. */
+final class ProgressPromises {
+  /** What a client asks for again and again. */
+  private record Errand(String client, String host, Class<?> kind, Object subject) {}
+
+  /** A run of attempts, with hardly a break, that got nothing. */
+  private record Wait(long since, long until) {}
+
+  /** A member cannot have waited for a record since before it had its key. */
+  private record Tenure(Generation generation, long since) {}
+
+  private final History history;
+  private final Logs logs;
+  private final Weather weather;
+  private final Findings findings;
+  private final Map<Errand, Wait> waits = new HashMap<>();
+  private final Map<String, Tenure> tenures = new HashMap<>();
+  private final long healed;
+
+  ProgressPromises(History history, Logs logs, Weather weather, Findings findings) {
+    this.history = history;
+    this.logs = logs;
+    this.weather = weather;
+    this.findings = findings;
+    this.healed =
+        history.all(Healed.class).mapToLong(end -> end.call().returned()).min().orElse(Fate.NEVER);
+  }
+
+  void check() {
+    Deadlines deadlines = weather.deadlines();
+    for (Operation operation : history.operations()) {
+      switch (operation) {
+        case Produce produce -> {
+          checkCall(produce, produce.event().key(), deadlines.failover(), Promise.PROGRESS);
+          checkAfterHealing(produce);
+        }
+        case Commit commit ->
+            checkCall(commit, commit.group(), deadlines.failover(), Promise.PROGRESS);
+        case Audit audit -> {}
+        case Receiving page -> checkPage(page);
+        case InGroup other ->
+            checkCall(other, other.group(), deadlines.settling(), Promise.SETTLES);
+        case Open open -> checkCall(open, open.topic(), deadlines.settling(), Promise.SETTLES);
+        default -> {}
+      }
+    }
+  }
+
+  private void checkCall(Operation operation, Object subject, Duration allowed, Promise promise) {
+    Call call = operation.call();
+    long since = waitingSince(operation, subject, call.isUnserved());
+    checkWait(operation, since, allowed, promise);
+    if (weather.spells().isTimedDuringLoss(call.invoked())
+        && weather.isOwed(call.host(), since, call.returned())) {
+      findings.reach(HardCase.TIMED_DURING_LOSS);
+    }
+  }
+
+  /** Records are late if they were acknowledged long before, while their reader got nothing. */
+  private void checkPage(Receiving page) {
+    Call call = page.call();
+    boolean idle = page.events().isEmpty() && (call.isOk() || call.isUnserved());
+    long since = Math.max(waitingSince(page, "", idle), tenureOf(page));
+    page.events().stream()
+        .map(logs::find)
+        .filter(Objects::nonNull)
+        .mapToLong(Sent::knownNanos)
+        .min()
+        .ifPresent(
+            known ->
+                checkWait(
+                    page,
+                    Math.max(since, known),
+                    weather.deadlines().failover(),
+                    Promise.PROGRESS));
+  }
+
+  private void checkAfterHealing(Produce produce) {
+    Call call = produce.call();
+    if (healed < call.invoked()
+        && call.isUnserved()
+        && !call.failedWith(ErrorCode.CLOSED)
+        && !weather.spells().isInGrace(call.invoked())
+        && weather.isOwed(call.host(), call.invoked(), call.returned())) {
+      findings.breach(Promise.PROGRESS, "%s came after healing", produce);
+    }
+  }
+
+  private void checkWait(Operation operation, long since, Duration allowed, Promise promise) {
+    Call call = operation.call();
+    if (weather.spells().isOverdue(since, call.returned(), allowed, Duration.ZERO)
+        && weather.isOwed(call.host(), since, call.returned())) {
+      findings.breach(
+          promise,
+          "%s of %s on \"%s\" ended a wait of %d ms, since %d",
+          operation.getClass().getSimpleName(),
+          call,
+          call.host(),
+          Duration.ofNanos(call.returned() - since).toMillis(),
+          since);
+    }
+  }
+
+  /** When the client began to ask for this. If it was in vain, the wait goes on. */
+  private long waitingSince(Operation operation, Object subject, boolean inVain) {
+    Call call = operation.call();
+    Errand errand = new Errand(call.client(), call.host(), operation.getClass(), subject);
+    Wait wait = waits.remove(errand);
+    long longestBreak = weather.deadlines().failover().toNanos() / 4;
+    boolean goesOn = wait != null && call.invoked() - wait.until() <= longestBreak;
+    long since = goesOn ? Math.min(requireNonNull(wait).since(), call.invoked()) : call.invoked();
+    if (inVain) {
+      waits.put(errand, new Wait(since, call.returned()));
+    }
+    return since;
+  }
+
+  private long tenureOf(Receiving page) {
+    if (!(page instanceof Fetch fetch && fetch.call().isOk())) {
+      return Long.MIN_VALUE;
+    }
+    Call call = fetch.call();
+    Tenure now =
+        new Tenure(fetch.generation(), fetch.token() == null ? call.returned() : call.invoked());
+    return tenures
+        .merge(
+            call.client(),
+            now,
+            (old, next) -> old.generation().equals(next.generation()) ? old : next)
+        .since();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.keel.lab.history;
+
+import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Delete;
+import dev.keel.lab.history.Operation.Retain;
+import dev.keel.lab.rules.Fate;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Which records may rightly be gone, and from when. */
+final class Retention {
+  /** More than a broker adds to a record, even to one that is alone in its batch. */
+  private static final int MOST_OVERHEAD_BYTES = 256;
+
+  private final Logs logs;
+  private final Weather weather;
+  private final Map<String, List<Retain>> limits;
+  private final Map<String, Long> deletions = new HashMap<>();
+  private final Map<String, Long> keptBytes = new HashMap<>();
+  private final long audited;
+
+  Retention(History history, Logs logs, Weather weather) {
+    this.logs = logs;
+    this.weather = weather;
+    this.limits =
+        history
+            .tried(Retain.class)
+            .filter(retain -> retain.millis() > 0 || retain.bytes() > 0)
+            .collect(Collectors.groupingBy(Retain::topic));
+    this.audited =
+        history.all(Audit.class).mapToLong(audit -> audit.call().returned()).max().orElse(0);
+    history
+        .tried(Delete.class)
+        .forEach(delete -> deletions.merge(delete.topic(), delete.call().invoked(), Math::min));
+  }
+
+  /** Marks what the audit need not have found: all of a deleted topic, or a key's oldest. */
+  void excuseWhatIsGone() {
+    for (Log log : logs.all()) {
+      String topic = log.key().topic();
+      if (deletions.containsKey(topic)) {
+        log.sent().stream().filter(record -> !record.isStored()).forEach(Sent::delete);
+      } else if (limits.containsKey(topic)) {
+        excuseOldest(log);
+      }
+    }
+  }
+
+  boolean mayBeDeleted(String topic, long time) {
+    return deletions.getOrDefault(topic, Fate.NEVER) <= time;
+  }
+
+  /** Whether retention may have taken a record of the topic, by a time. */
+  boolean mayHaveExpired(String topic, long time) {
+    return limits.containsKey(topic)
+        && logs.ofTopic(topic).stream()
+            .flatMap(log -> log.sent().stream())
+            .anyMatch(record -> record.isDeleted() && mayHaveExpired(record, time));
+  }
+
+  boolean mayHaveExpired(Sent record, long time) {
+    return record.offeredNanos() <= time
+        && limits.getOrDefault(record.event().key().topic(), List.of()).stream()
+            .filter(limit -> limit.call().invoked() <= time)
+            .anyMatch(limit -> isOldEnough(record, limit, time) || mayBeFull(limit));
+  }
+
+  private void excuseOldest(Log log) {
+    Sent firstKnown =
+        log.stored().stream().min(Comparator.comparingLong(Sent::knownNanos)).orElse(null);
+    Map<Integer, Sent> firstOfProducer = new HashMap<>();
+    log.stored().stream()
+        .filter(Sent::isAcknowledged)
+        .forEach(kept -> firstOfProducer.putIfAbsent(kept.producer(), kept));
+    for (Sent record : log.sent()) {
+      boolean followsWhatIsKept =
+          Stream.of(firstKnown, firstOfProducer.get(record.producer()))
+              .anyMatch(kept -> kept != null && kept.isSurelyBefore(record));
+      if (!record.isStored() && !followsWhatIsKept && mayHaveExpired(record, audited)) {
+        record.delete();
+      }
+    }
+  }
+
+  private boolean isOldEnough(Sent record, Retain limit, long time) {
+    return limit.millis() > 0
+        && (time - record.offeredNanos() >= Duration.ofMillis(limit.millis()).toNanos()
+            || weather.did(Harm.CLOCK, record.offeredNanos(), time));
+  }
+
+  /** A limit on size alone leaves at least that much for the audit to find. */
+  private boolean mayBeFull(Retain limit) {
+    String topic = limit.topic();
+    return limit.bytes() > 0
+        && (deletions.containsKey(topic)
+            || limits.getOrDefault(topic, List.of()).stream().anyMatch(any -> any.millis() > 0)
+            || keptBytes.computeIfAbsent(topic, this::mostBytesKept) >= limit.bytes());
+  }
+
+  private long mostBytesKept(String topic) {
+    return logs.ofTopic(topic).stream()
+        .flatMap(log -> log.stored().stream())
+        .mapToLong(record -> record.event().bytes() + MOST_OVERHEAD_BYTES)
+        .sum();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.keel.lab.history;
+
+import dev.keel.lab.rules.Fate;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/** A record that was sent, perhaps several times, and what became of it. */
+final class Sent extends Fate {
+  private final Event event;
+  private final Call call;
+
+  /**
+   * @param attempts in the order of their beginning
+   */
+  Sent(Log log, Event event, List<Call> attempts, ToIntFunction<String> producers) {
+    super(log, producers.applyAsInt(decisive(attempts).client()), offered(attempts));
+    this.event = event;
+    this.call = decisive(attempts);
+    if (call.isOk()) {
+      acknowledge(call.returned());
+    } else if (call.isRefused()) {
+      refuse();
+    }
+  }
+
+  Event event() {
+    return event;
+  }
+
+  /** Whether clients can tell that this record, of the same key, lies before the other. */
+  boolean isSurelyBefore(Sent other) {
+    return knownNanos() < other.offeredNanos()
+        || (isAcknowledged()
+            && other.isAcknowledged()
+            && producer() == other.producer()
+            && index() < other.index());
+  }
+
+  @Override
+  public String toString() {
+    return event + " (" + call + ")";
+  }
+
+  /** When the first attempt began that may have stored it. */
+  static long offered(List<Call> attempts) {
+    for (Call attempt : attempts) {
+      if (!attempt.isRefused()) {
+        return attempt.invoked();
+      }
+    }
+    return attempts.getFirst().invoked();
+  }
+
+  /** The first to be acknowledged, or else one that may have stored it. */
+  private static Call decisive(List<Call> attempts) {
+    Call best = attempts.getFirst();
+    for (Call attempt : attempts) {
+      if (best.isOk()
+          ? attempt.isOk() && attempt.returned() < best.returned()
+          : !attempt.isRefused()) {
+        best = attempt;
+      }
+    }
+    return best;
+  }
+}

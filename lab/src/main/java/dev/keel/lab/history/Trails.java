@@ -1,0 +1,138 @@
+package dev.keel.lab.history;
+
+import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Commit;
+import dev.keel.lab.history.Operation.Delete;
+import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.InGroup;
+import dev.keel.lab.history.Operation.Join;
+import dev.keel.lab.history.Operation.Open;
+import dev.keel.lab.history.Operation.Produce;
+import dev.keel.lab.history.Operation.Receiving;
+import dev.keel.lab.history.Operation.Reshape;
+import dev.keel.lab.history.Operation.Retain;
+import dev.keel.lab.history.Operation.Skip;
+import dev.keel.protocol.group.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Who read what: the trail of each client, where each reader began, and who is in each group. */
+final class Trails {
+  private final Map<String, Trail> trails = new HashMap<>();
+  private final Map<String, List<Commit>> ownCommits;
+  private final Map<String, Open> opens = new LinkedHashMap<>();
+  private final Map<String, Set<String>> members = new LinkedHashMap<>();
+  private final Map<String, Set<String>> subscriptions = new HashMap<>();
+  private final Map<String, Skips> skips = new HashMap<>();
+
+  Trails(History history, Logs logs) {
+    ownCommits =
+        history
+            .tried(Commit.class)
+            .filter(commit -> commit.cursor().client().equals(commit.call().client()))
+            .collect(Collectors.groupingBy(commit -> commit.call().client()));
+    history.ok(Open.class).forEach(open -> opens.put(open.call().client(), open));
+    history.all(InGroup.class).forEach(this::enrol);
+    history
+        .tried(Skip.class)
+        .forEach(skip -> skipsOf(skip.call().client()).ask(skip.call().invoked()));
+    history
+        .all(Receiving.class)
+        .filter(page -> !(page instanceof Audit) && !page.events().isEmpty())
+        .forEach(
+            page -> {
+              of(page.call().client()).add(page, logs);
+              skipsOf(page.call().client()).receive(page.call());
+            });
+  }
+
+  Trail of(String client) {
+    return trails.computeIfAbsent(
+        client, unused -> new Trail(trails.size(), ownCommits.getOrDefault(client, List.of())));
+  }
+
+  Skips skipsOf(String client) {
+    return skips.computeIfAbsent(client, unused -> new Skips());
+  }
+
+  Collection<Open> opens() {
+    return opens.values();
+  }
+
+  /** Null unless the client is a reader outside any group. */
+  @Nullable Open openOf(String client) {
+    return opens.get(client);
+  }
+
+  /** The reader whose saved cursor another began at, if it is a reader's. */
+  @Nullable Open parentOf(Open open) {
+    Open parent =
+        open.beginning() instanceof Beginning.Saved(Mark cursor) ? openOf(cursor.client()) : null;
+    return parent != null && parent.call().invoked() < open.call().invoked() ? parent : null;
+  }
+
+  Set<String> groups() {
+    return members.keySet();
+  }
+
+  /** The clients that fetched. */
+  Set<String> membersOf(String group) {
+    return members.getOrDefault(group, Set.of());
+  }
+
+  /** All that a group received of each key, member by member. */
+  Map<Key, List<Receipt>> receiptsOf(String group) {
+    Map<Key, List<Receipt>> receipts = new LinkedHashMap<>();
+    for (String member : membersOf(group)) {
+      Trail trail = of(member);
+      trail
+          .keys()
+          .forEach(
+              key -> receipts.computeIfAbsent(key, k -> new ArrayList<>()).addAll(trail.of(key)));
+    }
+    return receipts;
+  }
+
+  Set<String> topicsOf(String group) {
+    return subscriptions.getOrDefault(group, Set.of());
+  }
+
+  /** The topics that an operation is about, as far as the history tells. */
+  Collection<String> topicsOf(Operation operation) {
+    Open open = openOf(operation.call().client());
+    return switch (operation) {
+      case Produce produce -> List.of(produce.event().key().topic());
+      case Open opening -> List.of(opening.topic());
+      case Reshape reshape -> List.of(reshape.topic());
+      case Retain retain -> List.of(retain.topic());
+      case Delete delete -> List.of(delete.topic());
+      case Join join -> join.topics();
+      case InGroup inGroup -> topicsOf(inGroup.group());
+      default -> open == null ? List.of() : List.of(open.topic());
+    };
+  }
+
+  private void enrol(InGroup operation) {
+    Set<String> topics = subscriptions.computeIfAbsent(operation.group(), g -> new TreeSet<>());
+    Set<String> clients = members.computeIfAbsent(operation.group(), g -> new LinkedHashSet<>());
+    if (operation instanceof Fetch) {
+      clients.add(operation.call().client());
+    } else if (operation instanceof Join join && join.call().isOk()) {
+      topics.addAll(join.topics());
+    } else if (operation instanceof Ask ask && ask.answer() != null) {
+      for (Member member : ask.answer().members()) {
+        member.holdings().forEach(holding -> topics.add(holding.topic().value()));
+      }
+    }
+  }
+}

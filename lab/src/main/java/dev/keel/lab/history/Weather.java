@@ -1,0 +1,113 @@
+package dev.keel.lab.history;
+
+import dev.keel.lab.history.Operation.Fault;
+import dev.keel.lab.history.Operation.Pinned;
+import dev.keel.lab.history.Operation.Serving;
+import dev.keel.lab.rules.Fate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What the tester's log of faults says of any time. */
+final class Weather {
+  private final Deadlines deadlines;
+  private final Set<String> brokers = new HashSet<>();
+  private final Set<String> pinned = new HashSet<>();
+  private final List<Fault> faults;
+  private final Map<String, List<Call>> troublesOfHosts = new HashMap<>();
+  private final NavigableSet<Long> diskHarms = new TreeSet<>();
+  private final NavigableSet<Long> powerCuts = new TreeSet<>();
+  private final Spells spells;
+
+  Weather(History history, Deadlines deadlines) {
+    this.deadlines = deadlines;
+    this.faults = history.all(Fault.class).toList();
+    history.all(Serving.class).forEach(serving -> brokers.addAll(serving.brokers()));
+    history.all(Pinned.class).forEach(pin -> pinned.add(pin.call().host()));
+    faults.forEach(this::note);
+    long serving =
+        history.all(Serving.class).mapToLong(s -> s.call().returned()).min().orElse(Fate.NEVER);
+    this.spells = new Spells(serving, faults, brokers, deadlines);
+  }
+
+  Deadlines deadlines() {
+    return deadlines;
+  }
+
+  Spells spells() {
+    return spells;
+  }
+
+  boolean isBroker(String name) {
+    return brokers.contains(name);
+  }
+
+  boolean isPinned(String host) {
+    return pinned.contains(host);
+  }
+
+  NavigableSet<Long> diskHarms() {
+    return diskHarms;
+  }
+
+  /** The times at which the last of the brokers lost its power. */
+  NavigableSet<Long> powerCuts() {
+    return powerCuts;
+  }
+
+  /** Those that may have been in force at any time between two others. */
+  Stream<Fault> faults(long from, long to) {
+    return faults.stream().filter(fault -> overlaps(fault.call(), from, to));
+  }
+
+  boolean did(Harm harm, long from, long to) {
+    return faults(from, to).anyMatch(fault -> fault.harm() == harm);
+  }
+
+  /** Whether a call was under way at the end of a pause that included a time, or soon after it. */
+  boolean isWaking(long time, Call call) {
+    long slack = deadlines.failover().toNanos();
+    return faults(time, time)
+        .filter(fault -> fault.harm() == Harm.PAUSED)
+        .map(fault -> fault.call().returned())
+        .anyMatch(woke -> overlaps(call, woke, woke + slack));
+  }
+
+  /**
+   * Whether a host's clients are owed progress: they may go to any broker, and nothing ails them.
+   */
+  boolean isOwed(String host, long from, long to) {
+    long lately = from - deadlines.recovery().toNanos();
+    return !isPinned(host)
+        && troublesOfHosts.getOrDefault(host, List.of()).stream()
+            .noneMatch(trouble -> overlaps(trouble, lately, to));
+  }
+
+  private void note(Fault fault) {
+    long began = fault.call().invoked();
+    for (String victim : fault.victims()) {
+      troublesOfHosts.computeIfAbsent(victim, unused -> new ArrayList<>()).add(fault.call());
+    }
+    if (fault.harm() == Harm.DISK) {
+      diskHarms.add(began);
+    } else if (fault.harm() == Harm.UNPLUGGED
+        && faults(began, began)
+            .filter(other -> other.harm() == Harm.UNPLUGGED || other.harm() == Harm.DOWN)
+            .flatMap(other -> other.victims().stream())
+            .collect(Collectors.toSet())
+            .containsAll(brokers)) {
+      powerCuts.add(began);
+    }
+  }
+
+  private static boolean overlaps(Call call, long from, long to) {
+    return call.invoked() <= to && from <= call.returned();
+  }
+}
