@@ -15,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       BenchCommand.class,
       ChaosCommand.class,
+      CheckCommand.class,
       GenerateCommand.class,
       ReportCommand.class,
       SimulateCommand.class
