@@ -89,16 +89,13 @@ final class ReaderPromises {
 
   /** Where a reader must begin a key, if anything but its own first record shows that. */
   private OptionalInt startOf(Open reader, Key key) {
-    Open open = reader;
-    while (open != null && open.beginning() instanceof Beginning.Saved(Mark cursor)) {
-      List<Receipt> behind = trails.of(cursor.client()).behind(cursor, key);
-      if (!behind.isEmpty()) {
-        return OptionalInt.of(behind.getLast().end());
-      }
-      open = trails.parentOf(open);
+    List<Receipt> behind = trails.behind(reader, key);
+    if (!behind.isEmpty()) {
+      return OptionalInt.of(behind.getLast().end());
     }
-    boolean earliest = open != null && open.beginning() instanceof Beginning.Earliest;
-    return earliest ? OptionalInt.of(0) : OptionalInt.empty();
+    return trails.originOf(reader) instanceof Beginning.Earliest
+        ? OptionalInt.of(0)
+        : OptionalInt.empty();
   }
 
   private boolean crossesReshape(Open open) {

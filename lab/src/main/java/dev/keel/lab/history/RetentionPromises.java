@@ -30,6 +30,7 @@ record RetentionPromises(Logs logs, Trails trails, Retention retention, Findings
     for (Open open : trails.opens()) {
       Trail trail = trails.of(open.call().client());
       for (Key key : trail.keys()) {
+        checkResume(open, trail.of(key).getFirst());
         check(trail.of(key), keys.get(key), (missed, time) -> isExcused(open, missed, time));
       }
     }
@@ -72,6 +73,17 @@ record RetentionPromises(Logs logs, Trails trails, Retention retention, Findings
         }
       }
       before = receipt;
+    }
+  }
+
+  private void checkResume(Open open, Receipt first) {
+    Sent record = first.fate();
+    List<Receipt> behind = trails.behind(open, record.event().key());
+    if (record.isDeleted()
+        && behind.stream()
+            .map(Receipt::fate)
+            .anyMatch(had -> had.index() == record.index() || goesBack(had, record))) {
+      findings.breach(Promise.NO_REPLAY, "%s got %s, which lies behind it", open, record);
     }
   }
 

@@ -50,7 +50,7 @@ final class Spells {
     for (long from : edges.subSet(serving, Fate.NEVER)) {
       int lost = lostAt(from, ofCluster);
       long settled = Math.max(grace, lastEdge + deadlines.settling().toNanos());
-      if (before > 1 || (lost > 0 && from < settled)) {
+      if (before > 1 || (lost > 0 && (before > 0 || from < settled))) {
         grace = from + deadlines.recovery().toNanos();
       } else if (lost <= before) {
         grace = Math.max(grace, from + deadlines.settling().toNanos());

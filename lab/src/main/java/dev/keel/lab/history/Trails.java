@@ -81,6 +81,28 @@ final class Trails {
     return parent != null && parent.call().invoked() < open.call().invoked() ? parent : null;
   }
 
+  /** What the nearest forebear of a reader, that had any of a key, had of it at its cursor. */
+  List<Receipt> behind(Open reader, Key key) {
+    for (Open open = reader;
+        open != null && open.beginning() instanceof Beginning.Saved(Mark cursor);
+        open = parentOf(open)) {
+      List<Receipt> behind = of(cursor.client()).behind(cursor, key);
+      if (!behind.isEmpty()) {
+        return behind;
+      }
+    }
+    return List.of();
+  }
+
+  /** Where the first of a reader's forebears began. */
+  Beginning originOf(Open reader) {
+    Open origin = reader;
+    for (Open open = reader; open != null; open = parentOf(open)) {
+      origin = open;
+    }
+    return origin.beginning();
+  }
+
   Set<String> groups() {
     return members.keySet();
   }

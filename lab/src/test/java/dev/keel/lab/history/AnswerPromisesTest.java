@@ -2,10 +2,13 @@ package dev.keel.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.lab.history.Operation.Delete;
+import dev.keel.lab.history.Operation.Join;
 import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.Failure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AnswerPromisesTest {
   private final Story story = new Story();
@@ -44,7 +47,38 @@ class AnswerPromisesTest {
     assertThat(story.broken("")).containsExactly(Promise.PROGRESS);
   }
 
+  @Test
+  void aTopicMayBeDeniedOnceItsDeletionHasBegun() {
+    story.publish("a1");
+    story.add(new Delete(story.failed("operator", Story.UNKNOWN), Story.TOPIC));
+    story.produce(refusal(ErrorCode.NO_SUCH_TOPIC), "a2");
+    assertThat(story.broken("")).isEmpty();
+  }
+
+  @Test
+  void findsAJoinDeniedATopicThatExists() {
+    story.publish("a1");
+    story.add(new Join(refusal(ErrorCode.NO_SUCH_TOPIC), Story.GROUP, List.of(Story.TOPIC, "no")));
+    assertThat(story.broken("a1")).isEmpty();
+    story.add(new Join(refusal(ErrorCode.NO_SUCH_TOPIC), Story.GROUP, List.of(Story.TOPIC)));
+    assertThat(story.broken("a1")).containsExactly(Promise.NO_WRONG_ANSWERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "STALE_TERM,       1, 2, true",
+    "STALE_TERM,       2, 1, false",
+    "STALE_GENERATION, 2, 1, true",
+    "STALE_GENERATION, 1, 2, false"
+  })
+  void findsACurrentTokenCalledStale(ErrorCode code, int term, int generation, boolean wrong) {
+    story.answer(Story.token(1, 1), null);
+    story.fetch(refusal(code), Story.token(1, 1), "");
+    story.answer(Story.token(term, generation), null);
+    assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
+  }
+
   private Call refusal(ErrorCode code) {
-    return story.failed("client", Failure.refused(code, "No."));
+    return story.refused("client", code);
   }
 }

@@ -6,6 +6,7 @@ import dev.keel.protocol.keys.KeyRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ann has committed a1 and b1 in the first generation, and has a2 and b2 in hand. */
@@ -33,11 +34,12 @@ class BillingPromisesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a2", "a3"})
-  void anUnknownCommitMayGoEitherWay(String resumed) {
+  @CsvSource({"a2, UNKNOWN_COMMIT_DROPPED", "a3, UNKNOWN_COMMIT_TOOK_EFFECT"})
+  void anUnknownCommitMayGoEitherWay(String resumed, HardCase way) {
     story.commit(story.failed("ann", Story.UNKNOWN), inHand);
     story.poll("bob", 2, resumed);
     assertThat(story.broken(LOG)).isEmpty();
+    assertThat(story.audit(LOG).reached()).containsKey(way);
   }
 
   @Test
@@ -50,6 +52,13 @@ class BillingPromisesTest {
   @Test
   void findsAMemberThatSkips() {
     story.poll("ann", 1, "a4");
+    assertThat(story.broken(LOG)).containsExactly(Promise.NO_GAPS);
+  }
+
+  @Test
+  void findsASkipWithinAGenerationEvenToWhereACommitMayHaveReached() {
+    story.commit(story.failed("ann", Story.UNKNOWN), story.poll("ann", 1, "a3"));
+    story.poll("bob", 2, "a2 a4");
     assertThat(story.broken(LOG)).containsExactly(Promise.NO_GAPS);
   }
 

@@ -3,6 +3,7 @@ package dev.keel.lab.history;
 import static dev.keel.lab.history.Story.token;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.lab.history.Operation.Pinned;
 import dev.keel.protocol.group.Token;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,19 @@ class FencingPromisesTest {
     assertThat(verdict.violations()).isEmpty();
     assertThat(verdict.reached())
         .containsKeys(HardCase.FETCH_OVERTAKEN, HardCase.STALE_TERM_REFUSED);
+  }
+
+  @Test
+  void countsOnlyPinnedProbesAtTheEndOfThePauseThatDeposedTheirTerm() {
+    story.add(new Pinned(story.ok("probe")));
+    story.during(Harm.PAUSED, "b1", () -> story.answer(token(2, 1), null));
+    story.fetch(story.failed("probe", Story.REFUSED), OLD, "");
+    story.fetch(story.failed("ann", Story.REFUSED), OLD, "");
+    story.pass(3);
+    story.fetch(story.failed("probe", Story.REFUSED), OLD, "");
+    assertThat(story.audit("").reached())
+        .containsEntry(HardCase.STALE_TERM_REFUSED, 3L)
+        .containsEntry(HardCase.STALE_TERM_AT_WAKING, 1L);
   }
 
   @Test

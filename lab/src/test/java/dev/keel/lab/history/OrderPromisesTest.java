@@ -33,6 +33,15 @@ class OrderPromisesTest {
     assertThat(story.broken("a2 a1")).contains(Promise.ACKNOWLEDGMENT_ORDER);
   }
 
+  @Test
+  void findsOneRequestsRecordsOutOfOrder() {
+    Call request = story.ok("feed");
+    story.produce(request, "a1");
+    story.produce(request, "a2");
+    assertThat(story.broken("a1 a2")).isEmpty();
+    assertThat(story.broken("a2 a1")).containsExactly(Promise.ACKNOWLEDGMENT_ORDER);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a1 a2", "a2 a1"})
   void findsPipelinedRecordsAcknowledgedOutOfTurn(String log) {

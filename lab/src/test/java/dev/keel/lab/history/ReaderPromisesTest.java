@@ -59,6 +59,15 @@ class ReaderPromisesTest {
   }
 
   @Test
+  void findsALatestThatNeverGetsANewKey() {
+    story.read("reader", new Beginning.Latest(), "");
+    story.add(new Operation.Finish(story.ok("reader")));
+    assertThat(story.broken(LOG)).isEmpty();
+    story.publish("c1");
+    assertThat(story.broken(LOG + " c1")).containsExactly(Promise.NO_GAPS);
+  }
+
+  @Test
   void findsALatestThatIsBehind() {
     story.read("reader", new Beginning.Latest(), "a3");
     assertThat(story.broken(LOG)).containsExactly(Promise.NO_WRONG_ANSWERS);

@@ -3,10 +3,12 @@ package dev.keel.lab.history;
 import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Audit;
 import dev.keel.lab.history.Operation.Commit;
+import dev.keel.lab.history.Operation.Fault;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.history.Operation.Produce;
 import dev.keel.lab.history.Operation.Read;
+import dev.keel.lab.history.Operation.Serving;
 import dev.keel.lab.history.Operation.Standing;
 import dev.keel.lab.history.Verdict.Violation;
 import dev.keel.protocol.cluster.Term;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A history written by hand, of one topic and one group. Each call ends before the next begins,
  * unless it was begun earlier on purpose. Records are written "a1 a2 b1": the letter is the key.
+ * Each client has a host of its own name.
  */
 final class Story {
   static final String TOPIC = "arrivals";
@@ -42,10 +45,12 @@ final class Story {
   private final Map<String, Integer> received = new HashMap<>();
   private long time;
 
+  static List<String> words(String text) {
+    return Pattern.compile(" ").splitAsStream(text).filter(word -> !word.isEmpty()).toList();
+  }
+
   static List<Event> events(String values) {
-    return Pattern.compile(" ")
-        .splitAsStream(values)
-        .filter(value -> !value.isEmpty())
+    return words(values).stream()
         .map(value -> new Event(new Key(TOPIC, value.substring(0, 1)), value))
         .toList();
   }
@@ -63,16 +68,44 @@ final class Story {
     return ++time;
   }
 
+  void pass(double seconds) {
+    time += (long) (seconds * 1e9);
+  }
+
+  /** Begins the log of faults, and waits until the cluster has to have settled. */
+  void serve(String brokers) {
+    add(new Serving(ok("tester"), words(brokers)));
+    pass(10);
+  }
+
+  /** Does a harm, which lasts while a part of the story is told. */
+  void during(Harm harm, String victims, Runnable part) {
+    long began = now();
+    part.run();
+    add(new Fault(okSince(began, "tester"), harm, words(victims)));
+  }
+
   Call ok(String client) {
     return okSince(now(), client);
   }
 
   Call okSince(long invoked, String client) {
-    return new Call(client, invoked, now(), null);
+    return new Call(client, client, invoked, now(), null);
   }
 
   Call failed(String client, Failure failure) {
-    return new Call(client, now(), now(), failure);
+    return new Call(client, client, now(), now(), failure);
+  }
+
+  Call refused(String client, ErrorCode code) {
+    return failed(client, Failure.refused(code, "No."));
+  }
+
+  /** A call that is ok after a while. */
+  Call slow(String client, double seconds) {
+    long invoked = now();
+    pass(seconds);
+    return okSince(invoked, client);
   }
 
   void add(Operation operation) {
@@ -89,8 +122,12 @@ final class Story {
 
   Mark read(String reader, Beginning beginning, String values) {
     add(new Open(ok(reader), TOPIC, beginning));
-    add(new Read(ok(reader), events(values)));
-    return mark(reader, values);
+    return readOn(ok(reader), values);
+  }
+
+  Mark readOn(Call call, String values) {
+    add(new Read(call, events(values)));
+    return mark(call.client(), values);
   }
 
   /** A fetch through a library, which shows no term. */

@@ -1,6 +1,7 @@
 package dev.keel.lab.history.file;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.keel.lab.history.History;
 import dev.keel.lab.history.Operation;
@@ -15,7 +16,8 @@ import java.util.List;
 
 /** Writes and reads a history, a line at a time. */
 public final class HistoryFile {
-  private static final JsonMapper JSON = new JsonMapper();
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
 
   private HistoryFile() {}
 

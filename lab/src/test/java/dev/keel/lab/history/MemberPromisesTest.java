@@ -1,0 +1,92 @@
+package dev.keel.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Join;
+import dev.keel.lab.history.Operation.Leave;
+import dev.keel.lab.history.Operation.Standing;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.result.ErrorCode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Ann has just joined. */
+class MemberPromisesTest {
+  private static final Token TOKEN = Story.token(1, 1);
+
+  private final Story story = new Story();
+
+  @BeforeEach
+  void join() {
+    story.serve("b1 b2 b3");
+    story.add(new Join(story.ok("ann"), Story.GROUP, List.of(Story.TOPIC)));
+  }
+
+  @Test
+  void findsAMemberDeniedAndThenServed() {
+    story.pass(11);
+    deny();
+    assertThat(story.broken("")).isEmpty();
+    story.fetch(story.ok("ann"), TOKEN, "");
+    assertThat(story.broken("")).containsExactly(Promise.NO_WRONG_ANSWERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9.9, true", "10.1, false"})
+  void findsAMemberPutOutTooSoonAfterItsHeartbeat(double seconds, boolean wrong) {
+    story.pass(8);
+    beat(Story.member(1, KeyRange.ALL));
+    story.pass(seconds);
+    deny();
+    assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
+  }
+
+  @Test
+  void heartbeatsDoNotSaveAMemberThatWillNotRelease() {
+    Member member = Story.member(1, KeyRange.ALL);
+    Holding all = member.holdings().getFirst();
+    story.pass(8);
+    beat(new Member(member.id(), List.of(new Holding(all.topic(), all.since(), KeySet.ALL))));
+    story.pass(3);
+    deny();
+    assertThat(story.broken("")).isEmpty();
+  }
+
+  @Test
+  void aMemberMayBeDeniedOnceItHasTriedToLeave() {
+    story.add(new Leave(story.failed("ann", Story.UNKNOWN), Story.GROUP));
+    deny();
+    assertThat(story.broken("")).isEmpty();
+  }
+
+  @Test
+  void aWrongClockMayPutAMemberOutEarly() {
+    story.during(Harm.CLOCK, "b1", this::deny);
+    assertThat(story.broken("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11.9, 1, false", "12.1, 1, true", "12.1, 2, false"})
+  void findsASilentMemberThatKeepsItsPlace(double seconds, int generation, boolean late) {
+    story.fetch(story.ok("ann"), TOKEN, "");
+    story.pass(seconds);
+    story.answer(Story.token(1, generation), "b1");
+    assertThat(story.broken("")).isEqualTo(late ? List.of(Promise.PROGRESS) : List.of());
+  }
+
+  private void beat(Member told) {
+    story.add(new Ask(story.ok("ann"), Story.GROUP, new Standing(TOKEN, null, List.of(told))));
+  }
+
+  private void deny() {
+    story.fetch(story.refused("ann", ErrorCode.UNKNOWN_MEMBER), TOKEN, "");
+  }
+}

@@ -1,0 +1,131 @@
+package dev.keel.lab.history.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keel.lab.history.Beginning;
+import dev.keel.lab.history.Call;
+import dev.keel.lab.history.Event;
+import dev.keel.lab.history.Harm;
+import dev.keel.lab.history.History;
+import dev.keel.lab.history.Key;
+import dev.keel.lab.history.Mark;
+import dev.keel.lab.history.Operation;
+import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Commit;
+import dev.keel.lab.history.Operation.Delete;
+import dev.keel.lab.history.Operation.Fault;
+import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Finish;
+import dev.keel.lab.history.Operation.Healed;
+import dev.keel.lab.history.Operation.Identify;
+import dev.keel.lab.history.Operation.Join;
+import dev.keel.lab.history.Operation.Leave;
+import dev.keel.lab.history.Operation.Open;
+import dev.keel.lab.history.Operation.Partition;
+import dev.keel.lab.history.Operation.Pinned;
+import dev.keel.lab.history.Operation.Produce;
+import dev.keel.lab.history.Operation.Read;
+import dev.keel.lab.history.Operation.Reshape;
+import dev.keel.lab.history.Operation.Retain;
+import dev.keel.lab.history.Operation.Serving;
+import dev.keel.lab.history.Operation.Skip;
+import dev.keel.lab.history.Operation.Standing;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.topic.TopicName;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HistoryFileTest {
+  private static final Call OK = new Call("ann", "left", 1, 2, null);
+  private static final Call LOST =
+      new Call("bob", 3, 4, Failure.unknown(ErrorCode.MINORITY, "Eh."));
+  private static final Event EVENT = new Event(new Key("arrivals", "ship\n7"), "\"docked\"");
+  private static final Token TOKEN = new Token(new Term(5), new Generation(6));
+  private static final Mark MARK = new Mark("ann", 7, 8);
+
+  @TempDir Path directory;
+
+  @Test
+  void everyKindOfOperationIsReadAsItWasWritten() throws IOException {
+    KeySet half = KeySet.of(KeyRange.ALL.halves().getLast());
+    Holding holding = new Holding(new TopicName("arrivals"), Steps.ZERO, half);
+    Member member = new Member(new MemberId(new Generation(1), -9), List.of(holding));
+    List<Operation> operations =
+        List.of(
+            new Produce(LOST, EVENT),
+            new Identify(OK, EVENT, "id"),
+            new Open(OK, "arrivals", new Beginning.Earliest()),
+            new Open(OK, "arrivals", new Beginning.Latest()),
+            new Open(OK, "arrivals", new Beginning.Saved(MARK)),
+            new Open(OK, "arrivals", new Beginning.Committed(LOST, "billing", TOKEN.generation())),
+            new Read(OK, List.of(EVENT, EVENT)),
+            new Skip(OK),
+            new Finish(OK),
+            new Audit(OK, List.of()),
+            new Join(OK, "billing", List.of("arrivals", "departures")),
+            new Ask(LOST, "billing", null),
+            new Ask(OK, "billing", new Standing(TOKEN, "b1", List.of(member))),
+            new Fetch(OK, "billing", TOKEN, TOKEN.generation(), List.of(EVENT)),
+            new Fetch(OK, "billing", null, TOKEN.generation(), List.of()),
+            new Commit(OK, "billing", TOKEN, MARK),
+            new Commit(OK, "billing", null, MARK),
+            new Leave(OK, "billing"),
+            new Reshape(OK, "arrivals"),
+            new Retain(OK, "arrivals", 1000, 4096),
+            new Delete(OK, "arrivals"),
+            new Serving(OK, List.of("b1", "b2")),
+            new Pinned(OK),
+            new Fault(OK, Harm.CUT_OFF, List.of("b1", "left")),
+            new Partition(OK, List.of(List.of("b1", "left"), List.of("b2"))),
+            new Healed(OK, List.of("billing")));
+    Path file = directory.resolve("history.jsonl");
+
+    HistoryFile.write(new History(operations), file);
+
+    assertThat(HistoryFile.read(file).operations()).isEqualTo(operations);
+    assertThat(Stream.of(Operation.class.getDeclaredClasses()).filter(Class::isRecord))
+        .filteredOn(Operation.class::isAssignableFrom)
+        .allMatch(kind -> operations.stream().anyMatch(kind::isInstance));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "op": "skip"                           | Line 2
+          "op": "jump"}                          | "op" must be
+          "op": "skip", "outcome": "fine"}       | "outcome" must be
+          "op": "produce", "record": ["a", "b"]} | "record" must be
+          "op": "leave", "group": 7}             | "group" must be
+          "op": "skip"} {"op": "skip"}           | Line 2
+          """)
+  void aLineThatMakesNoSenseIsNamed(String rest, String complaint) throws IOException {
+    String line = "\n{\"client\": \"ann\", \"invoked\": 1, \"returned\": 2, " + rest;
+    Path file = Files.writeString(directory.resolve("bad.jsonl"), line);
+
+    assertThatThrownBy(() -> HistoryFile.read(file))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageStartingWith("Line 2")
+        .hasMessageContaining(complaint);
+  }
+}
