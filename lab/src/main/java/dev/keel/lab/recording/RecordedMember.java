@@ -49,6 +49,11 @@ public final class RecordedMember {
             result -> result.map(joined -> new RecordedMember(recorder, calls, group, joined)));
   }
 
+  /** The client to which the history puts down all that is done in this member's name. */
+  public String name() {
+    return name;
+  }
+
   public Seat seat() {
     return seat;
   }

@@ -171,7 +171,11 @@ public final class Recorder {
     return record(
             client,
             () -> admin.describeGroup(group),
-            (call, status) -> new Ask(call, group, status.map(Recorder::standing).orElse(null)))
+            (call, status) ->
+                new Ask(
+                    call,
+                    group,
+                    status.map(GroupStatus::description).map(Recorder::standing).orElse(null)))
         .thenApply(
             result ->
                 result.map(
@@ -214,9 +218,8 @@ public final class Recorder {
         holdings.isEmpty() ? List.of() : List.of(new Member(assignment.member(), holdings)));
   }
 
-  private static Standing standing(GroupStatus status) {
-    GroupDescription group = status.description();
-    return new Standing(group.token(), status.coordinator().value(), group.members());
+  public static Standing standing(GroupDescription group) {
+    return new Standing(group.token(), group.coordinator().toString(), group.members());
   }
 
   private static Failure failureOf(Throwable thrown) {

@@ -48,7 +48,7 @@ final class TokenMember {
     this.team = team;
     this.habits = new Habits(stage, station.dice);
     this.member = member;
-    this.trespasser = new Trespasser(stage, station, lines, member.seat());
+    this.trespasser = new Trespasser(stage, station, lines, member);
     this.rejoin = () -> join(stage, station, team, lines, joining);
   }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.lab.history.Operation;
 import dev.keel.lab.recording.Received;
+import dev.keel.lab.recording.RecordedMember;
+import dev.keel.lab.recording.Recorder;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupDescription;
@@ -50,13 +52,13 @@ final class Trespasser {
   private final Deque<Memory> memories = new ArrayDeque<>();
   private boolean retired;
 
-  Trespasser(Stage stage, Station station, Lines lines, Seat seat) {
+  Trespasser(Stage stage, Station station, Lines lines, RecordedMember member) {
     this.stage = stage;
     this.station = station;
     this.lines = lines;
-    this.seat = seat;
+    this.seat = member.seat();
     this.group = seat.group().value();
-    this.name = "trespasser-" + station.recorder.now();
+    this.name = member.name();
   }
 
   void retire() {
@@ -129,15 +131,10 @@ final class Trespasser {
   private void describe(Memory memory) {
     station.abandon(
         station.probes.record(
-            name,
+            "onlooker",
             () -> lines.to(memory.coordinator).call(new GroupRequest.DescribeGroup(seat.group())),
             (call, answer) ->
-                new Operation.Ask(
-                    call,
-                    group,
-                    answer
-                        .map(said -> new Operation.Standing(said.token(), null, said.members()))
-                        .orElse(null))));
+                new Operation.Ask(call, group, answer.map(Recorder::standing).orElse(null))));
   }
 
   /** The same cursor may be sent many times, and long after later ones. */

@@ -23,12 +23,12 @@ final class MachineFaults {
   }
 
   void kill(SimBroker broker) {
-    takeDown(broker.machine(), "kill", Machine::kill, () -> start(broker));
+    takeDown(broker.machine(), Harm.DOWN, "kill", Machine::kill, () -> start(broker));
   }
 
   /** It also tears what a process that was killed earlier had not flushed. */
   void cutPower(SimBroker broker) {
-    takeDown(broker.machine(), "power cut", Machine::cutPower, () -> start(broker));
+    takeDown(broker.machine(), Harm.UNPLUGGED, "power cut", Machine::cutPower, () -> start(broker));
   }
 
   /** The broker must then stop, or the fault is withdrawn if it flushes nothing. */
@@ -54,6 +54,7 @@ final class MachineFaults {
   void crashClient(Machine site) {
     takeDown(
         site,
+        Harm.DOWN,
         "crash",
         dice.oneIn(2) ? Machine::kill : Machine::cutPower,
         () -> arena.sites().start(site));
@@ -150,9 +151,10 @@ final class MachineFaults {
     }
   }
 
-  private void takeDown(Machine machine, String what, Consumer<Machine> how, Runnable start) {
+  private void takeDown(
+      Machine machine, Harm harm, String what, Consumer<Machine> how, Runnable start) {
     if (machine.isRunning()) {
-      episodes.begin(Harm.DOWN, machine, what).undoneBy(start).endSometime();
+      episodes.begin(harm, machine, what).undoneBy(start).endSometime();
     }
     how.accept(machine);
   }
