@@ -48,6 +48,7 @@ final class Nemesis {
   }
 
   void strikeFor(Duration length, Scene scene) {
+    scene.log().serving(Processes.names(processes(scene).running()));
     Deadline end = Deadline.after(length);
     while (!end.hasPassed()) {
       scene.patience().pass(dice.millis(300, 4_000));

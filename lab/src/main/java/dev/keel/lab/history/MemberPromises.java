@@ -71,6 +71,7 @@ record MemberPromises(History history, Sightings sightings, Weather weather, Fin
 
   private static boolean asksNothing(Ask ask) {
     return ask.answer() != null
+        && !ask.answer().members().isEmpty()
         && ask.answer().members().stream()
             .allMatch(member -> !member.holdings().isEmpty() && !member.isRevoking());
   }
