@@ -72,7 +72,12 @@ public final class BrokerNode {
               membership.onChange(this::showDataPlane);
               membership.onChange(vitals::note);
               return new ControlPlane(
-                  controlLoop, host.network(), identity.disk(), membership, storage.ledgers());
+                  controlLoop,
+                  host.network(),
+                  identity.disk(),
+                  membership,
+                  storage.ledgers(),
+                  settings.lostAfter());
             });
     data =
         new OnLoop<>(

@@ -3,6 +3,7 @@ package dev.keel.broker;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.storage.StorageSettings;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  * @param advertised where others reach it
  * @param http where others reach its HTTP API
  * @param seeds any brokers of its cluster, perhaps itself among them
+ * @param lostAfter how long another may be down before what it holds is rebuilt elsewhere
  */
 public record BrokerSettings(
     BrokerId id,
@@ -18,4 +20,5 @@ public record BrokerSettings(
     Address advertised,
     Address http,
     List<Address> seeds,
+    Duration lostAfter,
     StorageSettings storage) {}

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.raft.RaftHost;
+import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.vnode.ControlContext;
 import dev.keel.broker.vnode.Vnodes;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Move;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
@@ -19,6 +21,8 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.protocol.wire.Request.InspectRoot;
+import dev.keel.protocol.wire.Request.Order;
 import dev.keel.protocol.wire.Request.Relay;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Connection;
@@ -45,12 +49,19 @@ final class ControlPlane implements Service {
   private final Membership membership;
   private final RaftHost raft;
   private final Router router;
+  private final RootReplica root;
   private final Vnodes vnodes;
   private final Turnstile clients;
   private final Server server;
   private @Nullable ClusterView view;
 
-  ControlPlane(Loop loop, Network network, DiskId self, Membership membership, Ledgers ledgers) {
+  ControlPlane(
+      Loop loop,
+      Network network,
+      DiskId self,
+      Membership membership,
+      Ledgers ledgers,
+      Duration lostAfter) {
     Links peers = membership.links();
     Links replicas = new Links(loop, network, Plane.DATA, self, disk -> view().addressOf(disk));
     Retries retries = new Retries(loop);
@@ -60,13 +71,16 @@ final class ControlPlane implements Service {
             loop,
             self,
             ledgers,
-            (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)));
+            (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)),
+            disk -> view().isFit(disk));
     this.router = new Router(loop, peers, retries);
+    this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =
         new Vnodes(
             new ControlContext(loop, self, replicas, router, retries, this::view),
             raft,
-            membership);
+            membership,
+            root);
     this.clients = new Turnstile(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
     this.server = new Server(loop, self, this);
     membership.onChange(this::update);
@@ -119,6 +133,11 @@ final class ControlPlane implements Service {
           done.fail(Failure.MINORITY);
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
       case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
+      case Order order ->
+          order
+              .replyTo(done)
+              .complete(raft.order(order.group(), order.move()).map(Move.Report::new));
+      case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
       case Heartbeat heartbeat -> heartbeat.replyTo(done).ok(vnodes.hear(heartbeat, reply));
       case DataRequest<?> misdirected ->

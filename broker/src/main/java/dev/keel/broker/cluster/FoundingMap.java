@@ -6,6 +6,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
@@ -16,7 +17,6 @@ import java.util.stream.IntStream;
 /** Lays out a new cluster: equal arcs, with replicas and leaders spread evenly over its brokers. */
 final class FoundingMap {
   static final int REPLICAS = 3;
-  private static final int WIDE_ROOT_REPLICAS = 5;
 
   private FoundingMap() {}
 
@@ -28,11 +28,17 @@ final class FoundingMap {
     long arc = Long.divideUnsigned(-1L, vnodes) + 1;
     List<Vnode> ring =
         IntStream.range(0, vnodes)
-            .mapToObj(i -> new Vnode(new VnodeId(i + 1), Long.MIN_VALUE + i * arc, deal(i, disks)))
+            .mapToObj(
+                i ->
+                    new Vnode(
+                        new VnodeId(i + 1),
+                        Long.MIN_VALUE + i * arc,
+                        Lineup.founding(deal(i, disks))))
             .toList();
-    int rootSize = disks.size() >= WIDE_ROOT_REPLICAS ? WIDE_ROOT_REPLICAS : REPLICAS;
+    int rootSize = ClusterMap.rootReplicasAmong(disks.size());
     List<DiskId> root = disks.reversed().stream().limit(rootSize).toList();
-    return new ClusterMap(id, 1, maxRecordBytes, roster, root, new Ring(ring), List.of());
+    return new ClusterMap(
+        id, 1, maxRecordBytes, roster, Lineup.founding(root), new Ring(ring), List.of());
   }
 
   /**

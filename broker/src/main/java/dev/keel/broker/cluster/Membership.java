@@ -58,7 +58,7 @@ public final class Membership {
   private final Headcount headcount;
   private final Outreach outreach;
   private final Founder founder;
-  private final RootState rootState = new RootState();
+
   private final Registrar registrar;
   private final Registration registration;
   private Condition declared = Condition.FINE;
@@ -88,7 +88,7 @@ public final class Membership {
     prober = new Prober(loop, beliefs, gossiper, calls, headcount::noteProbe);
     outreach = new Outreach(loop, beliefs, saved, gossiper, addresses.seeds(), onWrongCluster);
     founder = new Founder(loop, beliefs, saved, gossiper, links, addresses.seeds());
-    registrar = new Registrar(rootState, beliefs, saved, gossiper);
+    registrar = new Registrar(beliefs, saved, gossiper);
     registration = new Registration(beliefs, saved, links);
 
     beliefs.onChange(new Spreader(loop, beliefs, gossiper)::wake);
@@ -129,14 +129,25 @@ public final class Membership {
     beliefs.declare(condition.withLimping(condition.limping() || headcount.inMinority()));
   }
 
-  /** For hosting the root group, if the map names this disk among its replicas. */
-  public StateMachine<RootCommand, ClusterMap> rootState() {
-    return rootState;
+  /** An empty state for the root group, each time that this disk becomes one of its replicas. */
+  public StateMachine<RootCommand, ClusterMap> newRootState() {
+    return registrar.newState();
   }
 
-  /** Goes with {@link #rootState}. It spreads the root's leader itself. */
+  /** Goes with {@link #newRootState}. It spreads the root's leader itself. */
   public RoleListener<RootCommand, ClusterMap> rootListener() {
     return registrar;
+  }
+
+  /** Proposes the map of the next epoch, if this broker leads the root. */
+  public void revise(ClusterMap next, Callback<ClusterMap> done) {
+    registrar.revise(next, done);
+  }
+
+  /** Answers whether that very disk replies in time, wherever gossip last saw it. */
+  public void ping(Broker broker, Duration patience, Consumer<Boolean> reached) {
+    Address address = addressOf(broker.disk()).orElse(broker.address());
+    gossiper.ping(new Broker(broker.id(), broker.disk(), address), patience, reached);
   }
 
   public <R> void handle(ClusterRequest<R> request, Callback<R> done) {

@@ -1,5 +1,7 @@
 package dev.keel.broker.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.raft.Leadership;
 import dev.keel.broker.raft.RoleListener;
 import dev.keel.protocol.cluster.Broker;
@@ -11,21 +13,26 @@ import dev.keel.protocol.result.Failure;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The root's leader, where this broker is it: takes brokers onto the roster. */
+/** The root's leader, where this broker is it: every change of the map goes through here. */
 final class Registrar implements RoleListener<RootCommand, ClusterMap> {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private final RootState state;
   private final Beliefs beliefs;
   private final SavedMap saved;
   private final Gossiper gossiper;
+  private RootState state = new RootState();
   private @Nullable Leadership<RootCommand, ClusterMap> leadership;
 
-  Registrar(RootState state, Beliefs beliefs, SavedMap saved, Gossiper gossiper) {
-    this.state = state;
+  Registrar(Beliefs beliefs, SavedMap saved, Gossiper gossiper) {
+
     this.beliefs = beliefs;
     this.saved = saved;
     this.gossiper = gossiper;
+  }
+
+  RootState newState() {
+    state = new RootState();
+    return state;
   }
 
   /** The last leader may have committed a map and died before it could tell anyone. */
@@ -74,6 +81,10 @@ final class Registrar implements RoleListener<RootCommand, ClusterMap> {
             propose(map, new RootCommand.Enrol(broker, rival.disk()), done);
           }
         });
+  }
+
+  void revise(ClusterMap next, Callback<ClusterMap> done) {
+    propose(requireNonNull(saved.current()), new RootCommand.Revise(next), done);
   }
 
   private void propose(ClusterMap map, RootCommand command, Callback<ClusterMap> done) {

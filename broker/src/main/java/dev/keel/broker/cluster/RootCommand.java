@@ -19,4 +19,7 @@ public sealed interface RootCommand {
    * @param replaces the disk that held the broker's name, which the leader found to be gone
    */
   record Enrol(Broker broker, @Nullable DiskId replaces) implements RootCommand {}
+
+  /** Replaces the map by one that was worked out from it, and fails if it has changed since. */
+  record Revise(ClusterMap next) implements RootCommand {}
 }

@@ -33,9 +33,16 @@ final class RootState implements StateMachine<RootCommand, ClusterMap> {
   public Result<ClusterMap> apply(RootCommand command, Term term) {
     return switch (command) {
       case RootCommand.Begin(var founding) -> settleOn(map == null ? founding : map);
-      case RootCommand.Enrol(var broker, var replaces) ->
-          enrol(requireNonNull(map, "The root is begun before all else."), broker, replaces);
+      case RootCommand.Enrol(var broker, var replaces) -> enrol(begun(), broker, replaces);
+      case RootCommand.Revise(var next) ->
+          next.epoch() == begun().epoch() + 1
+              ? settleOn(next)
+              : Result.refused(ErrorCode.CONFLICT, "The map has changed meanwhile.");
     };
+  }
+
+  private ClusterMap begun() {
+    return requireNonNull(map, "The root is begun before all else.");
   }
 
   private Result<ClusterMap> enrol(ClusterMap old, Broker broker, @Nullable DiskId replaces) {
@@ -52,15 +59,7 @@ final class RootState implements StateMachine<RootCommand, ClusterMap> {
                     .filter(other -> !other.disk().equals(broker.disk())),
                 Stream.of(broker))
             .toList();
-    return settleOn(
-        new ClusterMap(
-            old.id(),
-            old.epoch() + 1,
-            old.maxRecordBytes(),
-            roster,
-            old.root(),
-            old.ring(),
-            old.lost()));
+    return settleOn(old.withRoster(roster).inNextEpoch());
   }
 
   /** The roster's broker of the same name, if it has another disk. */

@@ -2,7 +2,9 @@ package dev.keel.broker.raft;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.broker.raft.Operation.Commands;
 import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Move;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Network;
@@ -15,8 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class Applier<C, R> implements io.microraft.statemachine.StateMachine {
   private static final long LEAST_BYTES_BETWEEN_SNAPSHOTS = 1 << 20;
 
+  /** The first piece of a snapshot. The state machine's own follow it. */
+  record Head(@Nullable Move aim) {}
+
   private final Codec<C> codec;
   private final StateMachine<C, R> machine;
+  private @Nullable Move aim;
   private long snapshotBytes;
   private long bytesSinceSnapshot;
   private @Nullable Throwable failure;
@@ -24,6 +30,11 @@ final class Applier<C, R> implements io.microraft.statemachine.StateMachine {
   Applier(Codec<C> codec, StateMachine<C, R> machine) {
     this.codec = codec;
     this.machine = machine;
+  }
+
+  /** The latest move that has been committed. */
+  @Nullable Move aim() {
+    return aim;
   }
 
   /** Throws what the state machine threw. MicroRaft would log it and apply the next entry. */
@@ -40,6 +51,10 @@ final class Applier<C, R> implements io.microraft.statemachine.StateMachine {
 
   @Override
   public List<Result<R>> runOperation(long index, Object operation) {
+    if (operation instanceof Operation.Aim(Move move)) {
+      aim = move.supersedes(aim) ? move : aim;
+      return List.of();
+    }
     Commands commands = (Commands) operation;
     bytesSinceSnapshot += commands.bytes();
     List<Result<R>> results = new ArrayList<>(commands.encoded().size());
@@ -60,12 +75,14 @@ final class Applier<C, R> implements io.microraft.statemachine.StateMachine {
     throwIfBroken();
     List<Bytes> pieces = machine.snapshot();
     measure(pieces);
+    chunks.accept(Codec.of(Head.class).encode(new Head(aim)));
     pieces.forEach(chunks);
   }
 
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
-    List<Bytes> pieces = chunks.stream().map(Bytes.class::cast).toList();
+    aim = Codec.of(Head.class).decode((Bytes) chunks.getFirst()).aim();
+    List<Bytes> pieces = chunks.stream().skip(1).map(Bytes.class::cast).toList();
     measure(pieces);
     machine.restore(pieces);
   }

@@ -1,16 +1,16 @@
 package dev.keel.broker.raft;
 
-import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import io.microraft.RaftEndpoint;
 
 /** A replica as MicroRaft names it. */
-record Endpoint(DiskId disk) implements RaftEndpoint {
-  static DiskId diskOf(RaftEndpoint endpoint) {
-    return ((Endpoint) endpoint).disk();
+record Endpoint(Tenure tenure) implements RaftEndpoint {
+  static Tenure tenureOf(RaftEndpoint endpoint) {
+    return ((Endpoint) endpoint).tenure();
   }
 
   @Override
   public Object getId() {
-    return disk;
+    return tenure;
   }
 }

@@ -4,7 +4,7 @@ import static dev.keel.broker.raft.Node.MODELS;
 
 import dev.keel.broker.raft.LedgerRecord.Entry;
 import dev.keel.broker.raft.LedgerRecord.Piece;
-import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VnodeId;
 import io.microraft.model.message.RaftMessage;
 import java.util.List;
@@ -13,8 +13,7 @@ import java.util.List;
 final class Inbound {
   private Inbound() {}
 
-  static RaftMessage translate(Roster roster, DiskId from, Message message) {
-    VnodeId group = roster.group();
+  static RaftMessage translate(VnodeId group, Tenure from, Message message) {
     Endpoint sender = new Endpoint(from);
     return switch (message) {
       case Message.Append m ->
@@ -50,7 +49,7 @@ final class Inbound {
               .setFlowControlSequenceNumber(m.flow())
               .setExpectedNextIndex(m.nextIndex())
               .build();
-      case Message.Snapshot m -> snapshot(roster, sender, m);
+      case Message.Snapshot m -> snapshot(group, sender, m);
       case Message.PieceWanted m ->
           MODELS
               .createInstallSnapshotResponseBuilder()
@@ -109,11 +108,11 @@ final class Inbound {
     };
   }
 
-  private static RaftMessage snapshot(Roster roster, Endpoint leader, Message.Snapshot m) {
+  private static RaftMessage snapshot(VnodeId group, Endpoint leader, Message.Snapshot m) {
     Piece piece = m.piece();
     return MODELS
         .createInstallSnapshotRequestBuilder()
-        .setGroupId(roster.group())
+        .setGroupId(group)
         .setSender(leader)
         .setTerm(m.term())
         .setQuerySequenceNumber(m.round())
@@ -122,9 +121,9 @@ final class Inbound {
         .setSnapshotIndex(m.lastIndex())
         .setSnapshotTerm(m.lastTerm())
         .setTotalSnapshotChunkCount(m.pieceCount())
-        .setSnapshotChunk(piece == null ? null : piece.toChunk(roster))
+        .setSnapshotChunk(piece == null ? null : piece.toChunk())
         .setSnapshottedMembers(List.of(leader))
-        .setGroupMembersView(roster.view())
+        .setGroupMembersView(m.members().view())
         .build();
   }
 }

@@ -2,12 +2,12 @@ package dev.keel.broker.raft;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.broker.raft.Operation.Commands;
 import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.codec.Codec;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,22 +17,24 @@ sealed interface LedgerRecord {
   Codec<LedgerRecord> CODEC = Codec.of(LedgerRecord.class);
 
   /** Always the first record. */
-  record Founded(List<DiskId> replicas) implements LedgerRecord {}
+  record Opened(Tenure owner) implements LedgerRecord {}
 
-  record Ballot(int term, @Nullable DiskId votedFor) implements LedgerRecord {}
+  record Ballot(int term, @Nullable Tenure votedFor) implements LedgerRecord {}
 
   /** One piece of the snapshot that was taken at {@code index}. */
-  record Piece(long index, int term, int number, int count, Bytes state) implements LedgerRecord {
+  record Piece(long index, int term, int number, int count, Members members, Bytes state)
+      implements LedgerRecord {
     static Piece of(SnapshotChunk chunk) {
       return new Piece(
           chunk.getIndex(),
           chunk.getTerm(),
           chunk.getSnapshotChunkIndex(),
           chunk.getSnapshotChunkCount(),
+          Members.of(chunk.getGroupMembersView()),
           (Bytes) chunk.getOperation());
     }
 
-    SnapshotChunk toChunk(Roster roster) {
+    SnapshotChunk toChunk() {
       return Node.MODELS
           .createSnapshotChunkBuilder()
           .setIndex(index)
@@ -40,20 +42,22 @@ sealed interface LedgerRecord {
           .setSnapshotChunkIndex(number)
           .setSnapshotChunkCount(count)
           .setOperation(Bytes.wrap(state.toArray()))
-          .setGroupMembersView(roster.view())
+          .setGroupMembersView(members.view())
           .build();
     }
   }
 
-  record Entry(long index, int term, Commands commands) implements LedgerRecord {
+  record Entry(long index, int term, Operation operation) implements LedgerRecord {
     public Entry {
       check(
-          commands.encoded().isEmpty() || commands.term().value() == term,
+          !(operation instanceof Commands commands)
+              || commands.encoded().isEmpty()
+              || commands.term().value() == term,
           "a command enters the log in the term that proposed it");
     }
 
     static Entry of(LogEntry entry) {
-      return new Entry(entry.getIndex(), entry.getTerm(), (Commands) entry.getOperation());
+      return new Entry(entry.getIndex(), entry.getTerm(), Operation.of(entry));
     }
 
     LogEntry toLogEntry() {
@@ -61,7 +65,7 @@ sealed interface LedgerRecord {
           .createLogEntryBuilder()
           .setIndex(index)
           .setTerm(term)
-          .setOperation(commands.detached())
+          .setOperation(operation.forLog())
           .build();
     }
   }

@@ -1,10 +1,8 @@
 package dev.keel.broker.raft;
 
-import static dev.keel.protocol.Invariant.check;
-
 import dev.keel.broker.raft.LedgerRecord.Ballot;
 import dev.keel.broker.raft.LedgerRecord.Entry;
-import dev.keel.broker.raft.LedgerRecord.Founded;
+import dev.keel.broker.raft.LedgerRecord.Opened;
 import dev.keel.broker.raft.LedgerRecord.Piece;
 import dev.keel.broker.raft.LedgerRecord.Truncated;
 import dev.keel.storage.Ledgers;
@@ -52,7 +50,7 @@ final class LedgerStore implements RaftStore {
   void rewrite(RaftState state) {
     RaftLog log = state.log();
     List<LedgerRecord> records = new ArrayList<>();
-    records.add(new Founded(roster.replicas()));
+    records.add(new Opened(roster.self()));
     records.add(ballot(state.term(), state.votedEndpoint()));
     if (log.snapshotIndex() > 0) {
       for (Object chunk : (List<?>) log.snapshotEntry().getOperation()) {
@@ -85,10 +83,9 @@ final class LedgerStore implements RaftStore {
     hasNewSnapshot = true;
   }
 
+  /** Whether this replica votes follows from the members in its ledger. */
   @Override
-  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {
-    check(endpoint.isVoting(), "every replica votes");
-  }
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {}
 
   @Override
   public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
@@ -108,6 +105,6 @@ final class LedgerStore implements RaftStore {
   }
 
   private static Ballot ballot(int term, @Nullable RaftEndpoint votedFor) {
-    return new Ballot(term, votedFor == null ? null : Endpoint.diskOf(votedFor));
+    return new Ballot(term, votedFor == null ? null : Endpoint.tenureOf(votedFor));
   }
 }

@@ -2,8 +2,7 @@ package dev.keel.broker.raft;
 
 import dev.keel.broker.raft.Message.Append;
 import dev.keel.broker.raft.Message.Appended;
-import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.Tenure;
 
 /**
  * Makes up for a store that does not wait for the disk, by holding messages back in two places.
@@ -22,20 +21,20 @@ final class Mailroom {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Surroundings host;
-  private final VnodeId group;
+  private final Roster roster;
   private final Unflushed unflushed;
   private final Node node;
   private long lastRoundAnswered;
   private long laggingSinceMillis = NEVER;
 
-  Mailroom(Surroundings host, VnodeId group, Unflushed unflushed, Node node) {
+  Mailroom(Surroundings host, Roster roster, Unflushed unflushed, Node node) {
     this.host = host;
-    this.group = group;
+    this.roster = roster;
     this.unflushed = unflushed;
     this.node = node;
   }
 
-  void send(DiskId to, Message message) {
+  void send(Tenure to, Message message) {
     if (message instanceof Append || unflushed.isEmpty()) {
       transmit(to, message);
     } else if (message instanceof Appended ack) {
@@ -48,7 +47,7 @@ final class Mailroom {
     }
   }
 
-  private void holdAck(DiskId leader, Appended ack) {
+  private void holdAck(Tenure leader, Appended ack) {
     if (ack.round() != lastRoundAnswered || unflushed.ageMillis() > 0) {
       transmit(leader, receipt(ack));
     }
@@ -58,15 +57,16 @@ final class Mailroom {
     }
   }
 
-  private void holdUntilFlushed(DiskId to, Message message) {
+  private void holdUntilFlushed(Tenure to, Message message) {
     unflushed.hold(Long.MAX_VALUE, () -> transmit(to, message));
   }
 
-  private void transmit(DiskId to, Message message) {
-    host.transport().send(to, group, Message.CODEC.encode(message));
+  private void transmit(Tenure to, Message message) {
+    Envelope envelope = new Envelope(roster.self().since(), to.since(), message);
+    host.transport().send(to.disk(), roster.group(), Envelope.CODEC.encode(envelope));
   }
 
-  void deliver(DiskId from, Message message) {
+  void deliver(Tenure from, Message message) {
     if (message instanceof Appended ack
         && ack.lastIndex() > 0
         && unflushed.hold(ack.lastIndex(), () -> release(from, ack))) {
@@ -86,7 +86,7 @@ final class Mailroom {
         && host.clock().millis() - laggingSinceMillis >= Node.SILENCE_MILLIS;
   }
 
-  private void release(DiskId from, Appended ack) {
+  private void release(Tenure from, Appended ack) {
     laggingSinceMillis = NEVER;
     node.handle(from, ack);
   }

@@ -2,18 +2,16 @@ package dev.keel.broker.raft;
 
 import dev.keel.broker.raft.LedgerRecord.Entry;
 import dev.keel.broker.raft.LedgerRecord.Piece;
-import dev.keel.protocol.codec.Codec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * MicroRaft's messages as they travel. The transport names the group and the sender.
+ * MicroRaft's messages as they travel, each in an {@link Envelope}.
  *
  * <p>A {@code round} numbers the leader's confirming rounds within its term. A {@code flow} numbers
  * the requests to one follower whose answer the leader waits for, and is zero on the others.
  */
 public sealed interface Message {
-  Codec<Message> CODEC = Codec.of(Message.class);
 
   record Append(
       int term,
@@ -37,6 +35,7 @@ public sealed interface Message {
       long lastIndex,
       int lastTerm,
       int pieceCount,
+      Members members,
       @Nullable Piece piece)
       implements Message {}
 

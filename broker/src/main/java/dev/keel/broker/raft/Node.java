@@ -2,10 +2,14 @@ package dev.keel.broker.raft;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.broker.raft.Operation.Commands;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.runtime.Deferred;
+import io.microraft.MembershipChangeMode;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
@@ -18,6 +22,7 @@ import io.microraft.impl.statemachine.NoOp;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.BaseLogEntry;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -85,20 +90,28 @@ final class Node {
     work();
   }
 
-  void handle(DiskId from, Message message) {
+  void stop() {
+    bench.close();
+  }
+
+  void handle(Tenure from, Message message) {
     // MicroRaft would go on serving a snapshot after stepping down. Here only a leader sends one.
     if (raft.state().role() == RaftRole.LEADER || !(message instanceof Message.PieceWanted)) {
-      raft.handle(Inbound.translate(roster, from, message));
+      raft.handle(Inbound.translate(roster.group(), from, message));
       work();
     }
   }
 
+  /** Gives up on the leader, if that is on this disk. */
   void suspect(DiskId peer) {
-    raft.suspect(new Endpoint(peer));
-    work();
+    RaftEndpoint leader = raft.state().leader();
+    if (leader != null && Endpoint.tenureOf(leader).disk().equals(peer)) {
+      raft.suspect(leader);
+      work();
+    }
   }
 
-  void reachable(DiskId peer) {
+  void reachable(Tenure peer) {
     raft.reachable(new Endpoint(peer));
     work();
   }
@@ -107,12 +120,20 @@ final class Node {
     return worked(raft.replicate(commands));
   }
 
+  void aimAt(Move move) {
+    begin(raft.replicate(new Operation.Aim(move)));
+  }
+
+  void change(Tenure subject, MembershipChangeMode mode) {
+    begin(raft.changeMembership(new Endpoint(subject), mode, members().index()));
+  }
+
   CompletableFuture<?> beginRound() {
     return worked(
         raft.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
   }
 
-  CompletableFuture<?> transferTo(DiskId heir) {
+  CompletableFuture<?> transferTo(Tenure heir) {
     return worked(raft.transferLeadership(new Endpoint(heir)));
   }
 
@@ -125,7 +146,7 @@ final class Node {
     store.rewrite(raft.state());
   }
 
-  void emptyOutbox(BiConsumer<DiskId, Message> post) {
+  void emptyOutbox(BiConsumer<Tenure, Message> post) {
     bench.emptyOutbox(post);
   }
 
@@ -141,7 +162,7 @@ final class Node {
   @Nullable LeaderHint likelyLeader() {
     LeaderHint leader = leader();
     LeaderHint likely = leader != null ? leader : hint(raft.state().votedEndpoint());
-    return likely == null || likely.leader().equals(roster.self()) ? null : likely;
+    return likely == null || likely.leader().equals(roster.self().disk()) ? null : likely;
   }
 
   boolean leads(Term term) {
@@ -169,15 +190,49 @@ final class Node {
     return raft.state().log().lastLogOrSnapshotEntry();
   }
 
-  /** What a leader knows of {@code peer}. */
-  FollowerState follower(DiskId peer) {
-    return raft.state().leaderState().getFollowerState(new Endpoint(peer));
+  long commitIndex() {
+    return raft.state().commitIndex();
+  }
+
+  boolean isAllCommitted() {
+    return commitIndex() == lastEntry().getIndex();
+  }
+
+  /** The number of a leader's latest confirming round. */
+  long lastRound() {
+    return raft.state().leaderState().queryState().querySequenceNumber();
+  }
+
+  /** What a leader knows of {@code peer}, if that is a member. */
+  @Nullable FollowerState follower(Tenure peer) {
+    return raft.state().leaderState().getFollowerStateOrNull(new Endpoint(peer));
+  }
+
+  /** By the latest change in the log, committed or not. */
+  Members members() {
+    return Members.of(raft.getEffectiveMembers());
+  }
+
+  List<Tenure> otherVoters() {
+    return raft.state().remoteVotingMembers().stream().map(Endpoint::tenureOf).toList();
+  }
+
+  boolean isVoter() {
+    return raft.state().isVotingMember(raft.getLocalEndpoint());
+  }
+
+  boolean isChangingMembers() {
+    return raft.getEffectiveMembers().getLogIndex() != raft.getCommittedMembers().getLogIndex();
+  }
+
+  @Nullable Move aim() {
+    return applier.aim();
   }
 
   private @Nullable LeaderHint hint(@Nullable RaftEndpoint endpoint) {
     return endpoint == null
         ? null
-        : new LeaderHint(roster.group(), term(), Endpoint.diskOf(endpoint));
+        : new LeaderHint(roster.group(), term(), Endpoint.tenureOf(endpoint).disk());
   }
 
   private void work() {
@@ -198,6 +253,12 @@ final class Node {
   private <F> F worked(F future) {
     work();
     return future;
+  }
+
+  /** For an entry whose commit shows in the state, so that nobody need wait for its future. */
+  private void begin(CompletableFuture<?> entry) {
+    work();
+    check(!entry.isCompletedExceptionally(), "a leader's entry enters its log");
   }
 
   private void finish(CompletableFuture<?> future) {

@@ -81,6 +81,7 @@ final class Outbound {
         request.getSnapshotIndex(),
         request.getSnapshotTerm(),
         request.getTotalSnapshotChunkCount(),
+        Members.of(request.getGroupMembersView()),
         chunk == null ? null : Piece.of(chunk));
   }
 
@@ -89,7 +90,7 @@ final class Outbound {
     long bytes = 0;
     while (prefix.size() < entries.size() && bytes < FULL_MESSAGE_BYTES) {
       Entry entry = Entry.of(entries.get(prefix.size()));
-      bytes += entry.commands().bytes();
+      bytes += entry.operation().bytes();
       prefix.add(entry);
     }
     return prefix;

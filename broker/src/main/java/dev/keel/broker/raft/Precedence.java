@@ -3,14 +3,16 @@ package dev.keel.broker.raft;
 import dev.keel.broker.raft.Message.AskPreVote;
 import dev.keel.broker.raft.Message.PreVote;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import io.microraft.model.log.BaseLogEntry;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * Decides who goes first when several replicas look for a leader at the same moment, as they do
- * when its connections close. The longer log goes first, and then the earlier replica.
+ * when its connections close. The longer log goes first, and then the replica that should lead.
  *
  * <p>It works only by dropping pre-vote messages, so it cannot make an election unsafe. It has its
  * say once for each rival and vacancy, and then leaves things to Raft's random timeouts, so a
@@ -23,8 +25,8 @@ final class Precedence {
   private final Roster roster;
   private final AwakeClock clock;
   private final Node node;
-  private final Set<DiskId> rivalsMet = new HashSet<>();
-  private final Set<DiskId> awaitedSinceStart = new HashSet<>();
+  private final Set<Tenure> rivalsMet = new HashSet<>();
+  private final Set<Tenure> awaitedSinceStart = new HashSet<>();
   private Term termOfRivals = Term.NONE;
   private long givingWayUntilMillis;
   private long headStartUntilMillis;
@@ -33,14 +35,15 @@ final class Precedence {
     this.roster = roster;
     this.clock = clock;
     this.node = node;
-    if (!roster.isPreferred()) {
-      awaitedSinceStart.addAll(roster.replicas());
+    List<Tenure> hosts = roster.lineup().hosts();
+    if (!hosts.getFirst().equals(roster.self())) {
+      awaitedSinceStart.addAll(hosts);
       headStartUntilMillis = clock.millis() + HEAD_START_MILLIS;
     }
   }
 
   /** The preferred replica's head start counts from when an election first became possible. */
-  void reachable(DiskId peer) {
+  void reachable(Tenure peer) {
     rivalsMet.remove(peer);
     if (awaitedSinceStart.remove(peer)) {
       headStartUntilMillis = clock.millis() + HEAD_START_MILLIS;
@@ -53,11 +56,18 @@ final class Precedence {
     endHeadStart();
   }
 
+  /** A replica that is unfit gives the others a head start. */
+  void leaderLost(DiskId former) {
+    if (roster.shouldStandAside(former)) {
+      headStartUntilMillis = clock.millis() + HEAD_START_MILLIS;
+    }
+  }
+
   boolean letsOut(Message message) {
     return !(message instanceof AskPreVote) || mayCampaign();
   }
 
-  boolean letsIn(DiskId from, Message message) {
+  boolean letsIn(Tenure from, Message message) {
     return switch (message) {
       case AskPreVote request -> meet(from, request);
       case PreVote answer -> !answer.granted() || mayCampaign();
@@ -65,10 +75,10 @@ final class Precedence {
     };
   }
 
-  private boolean meet(DiskId rival, AskPreVote request) {
+  private boolean meet(Tenure rival, AskPreVote request) {
     if (request.term() > node.term().value()) {
       // If this is the leader, it has restarted or stepped down.
-      node.suspect(rival);
+      node.suspect(rival.disk());
     }
     if (!node.term().equals(termOfRivals)) {
       termOfRivals = node.term();
@@ -87,7 +97,7 @@ final class Precedence {
     return false;
   }
 
-  private boolean goesBefore(DiskId rival, AskPreVote request) {
+  private boolean goesBefore(Tenure rival, AskPreVote request) {
     BaseLogEntry last = node.lastEntry();
     if (last.getTerm() != request.lastTerm()) {
       return last.getTerm() > request.lastTerm();
@@ -99,7 +109,7 @@ final class Precedence {
   }
 
   private boolean mayCampaign() {
-    return clock.millis() >= Math.max(givingWayUntilMillis, headStartUntilMillis);
+    return node.isVoter() && clock.millis() >= Math.max(givingWayUntilMillis, headStartUntilMillis);
   }
 
   private void endHeadStart() {

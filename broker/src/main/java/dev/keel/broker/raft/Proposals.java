@@ -1,5 +1,6 @@
 package dev.keel.broker.raft;
 
+import dev.keel.broker.raft.Operation.Commands;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
@@ -69,10 +70,6 @@ final class Proposals<R> {
       queuedBytes -= bytes;
       logged.add(new Logged<>(node.replicate(new Commands(term, commands)), waiting));
     }
-  }
-
-  boolean areAllCommitted() {
-    return logged.isEmpty();
   }
 
   void answer() {

@@ -4,9 +4,15 @@ import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.MalformedException;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.Ledgers;
 import java.util.HashMap;
@@ -14,57 +20,109 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * Runs one disk's replicas of many Raft groups. It is made and used on the control loop, and is the
  * only user of its {@link Ledgers}.
  */
 public final class RaftHost {
-  /** Each handover pauses a group for an election, so only a few begin at each review. */
-  private static final int HANDBACKS_AT_ONCE = 4;
+  /** Each handover pauses a group for an election, so only a few unhurried ones begin together. */
+  private static final int HANDOVERS_AT_ONCE = 4;
 
   private final Surroundings host;
   private final DiskId self;
   private final Map<VnodeId, List<Bytes>> unclaimedLedgers;
   private final Map<VnodeId, Replica<?, ?>> replicas = new LinkedHashMap<>();
 
-  public RaftHost(Loop control, DiskId self, Ledgers ledgers, RaftTransport transport) {
-    this.host = new Surroundings(control, new AwakeClock(control), ledgers, transport);
+  /** {@code isFit} says whether a disk's broker should lead, this one's included. */
+  public RaftHost(
+      Loop control,
+      DiskId self,
+      Ledgers ledgers,
+      RaftTransport transport,
+      Predicate<DiskId> isFit) {
+    this.host = new Surroundings(control, new AwakeClock(control), ledgers, transport, isFit);
     this.self = self;
     this.unclaimedLedgers = new HashMap<>(ledgers.takeRecovered());
     ledgers.onReplaceWanted(this::rewriteLedger);
-    host.clock().schedule(Handback.REVIEW_MILLIS, this::reviewHandbacks);
+    host.clock().schedule(Followers.REVIEW_MILLIS, this::review);
   }
 
   /**
-   * Starts this disk's replica of a group, from its ledger if it has one. A snapshot is restored
-   * before this returns, and later entries are applied once a leader says that they are committed.
+   * Takes in a group's latest lineup, which must be on disk already. If this disk's tenure has
+   * ended, its replica is stopped and its ledger deleted.
    *
-   * @param foundingReplicas at least two, the same on each of them, with the preferred leader first
+   * @return whether the lineup gives this disk a replica that is yet to be {@link #start started}
+   */
+  public boolean update(VnodeId group, Lineup lineup) {
+    Optional<Tenure> tenure = lineup.tenureOf(self);
+    Replica<?, ?> replica = replicas.get(group);
+    if (replica != null && tenure.equals(Optional.of(replica.roster().self()))) {
+      replica.roster().update(lineup);
+      return false;
+    }
+    if (replica != null) {
+      replicas.remove(group);
+      replica.stop();
+      host.ledgers().replace(group, List.of());
+    } else if (tenure.isEmpty() && unclaimedLedgers.remove(group) != null) {
+      host.ledgers().replace(group, List.of());
+    }
+    return tenure.isPresent();
+  }
+
+  /**
+   * Starts this disk's replica of a group, from its ledger if it has one of this tenure. A snapshot
+   * is restored before this returns, and later entries are applied once they are known to be
+   * committed.
    */
   public <C, R> void start(
       VnodeId group,
-      List<DiskId> foundingReplicas,
+      Lineup lineup,
       Codec<C> commands,
       StateMachine<C, R> machine,
       RoleListener<C, R> listener) {
     check(!replicas.containsKey(group), "a group is started once");
+    Roster roster = new Roster(group, lineup.tenureOf(self).orElseThrow(), lineup, host.isFit());
+    Bytes opening = LedgerRecord.CODEC.encode(new LedgerRecord.Opened(roster.self()));
     List<Bytes> ledger = unclaimedLedgers.remove(group);
-    if (ledger == null || ledger.isEmpty()) {
-      Roster roster = new Roster(group, self, foundingReplicas);
-      ledger = List.of(LedgerRecord.CODEC.encode(new LedgerRecord.Founded(roster.replicas())));
+    if (ledger == null || ledger.isEmpty() || !ledger.getFirst().equals(opening)) {
+      ledger = List.of(opening);
       host.ledgers().replace(group, ledger);
     }
-    Recovery recovery = new Recovery(group, self, ledger);
+    Recovery recovery = new Recovery(roster, ledger);
     replicas.put(group, new Replica<>(host, recovery, commands, machine, listener));
   }
 
-  /** Takes a message from a peer. One that is malformed, or not for a group here, is ignored. */
+  public boolean hosts(VnodeId group) {
+    return replicas.containsKey(group);
+  }
+
+  /**
+   * Has a group that is led here carry out a move, and says how far it has come. Asking again is
+   * harmless. Moves come from committed maps, and each only after the last has ended.
+   */
+  public Result<Move.Stage> order(VnodeId group, Move move) {
+    return reignOf(group)
+        .map(reign -> Result.ok(reign.order(move)))
+        .orElse(Result.failed(Failure.notLeader(null)));
+  }
+
+  /**
+   * Answers, for a group that is led here, whether every voter is caught up and has been heard from
+   * since this call. It confirms the term too.
+   */
+  public void callRoll(VnodeId group, Callback<Boolean> done) {
+    reignOf(group)
+        .ifPresentOrElse(reign -> reign.callRoll(done), () -> done.fail(Failure.notLeader(null)));
+  }
+
+  /** Takes a message from a peer. One that is malformed, or not for a replica here, is ignored. */
   public void receive(DiskId from, VnodeId group, Bytes message) {
     Replica<?, ?> replica = replicas.get(group);
-    if (replica != null && replica.hasPeer(from)) {
-      decode(message).ifPresent(decoded -> replica.receive(from, decoded));
+    if (replica != null) {
+      decode(message).ifPresent(envelope -> replica.receive(from, envelope));
     }
   }
 
@@ -73,16 +131,16 @@ public final class RaftHost {
    * If the other replicas still hear from it, they refuse, and nothing changes.
    */
   public void suspect(DiskId peer) {
-    sharedWith(peer).forEach(replica -> replica.suspect(peer));
+    replicas.values().forEach(replica -> replica.suspect(peer));
   }
 
   /** A connection to the peer is up, so whatever was waiting to try it again does so now. */
   public void reachable(DiskId peer) {
-    sharedWith(peer).forEach(replica -> replica.reachable(peer));
+    replicas.values().forEach(replica -> replica.reachable(peer));
   }
 
-  private Stream<Replica<?, ?>> sharedWith(DiskId peer) {
-    return replicas.values().stream().filter(replica -> replica.hasPeer(peer));
+  private Optional<Reign<?, ?>> reignOf(VnodeId group) {
+    return Optional.ofNullable(replicas.get(group)).flatMap(Replica::reign);
   }
 
   private void rewriteLedger(VnodeId group) {
@@ -94,19 +152,19 @@ public final class RaftHost {
     }
   }
 
-  private void reviewHandbacks() {
-    host.clock().schedule(Handback.REVIEW_MILLIS, this::reviewHandbacks);
+  private void review() {
+    host.clock().schedule(Followers.REVIEW_MILLIS, this::review);
     int begun = 0;
     for (Replica<?, ?> replica : replicas.values()) {
-      if (replica.reviewHandback(begun < HANDBACKS_AT_ONCE)) {
+      if (replica.review(begun < HANDOVERS_AT_ONCE)) {
         begun++;
       }
     }
   }
 
-  private static Optional<Message> decode(Bytes message) {
+  private static Optional<Envelope> decode(Bytes message) {
     try {
-      return Optional.of(Message.CODEC.decode(message));
+      return Optional.of(Envelope.CODEC.decode(message));
     } catch (MalformedException e) {
       return Optional.empty();
     }

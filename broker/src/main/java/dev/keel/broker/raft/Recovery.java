@@ -4,12 +4,11 @@ import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.raft.LedgerRecord.Ballot;
 import dev.keel.broker.raft.LedgerRecord.Entry;
-import dev.keel.broker.raft.LedgerRecord.Founded;
+import dev.keel.broker.raft.LedgerRecord.Opened;
 import dev.keel.broker.raft.LedgerRecord.Piece;
 import dev.keel.broker.raft.LedgerRecord.Truncated;
 import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.Tenure;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
@@ -22,18 +21,17 @@ final class Recovery {
   private final Roster roster;
   private Ballot ballot = new Ballot(0, null);
 
-  Recovery(VnodeId group, DiskId self, List<Bytes> ledger) {
-    List<DiskId> replicas = List.of();
+  Recovery(Roster roster, List<Bytes> ledger) {
+    this.roster = roster;
     for (Bytes bytes : ledger) {
       switch (LedgerRecord.CODEC.decode(bytes)) {
-        case Founded founded -> replicas = founded.replicas();
+        case Opened(Tenure owner) -> check(owner.equals(roster.self()), "a ledger has one owner");
         case Ballot latest -> ballot = latest;
         case Piece piece -> pieces.add(piece);
         case Entry entry -> append(entry);
         case Truncated(long firstIndex) -> entries.removeIf(entry -> entry.index() >= firstIndex);
       }
     }
-    this.roster = new Roster(group, self, replicas);
   }
 
   private void append(Entry entry) {
@@ -47,14 +45,16 @@ final class Recovery {
   }
 
   RestoredRaftState state() {
-    DiskId votedFor = ballot.votedFor();
+    Tenure votedFor = ballot.votedFor();
+    Members founders = Members.founding(roster.lineup().founders());
+    Members beforeLog = pieces.isEmpty() ? founders : pieces.getFirst().members();
     return new RestoredRaftState(
         Node.MODELS
             .createRaftEndpointPersistentStateBuilder()
             .setLocalEndpoint(new Endpoint(roster.self()))
-            .setVoting(true)
+            .setVoting(beforeLog.voters().contains(roster.self()))
             .build(),
-        roster.view(),
+        founders.view(),
         Node.MODELS
             .createRaftTermPersistentStateBuilder()
             .setTerm(ballot.term())
@@ -71,8 +71,8 @@ final class Recovery {
         .createSnapshotEntryBuilder()
         .setIndex(first.index())
         .setTerm(first.term())
-        .setSnapshotChunks(pieces.stream().map(piece -> piece.toChunk(roster)).toList())
-        .setGroupMembersView(roster.view())
+        .setSnapshotChunks(pieces.stream().map(Piece::toChunk).toList())
+        .setGroupMembersView(first.members().view())
         .build();
   }
 }

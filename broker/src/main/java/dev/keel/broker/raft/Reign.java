@@ -1,5 +1,8 @@
 package dev.keel.broker.raft;
 
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Callback;
@@ -17,7 +20,10 @@ final class Reign<C, R> implements Leadership<C, R> {
   private final Term term;
   private final Proposals<R> proposals;
   private final Confirmations confirmations;
-  private final Handback handback;
+  private final Followers followers;
+  private final RollCalls rollCalls;
+  private final Moves moves;
+  private final Handover handover;
   private boolean over;
 
   Reign(Surroundings host, Roster roster, Node node, Codec<C> codec, Deferred onChange) {
@@ -28,7 +34,10 @@ final class Reign<C, R> implements Leadership<C, R> {
     this.term = node.term();
     this.proposals = new Proposals<>(node, term);
     this.confirmations = new Confirmations(node, term);
-    this.handback = new Handback(node, host.clock(), roster.preferred());
+    this.followers = new Followers(node, host.clock());
+    this.rollCalls = new RollCalls(node, host.clock(), followers);
+    this.moves = new Moves(node, roster.self(), followers);
+    this.handover = new Handover(node, roster, host.clock(), followers);
   }
 
   @Override
@@ -58,8 +67,32 @@ final class Reign<C, R> implements Leadership<C, R> {
     return node.leads(term);
   }
 
-  Handback handback() {
-    return handback;
+  void heard(Tenure from, Message message) {
+    if (message instanceof Message.Appended ack && ack.term() == term.value()) {
+      followers.answered(from, ack.round());
+    }
+  }
+
+  void suspect(DiskId peer) {
+    handover.suspect(peer);
+  }
+
+  /** Says whether an unhurried handover has now begun. */
+  boolean review(boolean mayBegin) {
+    boolean begun = handover.review(mayBegin);
+    followers.review();
+    return begun;
+  }
+
+  /** See {@link RaftHost#order}. */
+  Move.Stage order(Move move) {
+    onChange.request();
+    return moves.order(move);
+  }
+
+  /** See {@link RaftHost#callRoll}. */
+  void callRoll(Callback<Boolean> done) {
+    confirm(rollCalls.begin(done));
   }
 
   void answer() {
@@ -70,11 +103,13 @@ final class Reign<C, R> implements Leadership<C, R> {
   /** Hands MicroRaft what this turn has gathered. */
   void advance() {
     if (stands()) {
-      handback.advance(proposals.areAllCommitted());
-      if (!handback.holdsProposals()) {
+      handover.advance(moves.mustStepAside());
+      if (!handover.holdsProposals()) {
+        moves.advance();
         proposals.log();
       }
       confirmations.beginRound();
+      rollCalls.answer();
     }
   }
 
@@ -82,6 +117,7 @@ final class Reign<C, R> implements Leadership<C, R> {
     over = true;
     proposals.abandon(notLeader());
     confirmations.abandon(notLeader());
+    rollCalls.abandon(notLeader());
   }
 
   private Failure notLeader() {

@@ -2,9 +2,11 @@ package dev.keel.broker.raft;
 
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Deferred;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ final class Replica<C, R> {
   private final Precedence precedence;
   private @Nullable LeaderHint announced;
   private @Nullable Reign<C, R> reign;
+  private boolean stopped;
 
   Replica(
       Surroundings host,
@@ -37,47 +40,75 @@ final class Replica<C, R> {
     this.listener = listener;
     this.settling = new Deferred(host.loop(), this::settle);
     this.node = new Node(host, recovery, unflushed, new Applier<>(codec, machine), settling);
-    this.mailroom = new Mailroom(host, roster.group(), unflushed, node);
+    this.mailroom = new Mailroom(host, roster, unflushed, node);
     this.precedence = new Precedence(roster, host.clock(), node);
     node.start();
   }
 
-  boolean hasPeer(DiskId disk) {
-    return roster.hasPeer(disk);
+  Roster roster() {
+    return roster;
   }
 
-  void receive(DiskId from, Message message) {
-    if (precedence.letsIn(from, message)) {
-      mailroom.deliver(from, message);
+  /** Its term of office, if it is in one. */
+  Optional<Reign<C, R>> reign() {
+    return Optional.ofNullable(reign).filter(Reign::stands);
+  }
+
+  /** What was meant for another tenure of this disk, or comes from one that is over, is ignored. */
+  void receive(DiskId sender, Envelope envelope) {
+    Tenure from = new Tenure(sender, envelope.fromSince());
+    if (envelope.toSince() == roster.self().since()
+        && !roster.lineup().isOver(from)
+        && precedence.letsIn(from, envelope.message())) {
+      if (reign != null) {
+        reign.heard(from, envelope.message());
+      }
+      mailroom.deliver(from, envelope.message());
     }
   }
 
   void suspect(DiskId peer) {
     if (reign != null) {
-      reign.handback().suspect(peer);
+      reign.suspect(peer);
     }
     node.suspect(peer);
   }
 
   void reachable(DiskId peer) {
-    precedence.reachable(peer);
-    node.reachable(peer);
+    node.members()
+        .on(peer)
+        .filter(member -> !member.equals(roster.self()))
+        .ifPresent(
+            member -> {
+              precedence.reachable(member);
+              node.reachable(member);
+            });
+  }
+
+  void stop() {
+    stopped = true;
+    node.stop();
+    resign();
+    listener.leaderIs(null);
   }
 
   void rewriteLedger() {
     node.rewriteLedger();
   }
 
-  /** Says whether this replica has now begun to hand the group to its preferred leader. */
-  boolean reviewHandback(boolean mayBegin) {
-    if (reign == null || !reign.stands() || roster.isPreferred()) {
+  /** Says whether this replica has now begun an unhurried handover. */
+  boolean review(boolean mayBegin) {
+    if (reign == null || !reign.stands() || !reign.review(mayBegin)) {
       return false;
     }
     settling.request();
-    return reign.handback().review(mayBegin);
+    return true;
   }
 
   private void settle() {
+    if (stopped) {
+      return;
+    }
     answerOrResign();
     announceLeader();
     if (reign == null && node.isEstablished()) {
@@ -95,25 +126,34 @@ final class Replica<C, R> {
     if (current != null) {
       current.answer();
       if (!current.stands()) {
-        reign = null;
-        current.end();
-        listener.resign();
+        resign();
       }
+    }
+  }
+
+  private void resign() {
+    Reign<C, R> current = reign;
+    if (current != null) {
+      reign = null;
+      current.end();
+      listener.resign();
     }
   }
 
   private void announceLeader() {
     LeaderHint leader = node.leader();
     if (!Objects.equals(leader, announced)) {
-      announced = leader;
       if (leader != null) {
         precedence.leaderFound();
+      } else if (announced != null) {
+        precedence.leaderLost(announced.leader());
       }
+      announced = leader;
       listener.leaderIs(leader);
     }
   }
 
-  private void send(DiskId to, Message message) {
+  private void send(Tenure to, Message message) {
     if (precedence.letsOut(message)) {
       mailroom.send(to, message);
     }

@@ -3,47 +3,61 @@ package dev.keel.broker.raft;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VnodeId;
-import io.microraft.RaftEndpoint;
-import io.microraft.model.log.RaftGroupMembersView;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
-/**
- * The replicas of one group, as one of them sees it.
- *
- * @param replicas in the order in which they are preferred as leader
- */
-record Roster(VnodeId group, DiskId self, List<DiskId> replicas) {
-  Roster {
-    // A lone voter would commit with no reply to hold back, and so before its flush.
-    check(replicas.size() > 1, "a group has more than one voter");
-    check(replicas.stream().distinct().count() == replicas.size(), "a disk has one vote");
-    check(replicas.contains(self), "a disk hosts only its own groups");
+/** What the cluster's map and its gossip say of one group, as one of its replicas sees it. */
+final class Roster {
+  private final VnodeId group;
+  private final Tenure self;
+  private final Predicate<DiskId> isFit;
+  private Lineup lineup;
+
+  Roster(VnodeId group, Tenure self, Lineup lineup, Predicate<DiskId> isFit) {
+    this.group = group;
+    this.self = self;
+    this.lineup = lineup;
+    this.isFit = isFit;
   }
 
-  DiskId preferred() {
-    return replicas.getFirst();
+  void update(Lineup next) {
+    check(next.hosts().contains(self), "a replica is stopped when its tenure ends");
+    lineup = next;
   }
 
-  boolean isPreferred() {
-    return self.equals(preferred());
+  VnodeId group() {
+    return group;
   }
 
-  boolean hasPeer(DiskId disk) {
-    return !disk.equals(self) && replicas.contains(disk);
+  Tenure self() {
+    return self;
   }
 
-  boolean ranksAbove(DiskId peer) {
-    return replicas.indexOf(self) < replicas.indexOf(peer);
+  Lineup lineup() {
+    return lineup;
   }
 
-  RaftGroupMembersView view() {
-    List<RaftEndpoint> voters = replicas.stream().<RaftEndpoint>map(Endpoint::new).toList();
-    return Node.MODELS
-        .createRaftGroupMembersViewBuilder()
-        .setLogIndex(0)
-        .setMembers(voters)
-        .setVotingMembers(voters)
-        .build();
+  boolean isFit(Tenure replica) {
+    return isFit.test(replica.disk());
+  }
+
+  /** Who should lead, best first: the fit in the map's order, and then the others. */
+  List<Tenure> succession() {
+    return lineup.hosts().stream().sorted(Comparator.comparing(host -> !isFit(host))).toList();
+  }
+
+  boolean ranksAbove(Tenure peer) {
+    List<Tenure> succession = succession();
+    return !succession.contains(peer) || succession.indexOf(self) < succession.indexOf(peer);
+  }
+
+  /** Whether this replica is unfit, and another is fit to follow {@code former} as leader. */
+  boolean shouldStandAside(DiskId former) {
+    return !isFit(self)
+        && lineup.hosts().stream().anyMatch(host -> isFit(host) && !host.disk().equals(former));
   }
 }

@@ -1,6 +1,6 @@
 package dev.keel.broker.raft;
 
-import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
 import io.microraft.RaftEndpoint;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.model.message.RaftMessage;
@@ -21,6 +21,7 @@ final class Workbench implements RaftNodeExecutor, Transport {
   private final Queue<Letter> outbox = new ArrayDeque<>();
   private final AwakeClock clock;
   private final Runnable onTimer;
+  private boolean closed;
 
   /** Calls {@code onTimer} when a task is due that no call to MicroRaft has just added. */
   Workbench(AwakeClock clock, Runnable onTimer) {
@@ -28,8 +29,16 @@ final class Workbench implements RaftNodeExecutor, Transport {
     this.onTimer = onTimer;
   }
 
+  /** No task runs after this, and so no timer is set again. */
+  void close() {
+    closed = true;
+  }
+
   /** Runs one task, or says that there is none. */
   boolean runNext() {
+    if (closed) {
+      tasks.clear();
+    }
     Runnable task = tasks.poll();
     if (task != null) {
       task.run();
@@ -37,10 +46,10 @@ final class Workbench implements RaftNodeExecutor, Transport {
     return task != null;
   }
 
-  void emptyOutbox(BiConsumer<DiskId, Message> post) {
+  void emptyOutbox(BiConsumer<Tenure, Message> post) {
     while (!outbox.isEmpty()) {
       Letter letter = outbox.remove();
-      post.accept(Endpoint.diskOf(letter.to()), Outbound.translate(letter.message()));
+      post.accept(Endpoint.tenureOf(letter.to()), Outbound.translate(letter.message()));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.keel.broker.vnode;
 import dev.keel.broker.group.Coordinator;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.topic.Census;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.TopicLeader;
@@ -49,6 +50,8 @@ final class VnodeLeader {
     }
   }
 
+  private final ControlContext context;
+  private final RaftHost raft;
   private final LeaderHint self;
   private final Leadership<VnodeCommand, Done> leadership;
   private final Topics topics;
@@ -58,9 +61,12 @@ final class VnodeLeader {
 
   VnodeLeader(
       ControlContext context,
+      RaftHost raft,
       VnodeId vnode,
       Leadership<VnodeCommand, Done> leadership,
       VnodeState state) {
+    this.context = context;
+    this.raft = raft;
     this.self = new LeaderHint(vnode, leadership.term(), context.self());
     this.leadership = leadership;
     this.topics = state.topics();
@@ -106,7 +112,8 @@ final class VnodeLeader {
           read(
               list.replyTo(done),
               () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
-      case Inspect inspect -> read(inspect.replyTo(done), this::status);
+      case Inspect inspect ->
+          raft.callRoll(self.vnode(), done.after(whole -> inspect.replyTo(done).ok(status(whole))));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());
@@ -115,10 +122,16 @@ final class VnodeLeader {
     }
   }
 
-  private VnodeStatus status() {
+  private VnodeStatus status(boolean whole) {
     Census census = topicLeader.census();
     return new VnodeStatus(
-        self, topics.all().size(), groups.all().size(), census.underReplicated(), census.missed());
+        self,
+        topics.all().size(),
+        groups.all().size(),
+        census.underReplicated(),
+        census.missed(),
+        context.view().get().map().epoch(),
+        whole);
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {

@@ -7,10 +7,10 @@ import dev.keel.broker.cluster.RootCommand;
 import dev.keel.broker.raft.Leadership;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.RoleListener;
+import dev.keel.broker.root.RootReplica;
 import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
-import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.Lineup;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.group.Seat;
@@ -23,14 +23,12 @@ import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.protocol.wire.VnodeRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Starts this broker's replicas, and gives each request to the leader that it is for. */
+/** Starts and stops this broker's replicas, and gives each request to the leader that it is for. */
 public final class Vnodes {
   /** How often a request is held for news of a leader, before it is sent back. */
   private static final int HOLDS = 3;
@@ -39,43 +37,30 @@ public final class Vnodes {
   private final RaftHost raft;
   private final Membership membership;
   private final Leaders leaders;
-  private final Set<VnodeId> started = new HashSet<>();
+  private final RootReplica root;
   private final Map<VnodeId, VnodeLeader> led = new HashMap<>();
 
-  public Vnodes(ControlContext context, RaftHost raft, Membership membership) {
+  public Vnodes(ControlContext context, RaftHost raft, Membership membership, RootReplica root) {
+    this.root = root;
     this.context = context;
     this.raft = raft;
     this.membership = membership;
     this.leaders = new Leaders(context.loop());
   }
 
-  /**
-   * Starts the replicas that the map gives this disk. An empty disk is in no map, so it has none.
-   */
+  /** Keeps just the replicas that the map gives this disk. */
   public void host(ClusterMap map) {
-    if (isNewHere(VnodeId.ROOT, map.root())) {
-      raft.start(
-          VnodeId.ROOT,
-          map.root(),
-          Codec.of(RootCommand.class),
-          membership.rootState(),
-          leaders.watching(VnodeId.ROOT, membership.rootListener()));
-    }
-    for (Vnode vnode : map.ring().vnodes()) {
-      if (isNewHere(vnode.id(), vnode.replicas())) {
-        Replica replica = new Replica(vnode.id());
-        raft.start(
-            vnode.id(),
-            vnode.replicas(),
-            Codec.of(VnodeCommand.class),
-            replica.state,
-            leaders.watching(vnode.id(), replica));
-      }
-    }
+    map.lineups()
+        .forEach(
+            (group, lineup) -> {
+              if (raft.update(group, lineup)) {
+                start(group, lineup);
+              }
+            });
   }
 
   public void findLeader(FindLeader request, Callback<LeaderHint> done) {
-    if (started.contains(request.vnode())) {
+    if (raft.hosts(request.vnode())) {
       leaders.find(request, done);
     } else {
       done.fail(Failure.notLeader(null));
@@ -109,15 +94,30 @@ public final class Vnodes {
       here.handle(request, reply, done);
     } else if (hint != null && !hint.leader().equals(context.self())) {
       done.fail(Failure.notLeader(hint));
-    } else if (started.contains(vnode) && holdsLeft > 0) {
+    } else if (raft.hosts(vnode) && holdsLeft > 0) {
       leaders.afterNews(vnode, () -> handle(vnode, request, reply, holdsLeft - 1, done));
     } else {
       done.fail(Failure.notLeader(null));
     }
   }
 
-  private boolean isNewHere(VnodeId vnode, List<DiskId> replicas) {
-    return replicas.contains(context.self()) && started.add(vnode);
+  private void start(VnodeId group, Lineup lineup) {
+    if (group.equals(VnodeId.ROOT)) {
+      raft.start(
+          group,
+          lineup,
+          Codec.of(RootCommand.class),
+          membership.newRootState(),
+          leaders.watching(group, root));
+    } else {
+      Replica replica = new Replica(group);
+      raft.start(
+          group,
+          lineup,
+          Codec.of(VnodeCommand.class),
+          replica.state,
+          leaders.watching(group, replica));
+    }
   }
 
   private final class Replica implements RoleListener<VnodeCommand, Done> {
@@ -130,7 +130,7 @@ public final class Vnodes {
 
     @Override
     public void lead(Leadership<VnodeCommand, Done> leadership) {
-      led.put(vnode, new VnodeLeader(context, vnode, leadership, state));
+      led.put(vnode, new VnodeLeader(context, raft, vnode, leadership, state));
     }
 
     @Override

@@ -43,7 +43,7 @@ class FoundingMapTest {
       assertThat(sets.stream().flatMap(List::stream).distinct()).hasSizeLessThanOrEqualTo(5);
       sets.forEach(set -> assertThat(set).hasSize(3).doesNotHaveDuplicates());
     }
-    assertThat(map.root()).hasSize(brokers >= 5 ? 5 : 3).doesNotHaveDuplicates();
+    assertThat(map.root().disks()).hasSize(brokers >= 5 ? 5 : 3).doesNotHaveDuplicates();
   }
 
   @Property(tries = 100)

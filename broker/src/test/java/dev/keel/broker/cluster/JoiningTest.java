@@ -68,7 +68,7 @@ class JoiningTest {
     world.runUntil(() -> allRostersShow(nodes), WHILE);
 
     assertThat(nodes.getFirst().view().isUp(lost)).isFalse();
-    assertThat(wiped.view().map().root()).contains(lost).doesNotContain(wiped.disk());
+    assertThat(wiped.view().map().root().disks()).contains(lost).doesNotContain(wiped.disk());
   }
 
   @Story

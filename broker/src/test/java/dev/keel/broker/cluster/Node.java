@@ -154,6 +154,7 @@ final class Node {
     Membership membership = running().membership();
     Loop loop = running().loop();
     var term = new Term(1);
+    var state = membership.newRootState();
     var leadership =
         new Leadership<RootCommand, ClusterMap>() {
           @Override
@@ -163,7 +164,7 @@ final class Node {
 
           @Override
           public void propose(RootCommand command, Callback<ClusterMap> done) {
-            loop.execute(() -> done.complete(membership.rootState().apply(command, term)));
+            loop.execute(() -> done.complete(state.apply(command, term)));
           }
 
           @Override

@@ -119,7 +119,8 @@ class ReplicationTest {
 
   @Test
   void strayMessagesAreIgnored() {
-    Bytes deposing = Message.CODEC.encode(new Message.AskVote(99, 99, 99, false));
+    Bytes deposing =
+        Envelope.CODEC.encode(new Envelope(0, 0, new Message.AskVote(99, 99, 99, false)));
     leader.tell(raft -> raft.receive(follower.disk(), GROUP, Bytes.utf8("not a message")));
     leader.tell(raft -> raft.receive(follower.disk(), new VnodeId(7), deposing));
     leader.tell(raft -> raft.receive(new DiskId(7), GROUP, deposing));

@@ -3,6 +3,7 @@ package dev.keel.broker.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Host;
@@ -41,14 +42,22 @@ final class Site {
         Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, units -> {});
     var ledgers = new StallingLedgers(storage.ledgers(), loop);
     var raft =
-        new RaftHost(loop, disk, ledgers, (to, group, bytes) -> wires.send(disk, to, group, bytes));
+        new RaftHost(
+            loop,
+            disk,
+            ledgers,
+            (to, group, bytes) -> wires.send(disk, to, group, bytes),
+            wires::isFit);
     process = new Running(loop, ledgers, raft, new HashMap<>());
   }
 
   void join(VnodeId group, List<DiskId> replicas, History history) {
     Seat seat = new Seat(disk, process().loop(), history);
     process().seats().put(group, seat);
-    tell(raft -> raft.start(group, replicas, Codec.of(Note.class), seat.notebook(), seat));
+    tell(
+        raft ->
+            raft.start(
+                group, Lineup.founding(replicas), Codec.of(Note.class), seat.notebook(), seat));
   }
 
   /** Calls the host on its loop, unless the machine is down. */

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 final class Wires {
   record Parcel(DiskId from, DiskId to, VnodeId group, Bytes bytes) {
     Message message() {
-      return Message.CODEC.decode(bytes);
+      return Envelope.CODEC.decode(bytes).message();
     }
   }
 
@@ -32,6 +32,10 @@ final class Wires {
 
   Wires(World world) {
     this.world = world;
+  }
+
+  boolean isFit(DiskId disk) {
+    return true;
   }
 
   void attach(Site site) {

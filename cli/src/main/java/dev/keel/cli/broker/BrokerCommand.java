@@ -14,6 +14,7 @@ import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
 import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,13 @@ public final class BrokerCommand implements Runnable {
   int scrubMibPerSecond = (int) (StorageSettings.DEFAULT.scrubBytesPerSecond() >> 20);
 
   @Option(
+      names = "--lost-after",
+      paramLabel = "TIME",
+      defaultValue = "30s",
+      description = "How long a broker may be down before its data is rebuilt. Default: 30s.")
+  Duration lostAfter;
+
+  @Option(
       names = Defaults.CONFIG,
       paramLabel = "FILE",
       description = "Flags, as lines like listen=alpha:7400.")
@@ -113,6 +121,7 @@ public final class BrokerCommand implements Runnable {
                 at.advertised(),
                 at.advertisedHttp(),
                 seeds,
+                lostAfter,
                 StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20)),
             sentence -> stop.completeExceptionally(new Problem(sentence)));
     Gateway.start(at.http(), KeelClient.connect(at.local().toString()));

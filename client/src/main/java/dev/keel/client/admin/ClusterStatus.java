@@ -1,26 +1,46 @@
 package dev.keel.client.admin;
 
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.RootStatus;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster at a glance.
  *
+ * @param root null if its leader did not answer
  * @param vnodes those whose leaders answered; the map says how many there should be
  */
-public record ClusterStatus(ClusterView view, List<VnodeStatus> vnodes) {
+public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<VnodeStatus> vnodes) {
   /** Whether every vnode has a leader that answers. */
   public boolean isServing() {
     return vnodes.size() == view.map().ring().vnodes().size();
   }
 
-  /** How many segments and vnodes have fewer than all their replicas up and whole. */
+  /**
+   * How many segments and Raft groups lack a replica that is up and whole. Zero means that any one
+   * disk may be lost, so doubt counts too: a group that gave no answer, or gave it by an old map,
+   * and a broker that is silent but not yet taken for lost.
+   */
   public int underReplicated() {
-    long shortVnodes =
-        view.map().ring().vnodes().stream()
-            .filter(vnode -> !vnode.replicas().stream().allMatch(view::isUp))
-            .count();
-    return (int) shortVnodes + vnodes.stream().mapToInt(VnodeStatus::underReplicated).sum();
+    ClusterMap map = view.map();
+    int segments = vnodes.stream().mapToInt(VnodeStatus::underReplicated).sum();
+    long wholeVnodes = vnodes.stream().filter(this::isWhole).count();
+    int shortRoot = root != null && root.whole() && areServing(VnodeId.ROOT) ? 0 : 1;
+    int silent = root == null ? 0 : root.silent().size();
+    return segments + map.ring().vnodes().size() - (int) wholeVnodes + shortRoot + silent;
+  }
+
+  private boolean isWhole(VnodeStatus vnode) {
+    return vnode.whole()
+        && (root == null || vnode.epoch() >= root.epoch())
+        && areServing(vnode.leader().vnode());
+  }
+
+  private boolean areServing(VnodeId group) {
+    return view.map().replicasOf(group).stream().allMatch(view.map()::isServing);
   }
 }

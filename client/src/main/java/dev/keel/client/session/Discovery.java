@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a client's picture of the cluster, and asks for a new one only when a broker is missing.
+ * Keeps a client's picture of the cluster, and asks for a new one only when something is missing.
  */
 final class Discovery implements Links.Listener {
   private static final Duration SHORTEST_GAP = Duration.ofSeconds(1);
@@ -35,6 +35,7 @@ final class Discovery implements Links.Listener {
   private @Nullable ClusterView view;
   private Duration gap = SHORTEST_GAP;
   private boolean refreshDue;
+  private boolean lookedLately;
 
   Discovery(Session session, List<Address> seeds) {
     this.session = session;
@@ -69,15 +70,27 @@ final class Discovery implements Links.Listener {
   /** Links ask this each time they dial, so a broker that stays away is looked for again. */
   Optional<Address> addressOf(DiskId disk) {
     Optional<Address> address = view == null ? Optional.empty() : view.addressOf(disk);
-    if ((address.isEmpty() || down.contains(disk)) && !refreshDue) {
+    if (address.isEmpty()) {
+      lookAgain();
+    } else if (down.contains(disk) && !refreshDue) {
       refreshDue = true;
-      session
-          .loop()
-          .schedule(
-              address.isEmpty() ? Duration.ZERO : gap, () -> refresh(result -> refreshDue = false));
+      session.loop().schedule(gap, () -> refresh(result -> refreshDue = false));
       gap = Collections.min(List.of(gap.multipliedBy(2), LONGEST_GAP));
     }
     return address;
+  }
+
+  /** The picture seems to be old. A new one is asked for at once, unless that was just done. */
+  void lookAgain() {
+    if (!lookedLately) {
+      lookedLately = true;
+      session
+          .loop()
+          .execute(
+              () ->
+                  refresh(
+                      result -> session.loop().schedule(SHORTEST_GAP, () -> lookedLately = false)));
+    }
   }
 
   @Override

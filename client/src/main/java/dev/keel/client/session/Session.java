@@ -63,6 +63,7 @@ public final class Session {
     this.retries = new Retries(loop);
     this.router = new Router(loop, links, retries);
     links.listen(discovery);
+    router.onLost(discovery::lookAgain);
   }
 
   /** Runs an operation on the loop. A {@link KeelException} that it throws fails the future. */

@@ -8,11 +8,14 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One broker of a {@link SimCluster}, and the machine that it runs on. */
 public final class SimBroker {
+  public static final Duration LOST_AFTER = Duration.ofSeconds(10);
+
   private final Machine machine;
   private final BrokerSettings settings;
   private @Nullable BrokerNode node;
@@ -27,6 +30,7 @@ public final class SimBroker {
             address,
             new Address(address.host(), address.port() + 1),
             seeds,
+            LOST_AFTER,
             storage);
   }
 

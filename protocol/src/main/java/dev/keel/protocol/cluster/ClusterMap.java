@@ -1,6 +1,8 @@
 package dev.keel.protocol.cluster;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -9,7 +11,6 @@ import java.util.Optional;
  *
  * @param epoch rises with each change
  * @param maxRecordBytes the most that one record's key, value and headers may hold together
- * @param root the replicas of the root group
  * @param lost the roster's disks that have been down for too long, until they return
  */
 public record ClusterMap(
@@ -17,13 +18,18 @@ public record ClusterMap(
     long epoch,
     int maxRecordBytes,
     List<Broker> roster,
-    List<DiskId> root,
+    Lineup root,
     Ring ring,
     List<DiskId> lost) {
   public static final int DEFAULT_MAX_RECORD_BYTES = 1 << 20;
 
   /** The highest limit on records that a cluster may choose. It leaves room within a frame. */
   public static final int HIGHEST_MAX_RECORD_BYTES = 8 << 20;
+
+  /** How many replicas the root has, where so many brokers serve. */
+  public static int rootReplicasAmong(int brokers) {
+    return brokers >= 5 ? 5 : 3;
+  }
 
   public Optional<Broker> broker(DiskId disk) {
     return roster.stream().filter(broker -> broker.disk().equals(disk)).findFirst();
@@ -42,12 +48,51 @@ public record ClusterMap(
   /** The replicas of a vnode or of the root; none if there is no such vnode. */
   public List<DiskId> replicasOf(VnodeId id) {
     if (id.equals(VnodeId.ROOT)) {
-      return root;
+      return root.disks();
     }
     return ring.vnodes().stream()
         .filter(vnode -> vnode.id().equals(id))
         .findFirst()
         .map(Vnode::replicas)
         .orElse(List.of());
+  }
+
+  /** Every Raft group: the root, and then the vnodes in the order of the ring. */
+  public Map<VnodeId, Lineup> lineups() {
+    Map<VnodeId, Lineup> lineups = new LinkedHashMap<>();
+    lineups.put(VnodeId.ROOT, root);
+    ring.vnodes().forEach(vnode -> lineups.put(vnode.id(), vnode.lineup()));
+    return lineups;
+  }
+
+  public ClusterMap withLineups(Map<VnodeId, Lineup> changed) {
+    List<Vnode> vnodes =
+        ring.vnodes().stream()
+            .map(
+                old ->
+                    new Vnode(old.id(), old.start(), changed.getOrDefault(old.id(), old.lineup())))
+            .toList();
+    return new ClusterMap(
+        id,
+        epoch,
+        maxRecordBytes,
+        roster,
+        changed.getOrDefault(VnodeId.ROOT, root),
+        new Ring(vnodes),
+        lost);
+  }
+
+  /** A disk that leaves the roster leaves the list of the lost with it. */
+  public ClusterMap withRoster(List<Broker> brokers) {
+    List<DiskId> stillLost = brokers.stream().map(Broker::disk).filter(lost::contains).toList();
+    return new ClusterMap(id, epoch, maxRecordBytes, brokers, root, ring, stillLost);
+  }
+
+  public ClusterMap withLost(List<DiskId> disks) {
+    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, ring, disks);
+  }
+
+  public ClusterMap inNextEpoch() {
+    return new ClusterMap(id, epoch + 1, maxRecordBytes, roster, root, ring, lost);
   }
 }

@@ -6,6 +6,10 @@ import java.util.List;
  * One arc of the ring and the disks that replicate it.
  *
  * @param start the arc's first hash; it runs up to the next vnode's start
- * @param replicas the first of them leads whenever it can, which keeps leaders evenly spread
  */
-public record Vnode(VnodeId id, long start, List<DiskId> replicas) {}
+public record Vnode(VnodeId id, long start, Lineup lineup) {
+  /** The first of them leads whenever it can, which keeps leaders evenly spread. */
+  public List<DiskId> replicas() {
+    return lineup.disks();
+  }
+}

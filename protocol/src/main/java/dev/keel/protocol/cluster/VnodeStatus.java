@@ -7,6 +7,14 @@ import java.util.List;
  *
  * @param underReplicated how many of its segments lack a whole copy on a broker that is up
  * @param missed the disks that are not serving, but are still named by one of its segments
+ * @param epoch of the map by which it judged those two
+ * @param whole whether every voter has answered since the question came, and is caught up
  */
 public record VnodeStatus(
-    LeaderHint leader, int topics, int groups, int underReplicated, List<DiskId> missed) {}
+    LeaderHint leader,
+    int topics,
+    int groups,
+    int underReplicated,
+    List<DiskId> missed,
+    long epoch,
+    boolean whole) {}

@@ -2,6 +2,8 @@ package dev.keel.protocol.wire;
 
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
@@ -20,12 +22,21 @@ public sealed interface Request<R>
         VnodeRequest,
         DataRequest,
         Request.FindLeader,
+        Request.Order,
+        Request.InspectRoot,
         Request.Relay,
         Request.Heartbeat {
   /**
    * Asks a replica who leads. It waits briefly for a leader of a later term than {@code doubted}.
    */
   record FindLeader(VnodeId vnode, Term doubted) implements Request<LeaderHint> {}
+
+  /**
+   * From the root's leader to that of a vnode, or to itself. It is sent until the move has ended.
+   */
+  record Order(VnodeId group, Move move) implements Request<Move.Report>, BetweenBrokers {}
+
+  record InspectRoot() implements Request<RootStatus> {}
 
   /** Has a replica make one attempt at a leader that it can reach and the caller cannot. */
   record Relay<R>(DiskId to, Request<R> request) implements Request<R>, BetweenBrokers {

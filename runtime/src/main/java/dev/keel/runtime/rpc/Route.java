@@ -20,6 +20,7 @@ final class Route {
   private final VnodeId vnode;
   private final Links links;
   private final Retries retries;
+  private final Runnable onLost;
   private final Set<RoutedCall<?>> waiting = new LinkedHashSet<>();
   private List<DiskId> replicas = List.of();
   private @Nullable LeaderHint hint;
@@ -31,7 +32,8 @@ final class Route {
   private boolean searching;
   private int lastAsked;
 
-  Route(VnodeId vnode, Links links, Retries retries) {
+  Route(VnodeId vnode, Links links, Retries retries, Runnable onLost) {
+    this.onLost = onLost;
     this.vnode = vnode;
     this.links = links;
     this.retries = retries;
@@ -110,6 +112,9 @@ final class Route {
     if (waiting.isEmpty() || replicas.isEmpty()) {
       searching = false;
       return;
+    }
+    if (failures >= replicas.size()) {
+      onLost.run();
     }
     Term doubted = hint == null ? Term.NONE : hint.term();
     DiskId asked = nextReplica();

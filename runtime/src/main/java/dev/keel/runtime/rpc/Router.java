@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Request;
@@ -24,6 +25,7 @@ public final class Router {
   private final Retries retries;
   private final Map<VnodeId, Route> routes = new HashMap<>();
   private @Nullable ClusterMap map;
+  private Runnable onLost = () -> {};
 
   public Router(Loop loop, Links links, Retries retries) {
     this.loop = loop;
@@ -35,10 +37,18 @@ public final class Router {
   public void update(ClusterView view) {
     if (map == null || map.epoch() < view.map().epoch()) {
       map = view.map();
-      route(VnodeId.ROOT).setReplicas(view.map().root());
-      view.map().ring().vnodes().forEach(vnode -> route(vnode.id()).setReplicas(vnode.replicas()));
+      view.map()
+          .lineups()
+          .forEach(
+              (group, lineup) ->
+                  route(group).setReplicas(lineup.hosts().stream().map(Tenure::disk).toList()));
     }
     view.leaders().forEach(hint -> route(hint.vnode()).learn(hint));
+  }
+
+  /** Names who hears that no replica of a vnode knew its leader. They may all have moved. */
+  public void onLost(Runnable listener) {
+    onLost = listener;
   }
 
   public Ring ring() {
@@ -62,6 +72,6 @@ public final class Router {
   }
 
   private Route route(VnodeId vnode) {
-    return routes.computeIfAbsent(vnode, id -> new Route(id, links, retries));
+    return routes.computeIfAbsent(vnode, id -> new Route(id, links, retries, () -> onLost.run()));
   }
 }

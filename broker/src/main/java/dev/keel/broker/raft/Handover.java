@@ -1,0 +1,120 @@
+package dev.keel.broker.raft;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Tenure;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a group to a better leader. New proposals are held, the log drains, and the heir is told
+ * to take over. If either step takes too long, the proposals go ahead under the present leader.
+ *
+ * <p>A leader that is unfit, or is about to be removed, does so at once. Any other waits until the
+ * first fit replica has kept up for a while, so that one that comes and goes costs few elections.
+ */
+final class Handover {
+  private static final int STEADY_REVIEWS = 12;
+
+  /**
+   * A leader that is in a hurry may be so because its disk is slow, and then so is the draining.
+   */
+  private static final long HURRIED_DRAIN_MILLIS = 1_000;
+
+  private final Node node;
+  private final Roster roster;
+  private final AwakeClock clock;
+  private final Followers followers;
+  private @Nullable Tenure favourite;
+  private int steadyReviews;
+
+  /** To whom the log is draining. */
+  private @Nullable Tenure heir;
+
+  private @Nullable Tenure lastHeir;
+  private long drainUntilMillis;
+  private long restUntilMillis;
+  private @Nullable CompletableFuture<?> transfer;
+
+  Handover(Node node, Roster roster, AwakeClock clock, Followers followers) {
+    this.node = node;
+    this.roster = roster;
+    this.clock = clock;
+    this.followers = followers;
+  }
+
+  /** Notes how the replica that should lead is doing, and says whether a handover has now begun. */
+  boolean review(boolean mayBegin) {
+    Tenure best =
+        heirs()
+            .filter(voter -> roster.isFit(voter) && !roster.ranksAbove(voter))
+            .findFirst()
+            .orElse(null);
+    boolean steady = best != null && best.equals(favourite) && followers.keepsUp(best);
+    steadyReviews = steady && !holdsProposals() ? steadyReviews + 1 : 0;
+    favourite = best;
+    if (best == null || !mayBegin || steadyReviews < STEADY_REVIEWS) {
+      return false;
+    }
+    begin(best, Followers.REVIEW_MILLIS);
+    return true;
+  }
+
+  void suspect(DiskId peer) {
+    if (favourite != null && favourite.disk().equals(peer)) {
+      steadyReviews = 0;
+    }
+    if (heir != null && heir.disk().equals(peer)) {
+      giveUp();
+    }
+  }
+
+  void advance(boolean leaving) {
+    if (transfer != null && transfer.isDone()) {
+      giveUp();
+    }
+    if (!holdsProposals() && (leaving || !roster.isFit(roster.self()))) {
+      hurry(leaving);
+    }
+    if (heir == null) {
+      return;
+    }
+    if (node.isAllCommitted() && followers.has(heir, node.commitIndex())) {
+      transfer = node.transferTo(heir);
+      heir = null;
+    } else if (clock.millis() >= drainUntilMillis) {
+      giveUp();
+    }
+  }
+
+  boolean holdsProposals() {
+    return heir != null || transfer != null;
+  }
+
+  /** An heir that has just failed to take over goes to the back of the line. */
+  private void hurry(boolean evenToTheUnfit) {
+    if (clock.millis() >= restUntilMillis) {
+      heirs()
+          .filter(voter -> (evenToTheUnfit || roster.isFit(voter)) && followers.keepsUp(voter))
+          .min(Comparator.comparing(voter -> voter.equals(lastHeir)))
+          .ifPresent(voter -> begin(voter, HURRIED_DRAIN_MILLIS));
+    }
+  }
+
+  private Stream<Tenure> heirs() {
+    return roster.succession().stream().filter(node.otherVoters()::contains);
+  }
+
+  private void begin(Tenure chosen, long drainMillis) {
+    heir = chosen;
+    lastHeir = chosen;
+    drainUntilMillis = clock.millis() + drainMillis;
+  }
+
+  private void giveUp() {
+    heir = null;
+    transfer = null;
+    restUntilMillis = clock.millis() + Followers.REVIEW_MILLIS;
+  }
+}

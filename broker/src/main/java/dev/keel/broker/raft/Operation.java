@@ -1,0 +1,88 @@
+package dev.keel.broker.raft;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.Tenure;
+import dev.keel.protocol.cluster.Term;
+import io.microraft.MembershipChangeMode;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import java.util.List;
+
+/** What one entry of the log holds. */
+sealed interface Operation {
+  static Operation of(LogEntry entry) {
+    return entry.getOperation() instanceof UpdateRaftGroupMembersOp change
+        ? new Change(
+            Members.of(entry.getIndex(), change.getMembers(), change.getVotingMembers()),
+            Endpoint.tenureOf(change.getEndpoint()))
+        : (Operation) entry.getOperation();
+  }
+
+  /**
+   * What MicroRaft keeps in its log. It shares no memory with the frame or file that this is from.
+   */
+  Object forLog();
+
+  /**
+   * For the group's state machine.
+   *
+   * @param term that of the {@link Leadership} which proposed them
+   */
+  record Commands(Term term, List<Bytes> encoded) implements Operation {
+    /** The entry with which each term begins. */
+    static final Commands NONE = new Commands(Term.NONE, List.of());
+
+    @Override
+    public long bytes() {
+      long bytes = 0;
+      for (Bytes command : encoded) {
+        bytes += command.length();
+      }
+      return bytes;
+    }
+
+    @Override
+    public Object forLog() {
+      return new Commands(term, encoded.stream().map(each -> Bytes.wrap(each.toArray())).toList());
+    }
+  }
+
+  /** Tells this and every later leader which move to carry out. */
+  record Aim(Move move) implements Operation {
+    @Override
+    public Object forLog() {
+      return this;
+    }
+  }
+
+  /** Adds, promotes or removes one replica. MicroRaft applies it itself. */
+  record Change(Members after, Tenure subject) implements Operation {
+    @Override
+    public Object forLog() {
+      RaftGroupMembersView view = after.view();
+      return Node.MODELS
+          .createUpdateRaftGroupMembersOpBuilder()
+          .setMembers(view.getMembers())
+          .setVotingMembers(view.getVotingMembers())
+          .setEndpoint(new Endpoint(subject))
+          .setMode(mode())
+          .build();
+    }
+
+    private MembershipChangeMode mode() {
+      if (after.voters().contains(subject)) {
+        return MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+      }
+      return after.learners().contains(subject)
+          ? MembershipChangeMode.ADD_LEARNER
+          : MembershipChangeMode.REMOVE_MEMBER;
+    }
+  }
+
+  /** The size of its commands. */
+  default long bytes() {
+    return 0;
+  }
+}

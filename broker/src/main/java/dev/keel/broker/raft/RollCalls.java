@@ -1,0 +1,62 @@
+package dev.keel.broker.raft;
+
+import dev.keel.protocol.cluster.Tenure;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Finds out whether all of a group's voters are there. Each must answer a confirming round that
+ * began after the question, so one that has just died is never counted.
+ */
+final class RollCalls {
+  private record Call(long afterRound, long index, long untilMillis, Callback<Boolean> done) {}
+
+  private final Node node;
+  private final AwakeClock clock;
+  private final Followers followers;
+  private final Queue<Call> calls = new ArrayDeque<>();
+
+  RollCalls(Node node, AwakeClock clock, Followers followers) {
+    this.node = node;
+    this.clock = clock;
+    this.followers = followers;
+  }
+
+  /** Begins one. What it returns is to hear the end of a round that begins after this. */
+  Callback<Term> begin(Callback<Boolean> done) {
+    long round = node.lastRound();
+    long index = node.commitIndex();
+    return done.after(
+        confirmed -> calls.add(new Call(round, index, clock.millis() + Node.SILENCE_MILLIS, done)));
+  }
+
+  void answer() {
+    while (!calls.isEmpty()) {
+      Call call = calls.element();
+      List<Tenure> awaited =
+          node.otherVoters().stream().filter(voter -> !isPresent(voter, call)).toList();
+      if (!awaited.isEmpty() && clock.millis() < call.untilMillis() && mayYetAnswer(awaited)) {
+        return;
+      }
+      calls.remove().done().ok(awaited.isEmpty());
+    }
+  }
+
+  void abandon(Failure refusal) {
+    calls.forEach(call -> call.done().fail(refusal));
+    calls.clear();
+  }
+
+  private boolean isPresent(Tenure voter, Call call) {
+    return followers.hasAnsweredAfter(voter, call.afterRound())
+        && followers.has(voter, call.index());
+  }
+
+  private boolean mayYetAnswer(List<Tenure> voters) {
+    return voters.stream().allMatch(voter -> followers.wasHeardWithin(voter, Node.SILENCE_MILLIS));
+  }
+}

@@ -1,0 +1,88 @@
+package dev.keel.broker.root;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VnodeId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Evens out how many vnodes each broker is first in, by reordering their replicas. A broker with
+ * too many may share no vnode with one that has too few, so a leadership is passed along a chain.
+ */
+final class LeaderSpread {
+  /** A vnode whose first place could pass from one broker to the next in a chain. */
+  private record Link(VnodeId vnode, DiskId from) {}
+
+  private final Draft draft;
+  private final Map<DiskId, List<VnodeId>> led = new LinkedHashMap<>();
+
+  LeaderSpread(Draft draft) {
+    this.draft = draft;
+    draft.serving().forEach(disk -> led.put(disk, new ArrayList<>()));
+    for (VnodeId group : draft.groups()) {
+      DiskId first = draft.lineup(group).disks().getFirst();
+      if (!group.equals(VnodeId.ROOT) && draft.isServing(first)) {
+        ledBy(first).add(group);
+      }
+    }
+  }
+
+  /** It ends, since each chain takes one from a broker for one that had at least two fewer. */
+  void evenOut() {
+    boolean gained = true;
+    while (gained) {
+      int fewest = led.values().stream().mapToInt(List::size).min().orElse(0);
+      gained =
+          led.keySet().stream()
+              .filter(disk -> ledBy(disk).size() >= fewest + 2)
+              .sorted(Comparator.comparingInt(disk -> -ledBy(disk).size()))
+              .anyMatch(this::passOneOn);
+    }
+  }
+
+  /** Looks for the nearest of the brokers that lead the fewest, among those that chains reach. */
+  private boolean passOneOn(DiskId start) {
+    Map<DiskId, Link> reached = new LinkedHashMap<>();
+    Queue<DiskId> frontier = new ArrayDeque<>(List.of(start));
+    while (!frontier.isEmpty()) {
+      DiskId from = frontier.remove();
+      for (VnodeId vnode : ledBy(from)) {
+        for (DiskId to : draft.lineup(vnode).disks()) {
+          if (draft.isServing(to)
+              && !to.equals(start)
+              && reached.putIfAbsent(to, new Link(vnode, from)) == null) {
+            frontier.add(to);
+          }
+        }
+      }
+    }
+    Optional<DiskId> end =
+        reached.keySet().stream()
+            .min(Comparator.comparingInt(disk -> ledBy(disk).size()))
+            .filter(disk -> ledBy(disk).size() + 2 <= ledBy(start).size());
+    end.ifPresent(disk -> passAlong(reached, disk));
+    return end.isPresent();
+  }
+
+  private void passAlong(Map<DiskId, Link> links, DiskId end) {
+    DiskId to = end;
+    for (Link link = links.get(to); link != null; link = links.get(to)) {
+      draft.putFirst(link.vnode(), to);
+      ledBy(link.from()).remove(link.vnode());
+      ledBy(to).add(link.vnode());
+      to = link.from();
+    }
+  }
+
+  private List<VnodeId> ledBy(DiskId disk) {
+    return requireNonNull(led.get(disk));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.keel.broker.root;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.cluster.Membership;
+import dev.keel.broker.cluster.RootCommand;
+import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.raft.RaftHost;
+import dev.keel.broker.raft.RoleListener;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.RootStatus;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Gather;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.rpc.Router;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This broker's replica of the root group. While it leads, it has a {@link Steward}. */
+public final class RootReplica implements RoleListener<RootCommand, ClusterMap> {
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  private final Loop loop;
+  private final Membership membership;
+  private final RaftHost raft;
+  private final Router router;
+  private final Duration lostAfter;
+  private @Nullable Steward steward;
+
+  public RootReplica(
+      Loop loop, Membership membership, RaftHost raft, Router router, Duration lostAfter) {
+    this.loop = loop;
+    this.membership = membership;
+    this.raft = raft;
+    this.router = router;
+    this.lostAfter = lostAfter;
+  }
+
+  @Override
+  public void lead(Leadership<RootCommand, ClusterMap> leadership) {
+    membership.rootListener().lead(leadership);
+    steward = new Steward(loop, membership, router, lostAfter);
+  }
+
+  @Override
+  public void resign() {
+    membership.rootListener().resign();
+    requireNonNull(steward).resign();
+    steward = null;
+  }
+
+  @Override
+  public void leaderIs(@Nullable LeaderHint leader) {
+    membership.rootListener().leaderIs(leader);
+  }
+
+  /** Every broker is asked, since gossip would take seconds to notice one that has just gone. */
+  public void inspect(Callback<RootStatus> done) {
+    raft.callRoll(VnodeId.ROOT, done.after(whole -> findTheSilent(whole, done)));
+  }
+
+  private void findTheSilent(boolean whole, Callback<RootStatus> done) {
+    ClusterView view = requireNonNull(membership.view());
+    Gather.<Broker, List<DiskId>>all(
+        view.map().serving(),
+        (broker, silent) ->
+            membership.ping(
+                broker,
+                PATIENCE,
+                reached -> silent.ok(reached ? List.of() : List.of(broker.disk()))),
+        done.after(
+            silent ->
+                done.ok(
+                    new RootStatus(
+                        view.map().epoch(),
+                        silent.stream().flatMap(List::stream).toList(),
+                        whole))));
+  }
+}

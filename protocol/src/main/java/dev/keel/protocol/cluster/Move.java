@@ -1,0 +1,36 @@
+package dev.keel.protocol.cluster;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of a Raft group's replicas: a disk comes in, a disk goes out, or the one replaces the
+ * other. The root orders it, and the group says how it ended.
+ *
+ * @param epoch of the map that ordered it
+ * @param calledOff the root no longer wants the newcomer, though the move may have been made
+ *     already
+ */
+public record Move(long epoch, @Nullable DiskId in, @Nullable DiskId out, boolean calledOff) {
+  /** Once a move is not under way, it stays as it is. */
+  public enum Stage {
+    UNDER_WAY,
+    MADE,
+    UNDONE
+  }
+
+  public record Report(Stage stage) {}
+
+  public @Nullable Tenure newcomer() {
+    return in == null ? null : new Tenure(in, epoch);
+  }
+
+  public Move callOff() {
+    return new Move(epoch, in, out, true);
+  }
+
+  /** Whether the root said this after {@code other}. */
+  public boolean supersedes(@Nullable Move other) {
+    return other == null
+        || (epoch != other.epoch ? epoch > other.epoch : calledOff && !other.calledOff);
+  }
+}
