@@ -27,7 +27,7 @@ final class Filler {
   static final Failure NO_ROOM =
       Failure.refused(
           ErrorCode.DISK_FULL,
-          "The brokers' disks are nearly full: delete a topic, shorten its retention, or add room.");
+          "The brokers' disks are nearly full: delete a topic, set a shorter retention, or add room.");
 
   private static final int CHUNK_BYTES = 512 << 10;
 

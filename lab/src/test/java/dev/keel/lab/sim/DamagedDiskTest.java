@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.admin.ClusterStatus;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.Machine;
 import java.nio.charset.StandardCharsets;
@@ -146,6 +151,16 @@ class DamagedDiskTest {
     }
 
     feeds.audit();
+  }
+
+  @Test
+  void aDamagedCopyThatNoVnodeWantsIsGivenUp() {
+    var batch = new Batch(0, 1, 0, new ProducerId(1), 1, Bytes.utf8(VALUES.getFirst()));
+    var stray = new Replicate.Append(new SegmentId(new TopicId(1), 1), 0, List.of(batch));
+    cluster.await(Probe.posingAsBroker(cluster).send(writer, new Replicate(List.of(stray))));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    awaitGone(writer, rot(writer, 0));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.BufferPoolMXBean;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
@@ -25,6 +28,18 @@ class RealDiskTest {
 
   RealDiskTest(@TempDir Path root) {
     this.root = root;
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aWriteThatFindsNoRoomSaysSoAndAFailedFlushNeverDoes() throws IOException {
+    Files.createSymbolicLink(root.resolve("full"), Path.of("/dev/full"));
+    try (RealDisk disk = RealDisk.open(root);
+        DiskFile file = disk.open("full")) {
+      assertThatThrownBy(() -> file.write(0, ByteBuffer.allocate(1)))
+          .isInstanceOf(DiskFullException.class);
+      assertThatThrownBy(file::flush).isExactlyInstanceOf(UncheckedIOException.class);
+    }
   }
 
   @Test
