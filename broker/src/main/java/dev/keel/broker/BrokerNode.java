@@ -1,9 +1,14 @@
 package dev.keel.broker;
 
-import dev.keel.broker.cluster.Identity;
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.health.DataReport;
 import dev.keel.broker.health.Vitals;
+import dev.keel.broker.identity.DataDirectory;
+import dev.keel.broker.identity.DisownedException;
+import dev.keel.broker.identity.Identity;
+import dev.keel.broker.identity.Witness;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.result.Callback;
@@ -16,10 +21,12 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.Caller;
 import dev.keel.storage.Storage;
+import dev.keel.storage.format.DamageException;
 import dev.keel.storage.space.ReservedDisk;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a broker together, on a real host or a simulated one. */
@@ -41,20 +48,31 @@ public final class BrokerNode {
     }
   }
 
+  private final Supervisor supervisor;
+  private final DataDirectory directory;
   private final Loop controlLoop;
   private final Loop dataLoop;
   private final OnLoop<ControlPlane> control;
   private final OnLoop<DataPlane> data;
   private final Vitals vitals;
+  private volatile boolean inMinority;
 
-  private BrokerNode(Host host, Disk disk, BrokerSettings settings, Consumer<String> mustStop) {
+  private BrokerNode(Host host, Disk disk, BrokerSettings settings, Supervisor supervisor) {
+    this.supervisor = supervisor;
     controlLoop = host.newLoop("control");
     dataLoop = host.newLoop("data");
     Loop diskLoop = host.newLoop("identity");
-    Identity identity = Identity.start(disk, settings.id(), controlLoop.random());
-    Storage storage =
-        Storage.open(host, disk, controlLoop, dataLoop, settings.storage(), units -> {});
+    directory = DataDirectory.claim(disk, settings.id(), controlLoop.random());
+    Storage storage = recover(host, disk, settings, diskLoop.random());
+    Identity identity = directory.identity();
     vitals = new Vitals(host.newLoop("vitals"), identity.disk(), this::declare);
+    var witness =
+        new Witness(
+            identity,
+            disk,
+            diskLoop,
+            new Witness.Talker(controlLoop, storage.ledgers()::journalUnits),
+            new Witness.Talker(dataLoop, storage.segments()::journalUnits));
     var addresses =
         new Membership.Addresses(settings.advertised(), settings.http(), settings.seeds());
     control =
@@ -64,17 +82,17 @@ public final class BrokerNode {
                   new Membership(
                       controlLoop,
                       host.network(),
-                      diskLoop,
-                      disk,
-                      identity,
+                      new Membership.Home(identity, disk, diskLoop, witness),
                       addresses,
-                      wrong -> mustStop.accept(wrong.message()));
+                      wrong -> supervisor.stop(wrong.message()),
+                      this::disown);
               membership.onChange(this::showDataPlane);
               membership.onChange(vitals::note);
               return new ControlPlane(
                   controlLoop,
                   host.network(),
                   identity.disk(),
+                  witness.controlMarks(),
                   membership,
                   storage.ledgers(),
                   settings.lostAfter());
@@ -86,6 +104,7 @@ public final class BrokerNode {
                     dataLoop,
                     host.network(),
                     identity,
+                    witness.dataMarks(),
                     storage.segments(),
                     this::passToControlPlane));
   }
@@ -93,13 +112,13 @@ public final class BrokerNode {
   /**
    * Recovers the disk and begins to listen. The broker then runs for as long as its host does.
    *
-   * @param mustStop hears a plain sentence, should the broker find that it cannot go on
+   * @throws DisownedException if the disk is damaged; end the host, and start again on another
    */
   public static BrokerNode start(
-      Host host, Disk disk, BrokerSettings settings, Consumer<String> mustStop) {
+      Host host, Disk disk, BrokerSettings settings, Supervisor supervisor) {
     Disk reserved =
         new ReservedDisk(disk, host.newLoop("reserve"), settings.storage().headroomBytes());
-    BrokerNode node = new BrokerNode(host, reserved, settings, mustStop);
+    BrokerNode node = new BrokerNode(host, reserved, settings, supervisor);
     host.network()
         .listen(
             settings.listen(),
@@ -133,7 +152,37 @@ public final class BrokerNode {
     vitals.note(data.get().report());
   }
 
+  /** Whether this broker can reach fewer than half of its cluster. Any thread may ask. */
+  public boolean inMinority() {
+    return inMinority;
+  }
+
+  private Storage recover(Host host, Disk disk, BrokerSettings settings, RandomGenerator random) {
+    try {
+      return Storage.open(
+          host,
+          disk,
+          controlLoop,
+          dataLoop,
+          settings.storage(),
+          units -> directory.begin(units, random));
+    } catch (DamageException damage) {
+      if (!damage.isCertain()) {
+        throw damage;
+      }
+      directory.disown(requireNonNull(damage.getMessage()));
+      throw new DisownedException(damage);
+    }
+  }
+
+  /** It blocks the control loop, which has nothing more that it may rightly do. */
+  private void disown(String reason) {
+    directory.disown(reason);
+    controlLoop.execute(supervisor::restart);
+  }
+
   private void showDataPlane(ClusterView view) {
+    inMinority = view.inMinority();
     dataLoop.execute(() -> data.get().update(view));
   }
 

@@ -31,6 +31,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.Caller;
 import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.Marks;
 import dev.keel.runtime.rpc.Retries;
 import dev.keel.runtime.rpc.Router;
 import dev.keel.runtime.rpc.Server;
@@ -59,11 +60,13 @@ final class ControlPlane implements Service {
       Loop loop,
       Network network,
       DiskId self,
+      Marks marks,
       Membership membership,
       Ledgers ledgers,
       Duration lostAfter) {
     Links peers = membership.links();
-    Links replicas = new Links(loop, network, Plane.DATA, self, disk -> view().addressOf(disk));
+    Links replicas =
+        new Links(loop, network, Plane.DATA, self, marks, disk -> view().addressOf(disk));
     Retries retries = new Retries(loop);
     this.membership = membership;
     this.raft =
@@ -82,7 +85,7 @@ final class ControlPlane implements Service {
             membership,
             root);
     this.clients = new Turnstile(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
-    this.server = new Server(loop, self, this);
+    this.server = new Server(loop, self, marks, this);
     membership.onChange(this::update);
     peers.listen(
         new Links.Listener() {

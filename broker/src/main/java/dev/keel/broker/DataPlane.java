@@ -1,8 +1,8 @@
 package dev.keel.broker;
 
-import dev.keel.broker.cluster.Identity;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.health.DataReport;
+import dev.keel.broker.identity.Identity;
 import dev.keel.broker.segment.Copies;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
@@ -33,6 +33,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.Caller;
 import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.Marks;
 import dev.keel.runtime.rpc.Retries;
 import dev.keel.runtime.rpc.Router;
 import dev.keel.runtime.rpc.Server;
@@ -66,9 +67,16 @@ final class DataPlane implements Service {
   private @Nullable ClusterView view;
 
   /** {@code control} takes the requests that are not about records. */
-  DataPlane(Loop loop, Network network, Identity identity, SegmentStore store, Service control) {
-    Links peers = new Links(loop, network, Plane.DATA, identity.disk(), this::addressOf);
-    Links leaders = new Links(loop, network, Plane.CONTROL, identity.disk(), this::addressOf);
+  DataPlane(
+      Loop loop,
+      Network network,
+      Identity identity,
+      Marks marks,
+      SegmentStore store,
+      Service control) {
+    Links peers = new Links(loop, network, Plane.DATA, identity.disk(), marks, this::addressOf);
+    Links leaders =
+        new Links(loop, network, Plane.CONTROL, identity.disk(), marks, this::addressOf);
     this.control = control;
     this.store = store;
     this.router = new Router(loop, leaders, new Retries(loop));
@@ -79,7 +87,7 @@ final class DataPlane implements Service {
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
     this.produces = new Turnstile(loop, TURN_BYTES, LONGEST_QUEUEING);
-    this.server = new Server(loop, identity.disk(), this);
+    this.server = new Server(loop, identity.disk(), marks, this);
   }
 
   Connection.Handler accept(Connection connection) {

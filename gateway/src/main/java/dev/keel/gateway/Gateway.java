@@ -11,6 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Serves the HTTP API on one thread of its own, which never blocks. */
 public final class Gateway implements AutoCloseable {
@@ -23,12 +24,13 @@ public final class Gateway implements AutoCloseable {
   /**
    * Listens at once, whether or not the cluster has formed. The caller still owns the client.
    *
+   * @param inMinority whether the broker that this gateway belongs to is in a minority
    * @throws UncheckedIOException if it cannot listen at that address
    */
-  public static Gateway start(Address listen, KeelClient client) {
+  public static Gateway start(Address listen, KeelClient client, BooleanSupplier inMinority) {
     Gateway gateway = new Gateway();
     try {
-      new HttpServer(Api.routes(client, gateway.thread), Limits.DEFAULT)
+      new HttpServer(Api.routes(client, inMinority, gateway.thread), Limits.DEFAULT)
           .listen(gateway.thread, listen);
       return gateway;
     } catch (UncheckedIOException e) {

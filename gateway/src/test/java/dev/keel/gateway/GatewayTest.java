@@ -8,16 +8,19 @@ import dev.keel.gateway.http.Dialler;
 import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the gateway says by itself: its client has no cluster to ask. */
 class GatewayTest {
   private final Address address = Dialler.freeAddress();
   private final KeelClient client = KeelClient.connect("127.0.0.1:1");
-  private final Gateway gateway = Gateway.start(address, client);
+  private final AtomicBoolean inMinority = new AtomicBoolean();
+  private final Gateway gateway = Gateway.start(address, client, inMinority::get);
 
   @AfterEach
   void stop() {
@@ -99,16 +102,31 @@ class GatewayTest {
         .isEqualTo("503 UNAVAILABLE refused");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "POST /v1/topics/t/records",
+        "POST /v1/groups/g/members",
+        "POST /v1/groups/g/members/m/heartbeat",
+        "POST /v1/groups/g/members/m/commit",
+        "GET /health/ready"
+      })
+  void inAMinorityItSaysSoAtOnce(String call) throws IOException {
+    inMinority.set(true);
+
+    assertThat(ask(call, "").problem()).isEqualTo("503 MINORITY refused");
+  }
+
   @Test
   void aPortIsRefusedWhileTakenAndFreeOnceClosed() throws IOException {
-    assertThatThrownBy(() -> Gateway.start(address, client))
+    assertThatThrownBy(() -> Gateway.start(address, client, inMinority::get))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageStartingWith("Cannot serve HTTP at " + address + ": ");
 
     try (Dialler lingering = new Dialler(address)) {
       lingering.ask("GET /health/live", "");
       gateway.close();
-      Gateway.start(address, client).close();
+      Gateway.start(address, client, inMinority::get).close();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.keel.broker.cluster;
 
+import dev.keel.broker.identity.Identity;
+import dev.keel.broker.identity.Witness;
 import dev.keel.broker.raft.RoleListener;
 import dev.keel.broker.raft.StateMachine;
 import dev.keel.protocol.cluster.Address;
@@ -23,6 +25,7 @@ import dev.keel.protocol.wire.ClusterRequest.Init;
 import dev.keel.protocol.wire.ClusterRequest.Ping;
 import dev.keel.protocol.wire.ClusterRequest.Probe;
 import dev.keel.protocol.wire.ClusterRequest.PullMap;
+import dev.keel.protocol.wire.ClusterRequest.Recall;
 import dev.keel.protocol.wire.ClusterRequest.Register;
 import dev.keel.protocol.wire.ClusterRequest.View;
 import dev.keel.runtime.Disk;
@@ -49,6 +52,14 @@ public final class Membership {
    */
   public record Addresses(Address address, @Nullable Address http, List<Address> seeds) {}
 
+  /**
+   * This broker's disk.
+   *
+   * @param diskLoop may block, to save the map to {@code disk}
+   */
+  public record Home(Identity identity, Disk disk, Loop diskLoop, Witness witness) {}
+
+  private final Witness witness;
   private final Beliefs beliefs;
   private final SavedMap saved;
   private final Views views;
@@ -56,6 +67,7 @@ public final class Membership {
   private final Gossiper gossiper;
   private final Prober prober;
   private final Headcount headcount;
+  private final Clearance clearance;
   private final Outreach outreach;
   private final Founder founder;
 
@@ -66,25 +78,29 @@ public final class Membership {
   /**
    * Begins to gossip.
    *
-   * @param diskLoop may block, to save the map to {@code disk}
    * @param onWrongCluster hears, once, that the seeds are of another cluster than the data
+   * @param onOldDisk hears, once, that a peer remembers more than the disk holds
    */
   public Membership(
       Loop loop,
       Network network,
-      Loop diskLoop,
-      Disk disk,
-      Identity identity,
+      Home home,
       Addresses addresses,
-      Consumer<Failure> onWrongCluster) {
+      Consumer<Failure> onWrongCluster,
+      Consumer<String> onOldDisk) {
+    Identity identity = home.identity();
+    witness = home.witness();
     beliefs = new Beliefs(firstRumor(identity, addresses));
-    saved = new SavedMap(identity, disk, loop, diskLoop);
-
-    links = new Links(loop, network, Plane.CONTROL, identity.disk(), this::addressOf);
+    saved = new SavedMap(identity, home.disk(), loop, home.diskLoop());
+    links =
+        new Links(
+            loop, network, Plane.CONTROL, identity.disk(), witness.controlMarks(), this::addressOf);
     var calls = new TimedCalls(loop, links);
     gossiper = new Gossiper(beliefs, saved, calls);
-    headcount = new Headcount(beliefs, new Roll(beliefs, saved), gossiper);
-    views = new Views(loop, beliefs, saved, headcount);
+    var roll = new Roll(beliefs, saved);
+    headcount = new Headcount(beliefs, roll, gossiper);
+    clearance = new Clearance(loop, identity, beliefs, roll, calls, onOldDisk);
+    views = new Views(loop, beliefs, saved, headcount, clearance);
     prober = new Prober(loop, beliefs, gossiper, calls, headcount::noteProbe);
     outreach = new Outreach(loop, beliefs, saved, gossiper, addresses.seeds(), onWrongCluster);
     founder = new Founder(loop, beliefs, saved, gossiper, links, addresses.seeds());
@@ -95,6 +111,7 @@ public final class Membership {
     saved.onChange(() -> beliefs.announce(false));
     saved.onChange(headcount::rosterChanged);
     headcount.onChange(() -> declare(declared));
+    clearance.whenCleared(witness::beginTelling);
     loop.defer(this::runRound);
     loop.every(ROUND, this::runRound);
   }
@@ -105,8 +122,8 @@ public final class Membership {
   }
 
   /**
-   * Adds a listener, in the turn that made this. It hears the first view and each later one, at the
-   * end of a turn.
+   * Adds a listener, in the turn that made this. Once the disk is cleared it hears the view, and
+   * each later one, at the end of a turn.
    */
   public void onChange(Consumer<ClusterView> listener) {
     views.onChange(listener);
@@ -162,6 +179,7 @@ public final class Membership {
       case Ping ping -> ping.replyTo(done).complete(gossiper.answerPing(ping.gossip()));
       case Exchange exchange ->
           exchange.replyTo(done).complete(gossiper.answerExchange(exchange.gossip()));
+      case Recall recall -> recall(recall, recall.replyTo(done));
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
     }
   }
@@ -175,7 +193,21 @@ public final class Membership {
     prober.probeNext();
     headcount.runRound();
     outreach.runRound();
-    registration.askIfNeeded();
+    clearance.askWhoeverIsLeft();
+    // An old disk must not take its name back from its successor.
+    if (clearance.isCleared()) {
+      registration.askIfNeeded();
+    }
+  }
+
+  /** A broker that has no cluster answers too: it may be one whose disk was wiped. */
+  private void recall(Recall request, Callback<Recall.Seen> done) {
+    if (saved.cluster() != null && !request.cluster().equals(saved.cluster())) {
+      done.refuse(ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + saved.cluster() + ".");
+    } else {
+      witness.recall(
+          request.disk(), marks -> done.ok(new Recall.Seen(beliefs.self().broker().id(), marks)));
+    }
   }
 
   private Callback<ClusterMap> thenView(Callback<ClusterView> done) {

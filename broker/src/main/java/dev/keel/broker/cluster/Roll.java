@@ -1,9 +1,13 @@
 package dev.keel.broker.cluster;
 
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Rumor;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roster's other brokers, counted by name. A broker that has come back with a new disk, or at a
@@ -25,7 +29,19 @@ final class Roll {
 
   /** How many others make at least half of the roster, together with this broker. */
   int othersForHalf() {
-    return othersFor((roster().size() + 1) / 2);
+    int half = (roster().size() + 1) / 2;
+    return roster().stream().anyMatch(this::isSelf) ? half - 1 : half;
+  }
+
+  /** Whether these and this broker are more than half of a roster. */
+  boolean isMajority(Set<BrokerId> others) {
+    long present =
+        roster().stream().filter(entry -> isSelf(entry) || others.contains(entry.id())).count();
+    return 2 * present > roster().size();
+  }
+
+  @Nullable ClusterId cluster() {
+    return saved.cluster();
   }
 
   Broker whereabouts(Broker entry) {
@@ -35,10 +51,6 @@ final class Roll {
     }
     Rumor namesake = beliefs.lastAliveAs(entry.id());
     return namesake == null ? entry : namesake.broker();
-  }
-
-  private int othersFor(int brokers) {
-    return roster().stream().anyMatch(this::isSelf) ? brokers - 1 : brokers;
   }
 
   private boolean isSelf(Broker entry) {

@@ -1,5 +1,6 @@
 package dev.keel.broker.cluster;
 
+import dev.keel.broker.identity.Identity;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.runtime.Disk;

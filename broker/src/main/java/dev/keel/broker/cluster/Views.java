@@ -16,25 +16,30 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the map and the beliefs into snapshots, and announces at most one in a turn. */
+/**
+ * Turns the map and the beliefs into snapshots, and announces at most one in a turn. Nothing votes
+ * or answers until it has a view, so none is announced until the disk is cleared.
+ */
 final class Views {
   private final Beliefs beliefs;
   private final SavedMap saved;
   private final Headcount headcount;
+  private final Clearance clearance;
   private final Deferred announcement;
   private final List<Consumer<ClusterView>> listeners = new ArrayList<>();
   private @Nullable ClusterView cached;
   private @Nullable ClusterView announced;
 
-  Views(Loop loop, Beliefs beliefs, SavedMap saved, Headcount headcount) {
+  Views(Loop loop, Beliefs beliefs, SavedMap saved, Headcount headcount, Clearance clearance) {
     this.beliefs = beliefs;
     this.saved = saved;
     this.headcount = headcount;
+    this.clearance = clearance;
     this.announcement = new Deferred(loop, this::announce);
     beliefs.onChange(this::invalidate);
     saved.onChange(this::invalidate);
     headcount.onChange(this::invalidate);
-    invalidate();
+    clearance.whenCleared(this::invalidate);
   }
 
   @Nullable ClusterView current() {
@@ -81,7 +86,7 @@ final class Views {
 
   private void announce() {
     ClusterView view = current();
-    if (view != null && !view.equals(announced)) {
+    if (view != null && clearance.isCleared() && !view.equals(announced)) {
       announced = view;
       listeners.forEach(listener -> listener.accept(view));
     }

@@ -1,6 +1,6 @@
 /**
- * How a broker knows who it is and who else there is: its identity on disk, SWIM gossip, the
- * founding of a cluster, and the root group's roster. The rest of the broker sees {@link
+ * How a broker knows who else there is, and whether it may answer: SWIM gossip, the founding of a
+ * cluster, and the root group's roster. The rest of the broker sees {@link
  * dev.keel.broker.cluster.Membership}, which lives on the control loop.
  */
 @NullMarked

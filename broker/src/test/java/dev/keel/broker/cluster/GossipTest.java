@@ -60,7 +60,7 @@ class GossipTest {
     var world = new World(seed);
     List<Node> nodes = Fleet.form(world, "a", 3);
     Node restored = nodes.getLast();
-    Bytes backup = restored.machine.disk().readAll(Identity.FILE).orElseThrow();
+    Bytes backup = restored.machine.disk().readAll("identity").orElseThrow();
     for (int boots = 0; boots < 3; boots++) {
       restored.machine.kill();
       restored.start();
@@ -68,7 +68,7 @@ class GossipTest {
     }
 
     restored.machine.kill();
-    restored.machine.disk().replace(Identity.FILE, backup);
+    restored.machine.disk().replace("identity", backup);
     restored.start();
 
     world.runUntil(() -> allSeeEachOther(nodes), AT_ONCE);

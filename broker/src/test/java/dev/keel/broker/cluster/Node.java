@@ -2,6 +2,9 @@ package dev.keel.broker.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.identity.DataDirectory;
+import dev.keel.broker.identity.Identity;
+import dev.keel.broker.identity.Witness;
 import dev.keel.broker.raft.Leadership;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
@@ -41,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class Node {
   final Machine machine;
   final List<Failure> complaints = new ArrayList<>();
+  final List<String> oldDisks = new ArrayList<>();
   final List<ClusterView> announced = new ArrayList<>();
   private final World world;
   private final BrokerId id;
@@ -59,20 +63,24 @@ final class Node {
   Node start(Node... seeds) {
     Host host = machine.start();
     Loop loop = host.newLoop("control");
-    Identity identity = Identity.start(machine.disk(), id, world.random());
+    DataDirectory directory = DataDirectory.claim(machine.disk(), id, world.random());
+    directory.begin(0, world.random());
+    Identity identity = directory.identity();
+    Loop diskLoop = host.newLoop("disk");
+    var talker = new Witness.Talker(loop, () -> 0);
+    var witness = new Witness(identity, machine.disk(), diskLoop, talker, talker);
     var addresses =
         new Membership.Addresses(address, http(), Stream.of(seeds).map(Node::address).toList());
     var membership =
         new Membership(
             loop,
             host.network(),
-            host.newLoop("disk"),
-            machine.disk(),
-            identity,
+            new Membership.Home(identity, machine.disk(), diskLoop, witness),
             addresses,
-            complaints::add);
+            complaints::add,
+            oldDisks::add);
     membership.onChange(announced::add);
-    var server = new Server(loop, identity.disk(), serviceOf(membership));
+    var server = new Server(loop, identity.disk(), witness.controlMarks(), serviceOf(membership));
     host.network()
         .listen(address, Map.of(Plane.CONTROL, new Network.Acceptor(loop, server::accept)));
     running = new Running(identity, loop, membership);

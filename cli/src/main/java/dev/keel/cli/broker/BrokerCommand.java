@@ -1,17 +1,13 @@
 package dev.keel.cli.broker;
 
-import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
 import dev.keel.cli.terminal.Interrupt;
-import dev.keel.cli.terminal.Problem;
 import dev.keel.cli.terminal.Values;
 import dev.keel.client.KeelClient;
 import dev.keel.gateway.Gateway;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.result.Done;
-import dev.keel.runtime.real.RealDisk;
-import dev.keel.runtime.real.RealHost;
 import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** {@code keel broker}. */
@@ -111,10 +106,9 @@ public final class BrokerCommand implements Runnable {
     Ports.requireFree(at.http(), "choose another with --http");
 
     CompletableFuture<Done> stop = Interrupt.watch();
-    BrokerNode node =
-        BrokerNode.start(
-            new RealHost("keel", BrokerCommand::halt),
-            RealDisk.open(data),
+    var broker =
+        new LocalBroker(
+            data,
             new BrokerSettings(
                 name,
                 at.listen(),
@@ -123,25 +117,18 @@ public final class BrokerCommand implements Runnable {
                 seeds,
                 lostAfter,
                 StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20)),
-            sentence -> stop.completeExceptionally(new Problem(sentence)));
-    Gateway.start(at.http(), KeelClient.connect(at.local().toString()));
+            stop);
+    broker.start();
+    Gateway.start(
+        at.http(), KeelClient.connect(at.local().toString()), () -> broker.node().inMinority());
     LOG.info(
         "Broker {} {} {}, with HTTP at {}.", name, LISTENING, at.advertised(), at.advertisedHttp());
 
     stop.join();
 
     CompletableFuture<Done> handedOver = new CompletableFuture<>();
-    node.handOver(() -> handedOver.complete(Done.DONE));
+    broker.node().handOver(() -> handedOver.complete(Done.DONE));
     // Nothing is closed. All that was acknowledged is flushed, so every start is a recovery.
     handedOver.join();
-  }
-
-  /** After a failed flush or a broken invariant, nothing in memory can be trusted. */
-  private static void halt(Throwable fatal) {
-    try {
-      LOG.error("The broker cannot go on, and stops.", fatal);
-    } finally {
-      Runtime.getRuntime().halt(ExitCode.SOFTWARE);
-    }
   }
 }

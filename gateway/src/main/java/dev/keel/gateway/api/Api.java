@@ -4,10 +4,13 @@ import dev.keel.client.KeelClient;
 import dev.keel.gateway.http.Request;
 import dev.keel.gateway.http.Route;
 import dev.keel.gateway.http.Work;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -20,7 +23,7 @@ public final class Api {
   private Api() {}
 
   /** The routes, all of which must be served on {@code thread}. */
-  public static List<Route> routes(KeelClient client, Executor thread) {
+  public static List<Route> routes(KeelClient client, BooleanSupplier inMinority, Executor thread) {
     TopicCalls topics = new TopicCalls(client.admin());
     Publishing publishing = new Publishing(client, thread);
     Reading reading = new Reading(client);
@@ -33,21 +36,21 @@ public final class Api {
             withBody("PUT", TOPIC, topics::put),
             bare("GET", TOPIC, topics::describe),
             bare("DELETE", TOPIC, topics::delete),
-            withBody("POST", TOPIC + "/records", publishing::publish),
+            unless(inMinority, withBody("POST", TOPIC + "/records", publishing::publish)),
             new Route("GET", TOPIC + "/records", reading::read),
             withBody("POST", TOPIC + "/split", topics::split),
             withBody("POST", TOPIC + "/merge", topics::merge),
             bare("GET", "/v1/groups", request -> groups.list()),
             bare("GET", GROUP, groups::describe),
             bare("DELETE", GROUP, groups::delete),
-            withBody("POST", GROUP + "/members", members::join),
-            bare("POST", MEMBER + "/heartbeat", members::heartbeat),
+            unless(inMinority, withBody("POST", GROUP + "/members", members::join)),
+            unless(inMinority, bare("POST", MEMBER + "/heartbeat", members::heartbeat)),
             withBody("POST", MEMBER + "/fetch", members::fetch),
-            withBody("POST", MEMBER + "/commit", members::commit),
+            unless(inMinority, withBody("POST", MEMBER + "/commit", members::commit)),
             bare("DELETE", MEMBER, members::leave),
             bare("GET", "/v1/cluster", request -> cluster.describe()),
             new Route("GET", "/health/live", request -> cluster.live()),
-            new Route("GET", "/health/ready", request -> cluster.ready())));
+            unless(inMinority, new Route("GET", "/health/ready", request -> cluster.ready()))));
   }
 
   /** A call that takes its fields from the body, and so none from the query. */
@@ -69,6 +72,19 @@ public final class Api {
         request -> {
           Fields.ofBody(request);
           return handler.apply(request);
+        });
+  }
+
+  /** A caller can try another broker sooner than this one's client would give up. */
+  private static Route unless(BooleanSupplier inMinority, Route route) {
+    return new Route(
+        route.method(),
+        route.path(),
+        request -> {
+          if (inMinority.getAsBoolean()) {
+            throw new KeelException(Failure.MINORITY);
+          }
+          return route.handler().apply(request);
         });
   }
 

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
+import dev.keel.broker.Supervisor;
+import dev.keel.broker.identity.DisownedException;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.simulator.Machine;
+import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -16,16 +19,39 @@ import org.jspecify.annotations.Nullable;
 public final class SimBroker {
   public static final Duration LOST_AFTER = Duration.ofSeconds(10);
 
+  /** Stands by one process, and does nothing once another has taken its place. */
+  private final class Life implements Supervisor {
+    @Override
+    public void stop(String reason) {
+      throw new AssertionError(id() + " had to stop: " + reason);
+    }
+
+    @Override
+    public void restart() {
+      machine.pause();
+      world.after(
+          Duration.ZERO,
+          () -> {
+            if (equals(life) && machine.isRunning()) {
+              SimBroker.this.restart();
+            }
+          });
+    }
+  }
+
+  private final World world;
   private final Machine machine;
   private final BrokerSettings settings;
   private @Nullable BrokerNode node;
+  private @Nullable Life life;
 
-  SimBroker(Machine machine, List<Address> seeds, StorageSettings storage) {
-    Address address = addressOf(machine.name());
-    this.machine = machine;
+  SimBroker(World world, String name, List<Address> seeds, StorageSettings storage) {
+    Address address = addressOf(name);
+    this.world = world;
+    this.machine = world.addMachine(name);
     this.settings =
         new BrokerSettings(
-            new BrokerId(machine.name()),
+            new BrokerId(name),
             address,
             address,
             new Address(address.host(), address.port() + 1),
@@ -53,19 +79,30 @@ public final class SimBroker {
 
   /** Starts a process on whatever the disk holds. */
   public void start() {
-    node =
-        BrokerNode.start(
-            machine.start(),
-            machine.disk(),
-            settings,
-            reason -> {
-              throw new AssertionError(id() + " had to stop: " + reason);
-            });
+    life = new Life();
+    try {
+      node = BrokerNode.start(machine.start(), machine.disk(), settings, life);
+    } catch (DisownedException damaged) {
+      restart();
+    }
   }
 
   /** Does as SIGTERM does: the process ends by itself, once it has handed its work over. */
   public void stop() {
     requireNonNull(node).handOver(machine::kill);
+  }
+
+  /**
+   * Whether this broker, which is stopped, will not go on under its identity if its next start
+   * reaches {@code witness}.
+   */
+  public boolean isFoundOutBy(SimBroker witness) {
+    return Autopsy.isFoundOut(this, witness, settings.storage());
+  }
+
+  /** How often it has set its files aside, on the disk that it has now. */
+  public long timesSetAside() {
+    return machine.disk().list().stream().filter(file -> file.endsWith(".disowned")).count();
   }
 
   public void restart() {

@@ -88,7 +88,7 @@ public final class SimCluster {
   }
 
   private SimBroker addMachine(String name) {
-    brokers.add(new SimBroker(world.addMachine(name), seeds, storage));
+    brokers.add(new SimBroker(world, name, seeds, storage));
     return brokers.getLast();
   }
 

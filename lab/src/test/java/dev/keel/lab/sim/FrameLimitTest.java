@@ -23,6 +23,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.Caller;
 import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.Marks;
 import dev.keel.runtime.rpc.Server;
 import dev.keel.runtime.rpc.Service;
 import dev.keel.simulator.World;
@@ -58,7 +59,7 @@ class FrameLimitTest {
     Loop serving = host.newLoop("server");
     serving.execute(
         () -> {
-          Server server = new Server(serving, new DiskId(1), service);
+          Server server = new Server(serving, new DiskId(1), Marks.NONE, service);
           host.network()
               .listen(ADDRESS, Map.of(Plane.DATA, new Network.Acceptor(serving, server::accept)));
         });

@@ -62,6 +62,25 @@ final class Probe implements Links.Listener {
     return answer;
   }
 
+  /** The same as a broker, on a connection of its own, which no earlier failure has made wait. */
+  <R> CompletableFuture<R> sendAfresh(SimBroker to, Request<R> request) {
+    CompletableFuture<R> answer = new CompletableFuture<>();
+    var own =
+        new Links(client.loop(), client.network(), Plane.DATA, new DiskId(0), view::addressOf);
+    client
+        .loop()
+        .execute(
+            () ->
+                own.call(
+                    diskOf(to),
+                    request,
+                    result -> {
+                      Session.complete(answer, result);
+                      client.loop().execute(own::close);
+                    }));
+    return answer;
+  }
+
   /** Opens a stream of an active segment, and gives its first delivery that holds records. */
   CompletableFuture<Notice.Deliver> fetch(Segment segment, Seat seat, Token token) {
     return subscribe(

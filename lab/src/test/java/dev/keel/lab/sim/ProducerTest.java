@@ -106,7 +106,9 @@ class ProducerTest {
         .isBetween(HASTY.timeout(), HASTY.timeout().plusMillis(200));
     assertThat(failure.outcome()).isEqualTo(UNKNOWN);
     cluster.brokers().forEach(broker -> broker.machine().drive().slowFlushesBy(Duration.ZERO));
-    cluster.runFor(Duration.ofSeconds(70));
+    cluster.runUntil(
+        () -> cluster.brokers().stream().noneMatch(broker -> broker.machine().drive().isBusy()));
+    cluster.runFor(Duration.ofSeconds(10));
     cluster.await(producer.send("arrivals", "a", "a2"));
     assertThat(stored()).containsExactly("a0", "a1", "a2");
   }

@@ -1,9 +1,14 @@
 package dev.keel.protocol.wire;
 
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Gossip;
+import dev.keel.protocol.cluster.Mark;
+import java.util.List;
 
 /** Requests about the cluster itself. */
 public sealed interface ClusterRequest<R> extends Request<R> {
@@ -33,6 +38,15 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   record Probe(Broker target) implements ClusterRequest<Probed>, BetweenBrokers {}
 
   record Probed(boolean reached) {}
+
+  /**
+   * Asks how far a disk's journal was seen to get. A broker answers even before it is cleared
+   * itself.
+   */
+  record Recall(ClusterId cluster, DiskId disk)
+      implements ClusterRequest<Recall.Seen>, BetweenBrokers {
+    public record Seen(BrokerId witness, List<Mark> marks) {}
+  }
 
   /** Asks for the map of a broker whose gossip showed a later epoch. */
   record PullMap() implements ClusterRequest<ClusterMap>, BetweenBrokers {}

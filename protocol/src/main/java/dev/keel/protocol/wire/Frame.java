@@ -2,6 +2,7 @@ package dev.keel.protocol.wire;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Mark;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public sealed interface Frame
         Frame.Refusal,
         Frame.Ping,
         Frame.Hearing,
+        Frame.Flushed,
         Notice {
   Codec<Frame> CODEC = Codec.of(Frame.class);
 
@@ -43,4 +45,7 @@ public sealed interface Frame
 
   /** A sign of life for a caller whose ping is held up behind a frame that is slow to arrive. */
   record Hearing() implements Frame {}
+
+  /** From one broker to another, in either direction: how far the sender's journal is flushed. */
+  record Flushed(Mark mark) implements Frame, BetweenBrokers {}
 }

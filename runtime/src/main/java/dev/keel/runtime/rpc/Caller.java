@@ -2,6 +2,7 @@ package dev.keel.runtime.rpc;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Mark;
 import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
@@ -36,9 +37,11 @@ public final class Caller implements Connection.Handler {
   private final Loop loop;
   private final Connection connection;
   private final DiskId self;
+  private final Marks marks;
   private final Service service;
   private final Callers callers;
   private Frame.@Nullable Hello hello;
+  private @Nullable Mark told;
   private long openBytes;
   private int partBytes;
 
@@ -48,10 +51,17 @@ public final class Caller implements Connection.Handler {
   private boolean heard = true;
   private boolean closed;
 
-  Caller(Loop loop, Connection connection, DiskId self, Service service, Callers callers) {
+  Caller(
+      Loop loop,
+      Connection connection,
+      DiskId self,
+      Marks marks,
+      Service service,
+      Callers callers) {
     this.loop = loop;
     this.connection = connection;
     this.self = self;
+    this.marks = marks;
     this.service = service;
     this.callers = callers;
   }
@@ -89,6 +99,7 @@ public final class Caller implements Connection.Handler {
       case Frame.Ping ping when hello != null -> send(bytes);
       case Frame.Call call when mayAsk(call.request()) ->
           serve(call.id(), call.request(), bytes.length() + CALL_OVERHEAD_BYTES);
+      case Frame.Flushed flushed when mayAsk(flushed) -> marks.hear(flushed.mark());
       case Notice notice when mayAsk(notice) -> service.hear(this, notice);
       default -> reject("a frame that it had no business to send");
     }
@@ -175,6 +186,9 @@ public final class Caller implements Connection.Handler {
   }
 
   private void send(Bytes frame) {
+    if (broker() != null) {
+      told = marks.tellIfMoved(connection, told);
+    }
     quietSinceNanos = OptionalLong.empty();
     connection.send(frame);
     callers.buffered(frame.length());

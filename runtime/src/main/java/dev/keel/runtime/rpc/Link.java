@@ -3,6 +3,7 @@ package dev.keel.runtime.rpc;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Mark;
 import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
@@ -43,6 +44,7 @@ final class Link implements Connection.Handler {
       Network network,
       Plane plane,
       @Nullable DiskId self,
+      Marks marks,
       Patience patience,
       List<Links.Listener> listeners) {}
 
@@ -60,6 +62,7 @@ final class Link implements Connection.Handler {
   private final PendingCalls calls = new PendingCalls();
   private final List<Frame> unsent = new ArrayList<>();
   private @Nullable Connection connection;
+  private @Nullable Mark told;
   private State state = State.NEW;
   private int watchers;
   private int failures;
@@ -162,6 +165,7 @@ final class Link implements Connection.Handler {
       case Frame.Answer answer -> calls.answer(answer);
       case Frame.Refusal refusal -> calls.fail(refusal);
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
+      case Frame.Flushed flushed -> shared.marks().hear(flushed.mark());
       case Frame.Ping echo -> {}
       case Frame.Hearing slow -> noteSlowLine();
       case Frame.Hello hello -> fail();
@@ -221,6 +225,7 @@ final class Link implements Connection.Handler {
       // Sending it would cost every other call on this link its connection.
       shared.loop().execute(() -> calls.fail(new Frame.Refusal(call.id(), REQUEST_TOO_LARGE)));
     } else if (connection != null) {
+      told = state == State.UP ? shared.marks().tellIfMoved(connection, told) : null;
       connection.send(bytes);
       lastSent = now;
       expecting = true;

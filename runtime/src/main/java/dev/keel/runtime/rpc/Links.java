@@ -54,10 +54,21 @@ public final class Links {
       Network network,
       Plane plane,
       @Nullable DiskId self,
+      Marks marks,
       Function<DiskId, Optional<Address>> directory) {
     Patience patience = self == null ? Patience.CLIENT : Patience.BROKER;
-    this.shared = new Link.Shared(loop, network, plane, self, patience, listeners);
+    this.shared = new Link.Shared(loop, network, plane, self, marks, patience, listeners);
     this.directory = directory;
+  }
+
+  /** Links for one that has no journal. */
+  public Links(
+      Loop loop,
+      Network network,
+      Plane plane,
+      @Nullable DiskId self,
+      Function<DiskId, Optional<Address>> directory) {
+    this(loop, network, plane, self, Marks.NONE, directory);
   }
 
   public void listen(Listener listener) {

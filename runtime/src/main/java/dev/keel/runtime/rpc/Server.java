@@ -11,12 +11,14 @@ public final class Server {
 
   private final Loop loop;
   private final DiskId self;
+  private final Marks marks;
   private final Service service;
   private final Callers callers;
 
   /** Call this on {@code loop}, and give {@link #accept} to the network. */
-  public Server(Loop loop, DiskId self, Service service) {
+  public Server(Loop loop, DiskId self, Marks marks, Service service) {
     this.loop = loop;
+    this.marks = marks;
     this.callers = new Callers(loop);
     this.self = self;
     this.service = service;
@@ -24,7 +26,7 @@ public final class Server {
   }
 
   public Connection.Handler accept(Connection connection) {
-    Caller caller = new Caller(loop, connection, self, service, callers);
+    Caller caller = new Caller(loop, connection, self, marks, service, callers);
     callers.add(caller);
     return caller;
   }

@@ -1,0 +1,141 @@
+package dev.keel.broker.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.identity.Identity;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest.Recall;
+import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Keeps an old disk from voting or answering. A starting broker asks the others how far they saw
+ * its journal get, and is cleared once a majority of the cluster has said nothing that it cannot
+ * match. It goes on to ask each of the rest when that is up, and any of them may still prove it
+ * old.
+ */
+final class Clearance {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /**
+   * How long a majority waits for the rest, one of which may be the only witness of the last flush.
+   */
+  private static final Duration GRACE = Duration.ofMillis(250);
+
+  private enum State {
+    ASKING,
+    WAITING,
+    CLEARED,
+    REFUTED
+  }
+
+  private final Loop loop;
+  private final Identity identity;
+  private final Beliefs beliefs;
+  private final Roll roll;
+  private final TimedCalls calls;
+  private final Consumer<String> onOldDisk;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final Set<BrokerId> asking = new HashSet<>();
+  private final Set<BrokerId> answered = new HashSet<>();
+  private State state;
+
+  Clearance(
+      Loop loop,
+      Identity identity,
+      Beliefs beliefs,
+      Roll roll,
+      TimedCalls calls,
+      Consumer<String> onOldDisk) {
+    this.loop = loop;
+    this.identity = identity;
+    this.beliefs = beliefs;
+    this.roll = roll;
+    this.calls = calls;
+    this.onOldDisk = onOldDisk;
+    this.state = identity.isNew() ? State.CLEARED : State.ASKING;
+    // Word of a broker, or of this one's first map, is worth more than a round to a start that
+    // waits.
+    Deferred askAgain = new Deferred(loop, this::askWhoeverIsLeft);
+    beliefs.onChange(
+        () -> {
+          if (state == State.ASKING) {
+            askAgain.request();
+          }
+        });
+  }
+
+  boolean isCleared() {
+    return state == State.CLEARED;
+  }
+
+  void whenCleared(Runnable listener) {
+    if (isCleared()) {
+      listener.run();
+    } else {
+      listeners.add(listener);
+    }
+  }
+
+  void askWhoeverIsLeft() {
+    if (identity.isNew() || state == State.REFUTED) {
+      return;
+    }
+    for (Broker peer : roll.others()) {
+      boolean worthAsking = state == State.ASKING || beliefs.isAlive(peer.disk());
+      if (worthAsking && !answered.contains(peer.id()) && asking.add(peer.id())) {
+        ask(peer);
+      }
+    }
+    consider();
+  }
+
+  private void ask(Broker peer) {
+    calls.call(
+        peer.address(),
+        new Recall(requireNonNull(roll.cluster()), identity.disk()),
+        PATIENCE,
+        result -> {
+          asking.remove(peer.id());
+          if (result instanceof Result.Ok<Recall.Seen>(var seen)) {
+            hear(seen);
+          }
+          consider();
+        });
+  }
+
+  private void hear(Recall.Seen seen) {
+    answered.add(seen.witness());
+    if (state != State.REFUTED && seen.marks().stream().anyMatch(identity::isBehind)) {
+      state = State.REFUTED;
+      onOldDisk.accept(
+          "This data directory is an old copy, or its journal has lost its end: broker %s saw disk %s flush more."
+              .formatted(seen.witness(), identity.disk()));
+    }
+  }
+
+  private void consider() {
+    if (state == State.ASKING && roll.isMajority(answered)) {
+      state = State.WAITING;
+      loop.schedule(GRACE, this::clear);
+    }
+    if (asking.isEmpty()) {
+      clear();
+    }
+  }
+
+  private void clear() {
+    if (state == State.WAITING) {
+      state = State.CLEARED;
+      listeners.forEach(Runnable::run);
+    }
+  }
+}

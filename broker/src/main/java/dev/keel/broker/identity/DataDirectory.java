@@ -1,0 +1,104 @@
+package dev.keel.broker.identity;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.runtime.Disk;
+import dev.keel.storage.format.DamageException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One run's claim on a broker's directory. Every call blocks. */
+public final class DataDirectory {
+  private final Disk disk;
+  private final boolean isNew;
+  private Identity identity;
+
+  private DataDirectory(Disk disk, Identity identity, boolean isNew) {
+    this.disk = disk;
+    this.identity = identity;
+    this.isNew = isNew;
+  }
+
+  /**
+   * Loads the identity, or makes one if the directory is empty or has been disowned. This must come
+   * before anything else puts a file there.
+   *
+   * @throws KeelException with a plain sentence, if the directory is not this broker's to use
+   */
+  public static DataDirectory claim(Disk disk, BrokerId broker, RandomGenerator random) {
+    // After a kill, the names that are about to be trusted may not be durable yet.
+    disk.flushDirectory();
+    Attic attic = new Attic(disk);
+    Identity last = lastIdentity(disk, attic);
+    if (last != null && !last.broker().equals(broker)) {
+      throw refusal(
+          "This data directory belongs to broker %s, not %s: use that id, or another directory."
+              .formatted(last.broker(), broker));
+    }
+    if (last != null && !attic.hasNote()) {
+      return new DataDirectory(disk, last, false);
+    }
+    Identity fresh = Identity.fresh(broker, last == null ? null : last.map(), random);
+    if (attic.hasNote()) {
+      attic.setAsideFor(fresh);
+    } else {
+      requireEmpty(disk);
+      fresh.saveTo(disk);
+    }
+    return new DataDirectory(disk, fresh, true);
+  }
+
+  /** Who this run is, once it has {@linkplain #begin begun}. */
+  public Identity identity() {
+    return identity;
+  }
+
+  /**
+   * Durably notes where the last run ended, and begins a new boot. Nothing may be added to the
+   * journal before this.
+   *
+   * @throws DamageException if the journal holds fewer units than it did at an earlier start
+   */
+  public void begin(long journalUnits, RandomGenerator random) {
+    if (isNew) {
+      return;
+    }
+    if (identity.past().stream().anyMatch(end -> end.units() > journalUnits)) {
+      throw new DamageException("journal", "has lost writes that an earlier start found in it");
+    }
+    identity = identity.next(journalUnits, random);
+    identity.saveTo(disk);
+  }
+
+  /**
+   * Gives up the identity for good. The run must then end, and the next start sets the files aside.
+   */
+  public void disown(String reason) {
+    new Attic(disk).leaveNote(reason);
+  }
+
+  private static @Nullable Identity lastIdentity(Disk disk, Attic attic) {
+    try {
+      return Identity.FILE.read(disk).orElse(null);
+    } catch (DamageException e) {
+      attic.leaveNote(requireNonNull(e.getMessage()));
+      return null;
+    }
+  }
+
+  private static void requireEmpty(Disk disk) {
+    // A crash in the very first start may have left a draft of the identity itself.
+    if (!disk.list().stream()
+        .allMatch(name -> name.startsWith(Identity.FILE.name() + ".") || Attic.holds(name))) {
+      throw refusal(
+          "This data directory holds files but no broker's identity: give an empty directory.");
+    }
+  }
+
+  private static KeelException refusal(String message) {
+    return KeelException.refused(ErrorCode.CONFLICT, message);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.keel.cli.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.BrokerNode;
+import dev.keel.broker.BrokerSettings;
+import dev.keel.broker.Supervisor;
+import dev.keel.broker.identity.DisownedException;
+import dev.keel.cli.terminal.Problem;
+import dev.keel.protocol.result.Done;
+import dev.keel.runtime.real.RealDisk;
+import dev.keel.runtime.real.RealHost;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ExitCode;
+
+/** This process's broker, which is begun again within the process if it disowns its disk. */
+final class LocalBroker implements Supervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalBroker.class);
+
+  private record Life(RealHost host, RealDisk disk) {
+    void end() {
+      host.close();
+      disk.close();
+    }
+  }
+
+  private final Path data;
+  private final BrokerSettings settings;
+  private final CompletableFuture<Done> stop;
+  private volatile @Nullable BrokerNode node;
+  private @Nullable Life life;
+
+  /** {@code stop} is failed if the broker cannot go on. */
+  LocalBroker(Path data, BrokerSettings settings, CompletableFuture<Done> stop) {
+    this.data = data;
+    this.settings = settings;
+    this.stop = stop;
+  }
+
+  synchronized void start() {
+    try {
+      beginALife();
+    } catch (DisownedException damaged) {
+      beginALife();
+    }
+  }
+
+  BrokerNode node() {
+    return requireNonNull(node, "The broker has not been started.");
+  }
+
+  @Override
+  public void stop(String reason) {
+    stop.completeExceptionally(new Problem(reason));
+  }
+
+  /** The caller is one of the loops that must end first. */
+  @Override
+  public void restart() {
+    Thread.ofPlatform()
+        .name("keel-restart")
+        .uncaughtExceptionHandler((thread, fatal) -> halt(fatal))
+        .start(this::start);
+  }
+
+  private void beginALife() {
+    if (life != null) {
+      life.end();
+    }
+    life = new Life(new RealHost("keel", LocalBroker::halt), RealDisk.open(data));
+    node = BrokerNode.start(life.host(), life.disk(), settings, this);
+  }
+
+  /** After a failed flush or a broken invariant, nothing in memory can be trusted. */
+  private static void halt(Throwable fatal) {
+    try {
+      LOG.error("The broker cannot go on, and stops.", fatal);
+    } finally {
+      Runtime.getRuntime().halt(ExitCode.SOFTWARE);
+    }
+  }
+}

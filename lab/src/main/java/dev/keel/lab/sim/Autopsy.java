@@ -1,0 +1,47 @@
+package dev.keel.lab.sim;
+
+import dev.keel.broker.identity.DataDirectory;
+import dev.keel.broker.identity.Identity;
+import dev.keel.broker.identity.MarkFiles;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.World;
+import dev.keel.storage.Storage;
+import dev.keel.storage.StorageSettings;
+import dev.keel.storage.format.DamageException;
+
+/** Looks at a copy of a broker's disk as its next start would, and changes nothing. */
+final class Autopsy {
+  private Autopsy() {}
+
+  /**
+   * Whether the disk is damaged in a way that a start sees, or is behind a mark on the witness's
+   * disk.
+   */
+  static boolean isFoundOut(SimBroker broker, SimBroker witness, StorageSettings storage) {
+    Machine table = new World(0).addMachine("table");
+    table.drive().restore(broker.machine().drive().copy());
+    Host host = table.start();
+    Loop loop = host.newLoop("autopsy");
+    DataDirectory directory = DataDirectory.claim(table.disk(), broker.id(), loop.random());
+    try {
+      var unused =
+          Storage.open(
+              host,
+              table.disk(),
+              loop,
+              loop,
+              storage,
+              units -> directory.begin(units, loop.random()));
+    } catch (DamageException seenByItself) {
+      return true;
+    }
+    Identity identity = directory.identity();
+    return identity.isNew()
+        || new MarkFiles(witness.machine().disk())
+            .marks().stream()
+                .filter(mark -> mark.disk().equals(identity.disk()))
+                .anyMatch(identity::isBehind);
+  }
+}
