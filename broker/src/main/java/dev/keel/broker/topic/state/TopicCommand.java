@@ -49,7 +49,7 @@ public sealed interface TopicCommand {
     public record Addition(SegmentId segment, DiskId disk) {}
   }
 
-  /** Strikes a disk from every sealed segment , and drops its chores. */
+  /** Strikes a disk from every sealed segment, and drops its chores. */
   record Forget(DiskId disk) implements TopicCommand {}
 
   record FinishChore(DiskId replica, DataRequest.Chore chore) implements TopicCommand {}
