@@ -39,7 +39,7 @@ record DiskFaults(
   void rollBack(DiskId old, Runnable meanwhile) {
     Path copy = Path.of(disk() + ".copy");
     whilePaused(() -> Folders.copy(disk(), copy));
-    processes.processes().patience().pass(WITNESSED.plus(dice.millis(1, 5_000)));
+    patience().pass(WITNESSED.plus(dice.millis(1, 5_000)));
     whileDead(
         () -> {
           Folders.delete(disk());
@@ -53,32 +53,41 @@ record DiskFaults(
 
   /**
    * Damages a spot, either under the running broker or while it is down. Either way the broker then
-   * starts again, and so meets any damage to what it reads only at a start.
+   * starts again, which shows up any damage to what it reads only at a start. A file of records
+   * must be found out by the scrub, if nobody reads it, and be replaced.
    */
   void rot(Predicate<Spot> damage) {
     List<Spot> spots = new ArrayList<>();
-    Runnable strike = () -> spots.stream().filter(damage).findFirst().ifPresent(this::tellOf);
+    List<Spot> damaged = new ArrayList<>();
+    Runnable strike = () -> spots.stream().filter(damage).limit(1).forEach(damaged::add);
     boolean live = dice.oneIn(2);
     whilePaused(
         () -> {
-          spots.addAll(Spot.several(disk(), dice));
+          spots.addAll(Spot.several(disk().resolve("data"), dice));
           if (live) {
             strike.run();
           }
         });
-    processes.processes().patience().pass(WITNESSED);
+    patience().pass(WITNESSED.plus(dice.millis(100, 10_000)));
     whileDead(
         () -> {
           if (!live) {
             strike.run();
           }
+          damaged.forEach(
+              spot ->
+                  narrator.accept(
+                      "It was done %s, at %s".formatted(live ? "live" : "while down", spot)));
           health.awaitMissing(name());
         });
+    damaged.stream()
+        .filter(Spot::holdsRecords)
+        .forEach(spot -> patience().until(spot + " was replaced", spot::isGone));
     health.awaitWhole();
   }
 
-  private void tellOf(Spot spot) {
-    narrator.accept("  at byte %d of %s".formatted(spot.offset(), disk().relativize(spot.file())));
+  private Patience patience() {
+    return processes.processes().patience();
   }
 
   private void whilePaused(Runnable work) {

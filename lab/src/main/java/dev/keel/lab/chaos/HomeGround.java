@@ -21,6 +21,9 @@ import java.util.stream.IntStream;
 
 /** Brokers that are started on this machine, and harmed by a {@link Nemesis}. */
 final class HomeGround implements Ground {
+  /** A pass then takes about ten seconds, and damage that nobody reads is soon found. */
+  private static final String SCRUB_RATE = "64";
+
   private static final long LONGEST_LOG_BYTES = 64 << 20;
 
   private final Fleet fleet;
@@ -35,7 +38,7 @@ final class HomeGround implements Ground {
 
   static HomeGround start(Plan plan, Path directory, Consumer<String> narrator) {
     List<Mishap> mishaps = possible(plan.mishaps(), narrator);
-    KeelContender keel = new KeelContender(plan.home());
+    KeelContender keel = new KeelContender(plan.home(), "--scrub-rate", SCRUB_RATE);
     Fleet fleet = Fleet.start(keel, plan.brokers(), needsCuts(mishaps), directory);
     try (Operator operator = keel.operate(fleet.addresses())) {
       operator.awaitCluster();

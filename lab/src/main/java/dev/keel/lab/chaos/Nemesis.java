@@ -14,7 +14,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -23,18 +22,17 @@ import java.util.function.Supplier;
  * meets many. While one fault is in force, another may strike.
  */
 final class Nemesis {
+  /** Now and then the cluster is left to settle, since only then is it held to its deadlines. */
+  private static final Duration LULL = Duration.ofSeconds(17);
+
+  private static final int LULL_ONE_IN = 10;
+
   private final Fleet fleet;
   private final List<Mishap> mishaps;
   private final Dice dice;
   private final Consumer<String> narrator;
   private final Deque<Mishap> deck = new ArrayDeque<>();
   private final Map<Mishap, Integer> done = new EnumMap<>(Mishap.class);
-
-  /**
-   * The broker whose disk may have damage that nobody has noticed yet. No other may be harmed until
-   * this one has been replaced.
-   */
-  private OptionalInt suspect = OptionalInt.empty();
 
   Nemesis(Fleet fleet, List<Mishap> mishaps, Dice dice, Consumer<String> narrator) {
     this.fleet = fleet;
@@ -51,7 +49,7 @@ final class Nemesis {
     scene.log().serving(Processes.names(processes(scene).running()));
     Deadline end = Deadline.after(length);
     while (!end.hasPassed()) {
-      scene.patience().pass(dice.millis(300, 4_000));
+      scene.patience().pass(dice.oneIn(LULL_ONE_IN) ? LULL : dice.millis(300, 4_000));
       if (deck.isEmpty()) {
         deck.addAll(dice.some(mishaps.size(), mishaps));
       }
@@ -113,10 +111,6 @@ final class Nemesis {
       default -> disk.rot(Spot::truncate);
     }
     fault.end();
-    suspect =
-        scene.health().awaitDisk(broker).equals(old)
-            ? OptionalInt.of(disk.victim())
-            : OptionalInt.empty();
   }
 
   private List<Integer> aim(Mishap mishap, List<Integer> running, Scene scene) {
@@ -127,9 +121,9 @@ final class Nemesis {
       case PARTITION -> dice.some(dice.from(Math.max(1, minority - 1), minority), running);
       case ONE_WAY -> dice.some(dice.from(1, minority), running);
       case PAUSE, ISOLATE -> List.of(coordinator(running, scene));
-      case KILL, RESTART, STUTTER, BROKEN_LINKS -> dice.some(1, running);
+      case KILL, RESTART, STUTTER, BROKEN_LINKS, WIPE, ROLL_BACK, FLIP_BIT, TRUNCATE ->
+          dice.some(1, running);
       case MAROON -> List.of();
-      case WIPE, ROLL_BACK, FLIP_BIT, TRUNCATE -> List.of(suspect.orElse(dice.any(running)));
     };
   }
 

@@ -1,6 +1,5 @@
 package dev.keel.lab.chaos;
 
-import dev.keel.lab.bench.fleet.Folders;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.protocol.Bytes;
 import java.io.IOException;
@@ -54,6 +53,19 @@ record Spot(Path file, long offset, Bytes contents) {
     return !contents.equals(Bytes.wrap(new byte[contents.length()]));
   }
 
+  boolean holdsRecords() {
+    return file.getFileName().toString().startsWith("sorted-");
+  }
+
+  boolean isGone() {
+    return !Files.exists(file);
+  }
+
+  @Override
+  public String toString() {
+    return "byte " + offset + " of " + file.getFileName();
+  }
+
   private interface Damage {
     void doTo(RandomAccessFile open) throws IOException;
   }
@@ -72,8 +84,8 @@ record Spot(Path file, long offset, Bytes contents) {
   }
 
   private static List<Path> filesIn(Path directory) {
-    try {
-      return Folders.walk(directory).stream().filter(Files::isRegularFile).toList();
+    try (Stream<Path> all = Files.list(directory)) {
+      return all.filter(Files::isRegularFile).sorted().toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -32,7 +32,7 @@ public final class Folders {
   }
 
   /** A directory and all that is in it, parents first. */
-  public static List<Path> walk(Path directory) throws IOException {
+  private static List<Path> walk(Path directory) throws IOException {
     if (!Files.exists(directory)) {
       return List.of();
     }

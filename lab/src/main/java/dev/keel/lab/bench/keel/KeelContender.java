@@ -12,16 +12,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Keel, with nothing set that a user would not get by default but each topic's first ranges. */
 public final class KeelContender implements Contender {
   private static final int SEEDS = 3;
 
   private final Path home;
+  private final List<String> flags;
 
-  /** {@code home} is the directory that holds {@code bin/keel}. */
-  public KeelContender(Path home) {
+  /**
+   * @param home the directory that holds {@code bin/keel}
+   * @param flags further flags for each broker, of which a measurement has none
+   */
+  public KeelContender(Path home, String... flags) {
     this.home = home;
+    this.flags = List.of(flags);
   }
 
   /** The id of the broker at a site. */
@@ -43,19 +49,21 @@ public final class KeelContender implements Contender {
 
       @Override
       public List<String> command() {
-        return List.of(
-            home.resolve("bin/keel").toString(),
-            "broker",
-            "--id",
-            idOf(site.index()),
-            "--data",
-            site.directory().resolve("data").toString(),
-            "--listen",
-            new Address(site.listenOn(), site.firstPort()).toString(),
-            "--advertise",
-            address(site),
-            "--seeds",
-            seeds);
+        Stream<String> usual =
+            Stream.of(
+                home.resolve("bin/keel").toString(),
+                "broker",
+                "--id",
+                idOf(site.index()),
+                "--data",
+                site.directory().resolve("data").toString(),
+                "--listen",
+                new Address(site.listenOn(), site.firstPort()).toString(),
+                "--advertise",
+                address(site),
+                "--seeds",
+                seeds);
+        return Stream.concat(usual, flags.stream()).toList();
       }
     };
   }
