@@ -77,15 +77,16 @@ public final class Chaos {
 
   private List<String> play(Duration length, Recorder recorder) {
     narrator.accept("Round %d begins, on %d brokers".formatted(rounds, ground.brokers().size()));
-    Mix mix = Mixes.named(Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
+    Mix mix = Load.mix(Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
     try (Clients clients = new Clients(ground, mix, recorder, patience)) {
       health.awaitWhole();
-      clients.begin();
+      clients.createTopics();
+      Load.begin(clients, ground.brokers());
+      clients.awaitProgress();
       ground.suffer(length, new Scene(recorder.faults(), mix.groups(), health, patience));
       narrator.accept("The faults are over");
       health.awaitWhole();
-      clients.calm();
-      recorder.faults().healed(mix.groups());
+
       clients.finish();
       return judge(mix, recorder.history());
     } catch (Breach breach) {

@@ -1,8 +1,7 @@
 package dev.keel.lab.chaos;
 
 import dev.keel.lab.chaos.http.Caller;
-import dev.keel.lab.chaos.http.HttpCourier;
-import dev.keel.lab.chaos.http.HttpMemberCalls;
+import dev.keel.lab.history.Event;
 import dev.keel.lab.recording.Recorder;
 import dev.keel.lab.traffic.Mix;
 import dev.keel.lab.traffic.Role;
@@ -23,10 +22,6 @@ import java.util.function.Supplier;
 
 /** One round's recorded clients. They share a thread, as they would in a simulation. */
 final class Clients implements AutoCloseable {
-  private static final Duration PATIENT = Duration.ofSeconds(20);
-
-  /** So short that any fault leaves records in doubt. */
-  private static final Duration HASTY = Duration.ofMillis(50);
 
   private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
   private final RealHost host = new RealHost("clients", fatal::complete);
@@ -40,71 +35,60 @@ final class Clients implements AutoCloseable {
   private final Ground ground;
   private final Recorder recorder;
   private final Patience patience;
+  private final List<String> groups;
   private final Traffic traffic;
 
   Clients(Ground ground, Mix mix, Recorder recorder, Patience patience) {
     this.ground = ground;
     this.recorder = recorder;
     this.patience = patience;
+    this.groups = mix.groups();
     this.traffic = new Traffic(mix, station("office", Quarter.OPEN));
   }
 
-  /** The station whose HTTP requests all go to one broker, and which is therefore on its side. */
-  static String callersOf(int broker) {
-    return "callers-" + broker;
+  void createTopics() {
+    await("the topics were made", traffic::createTopics);
   }
 
-  /** Each of two groups has members in every quarter, and one that calls over HTTP. */
-  void begin() {
-    await("the topics were made", traffic::createTopics);
-    List<Address> brokers = ground.brokers();
-    for (Quarter quarter : Quarter.values()) {
-      int group = quarter.door() % 2;
-      staff(
-          quarter.station(),
-          quarter,
-          new Role.Feeding(PATIENT),
-          new Role.Feeding(HASTY),
-          new Role.Billing(group),
-          new Role.BillingByToken(1 - group),
-          new Role.Browsing());
-    }
-    for (int broker = 0; broker < brokers.size(); broker++) {
-      Caller one = new Caller(http, List.of(brokers.get(broker)));
-      staff(callersOf(broker), Quarter.OPEN, new Role.Posting(new HttpCourier(one), false));
-    }
-    Caller any = new Caller(http, brokers);
-    staff(
-        "callers",
-        Quarter.OPEN,
-        new Role.Posting(new HttpCourier(any), true),
-        new Role.Posting(new HttpCourier(any), true),
-        new Role.BillingThrough(0, new HttpMemberCalls(any)),
-        new Role.BillingThrough(1, new HttpMemberCalls(any)));
+  /** Sets a new client process to work. */
+  void staff(String name, Quarter quarter, Role... roles) {
+    shifts.add(onLoop(() -> traffic.staff(station(name, quarter), List.of(roles))));
+  }
+
+  Caller callerOf(List<Address> brokers) {
+    return new Caller(http, brokers);
+  }
+
+  void startOperator() {
     traffic.begin();
   }
 
-  /** Ends all writing. */
-  void calm() {
-    await("the operator was done", traffic::calm);
-    await("every record had its answer", () -> () -> shifts.stream().allMatch(Shift::isIdle));
+  List<Event> writeEachKey() {
+    return onLoop(traffic::sweep).events();
   }
 
-  /** Has everyone get to the end, and audits. */
-  void finish() {
-    await("the groups had billed a last record of each key", traffic::drain);
+  void awaitProgress() {
+    await("the groups had billed a new record of each key", traffic::sweep);
+  }
+
+  /**
+   * Ends all writing with a last record of each key, which it gives. Everyone must get that far.
+   */
+  List<Event> finish() {
+    await("the operator was done", traffic::calm);
+    await("every record had its answer", () -> () -> shifts.stream().allMatch(Shift::isIdle));
+    recorder.faults().healed(groups);
+    Traffic.Sweep last = onLoop(traffic::drain);
+    await("the groups had billed a last record of each key", () -> last);
     await("the readers got to the end", () -> () -> shifts.stream().allMatch(Shift::hasReadAll));
     await("the audit was done", traffic::audit);
+    return last.events();
   }
 
   @Override
   public void close() {
     http.shutdownNow();
     host.close();
-  }
-
-  private void staff(String name, Quarter quarter, Role... roles) {
-    shifts.add(onLoop(() -> traffic.staff(station(name, quarter), List.of(roles))));
   }
 
   private Station station(String name, Quarter quarter) {

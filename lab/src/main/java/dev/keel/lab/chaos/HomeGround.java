@@ -28,16 +28,22 @@ final class HomeGround implements Ground {
 
   private final Fleet fleet;
   private final boolean cuttable;
+  private final boolean eachOnce;
   private final Nemesis nemesis;
 
-  private HomeGround(Fleet fleet, List<Mishap> mishaps, Dice dice, Consumer<String> narrator) {
+  private HomeGround(Fleet fleet, Plan plan, List<Mishap> mishaps, Consumer<String> narrator) {
     this.fleet = fleet;
     this.cuttable = needsCuts(mishaps);
-    this.nemesis = new Nemesis(fleet, mishaps, dice, narrator);
+    this.eachOnce = plan.eachOnce();
+    this.nemesis =
+        new Nemesis(fleet, mishaps, new Dice(new SplittableRandom(plan.seed())), narrator);
   }
 
   static HomeGround start(Plan plan, Path directory, Consumer<String> narrator) {
     List<Mishap> mishaps = possible(plan.mishaps(), narrator);
+    if (mishaps.isEmpty()) {
+      throw new IllegalStateException("None of those faults can be done on this machine.");
+    }
     KeelContender keel = new KeelContender(plan.home(), "--scrub-rate", SCRUB_RATE);
     Fleet fleet = Fleet.start(keel, plan.brokers(), needsCuts(mishaps), directory);
     try (Operator operator = keel.operate(fleet.addresses())) {
@@ -46,7 +52,7 @@ final class HomeGround implements Ground {
       fleet.close();
       throw e;
     }
-    return new HomeGround(fleet, mishaps, new Dice(new SplittableRandom(plan.seed())), narrator);
+    return new HomeGround(fleet, plan, mishaps, narrator);
   }
 
   @Override
@@ -70,7 +76,7 @@ final class HomeGround implements Ground {
   public void suffer(Duration length, Scene scene) {
     fleet.machines().stream().map(Machine::log).forEach(HomeGround::emptyIfLong);
     scene.log().serving(Processes.names(IntStream.range(0, brokers().size()).boxed().toList()));
-    nemesis.strikeFor(length, scene);
+    nemesis.strikeFor(length, eachOnce, scene);
   }
 
   @Override

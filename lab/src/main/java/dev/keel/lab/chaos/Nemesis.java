@@ -14,6 +14,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -45,11 +46,13 @@ final class Nemesis {
     return new EnumMap<>(done);
   }
 
-  void strikeFor(Duration length, Scene scene) {
-    scene.log().serving(Processes.names(processes(scene).running()));
+  /** With {@code eachOnce} it goes on, if need be, until every kind has been done. */
+  void strikeFor(Duration length, boolean eachOnce, Scene scene) {
     Deadline end = Deadline.after(length);
-    while (!end.hasPassed()) {
-      scene.patience().pass(dice.oneIn(LULL_ONE_IN) ? LULL : dice.millis(300, 4_000));
+    while (!end.hasPassed() || (eachOnce && done.size() < Set.copyOf(mishaps).size())) {
+      scene
+          .patience()
+          .pass(dice.oneIn(LULL_ONE_IN) && !end.hasPassed() ? LULL : dice.millis(300, 4_000));
       if (deck.isEmpty()) {
         deck.addAll(dice.some(mishaps.size(), mishaps));
       }

@@ -84,7 +84,7 @@ record NetworkFaults(Namespaces network, FaultLog log, Dice dice) {
   /** An HTTP caller is on the side of the broker that it calls. */
   private static List<String> side(List<Integer> brokers, Quarter quarter) {
     List<String> names = new ArrayList<>(Processes.names(brokers));
-    brokers.forEach(broker -> names.addAll(Station.hostsOf(Clients.callersOf(broker))));
+    brokers.forEach(broker -> names.addAll(Station.hostsOf(Load.callersOf(broker))));
     names.addAll(quarter.hosts());
     return names;
   }

@@ -9,6 +9,8 @@ import java.util.List;
  * What a run is to do.
  *
  * @param length for how long there are faults, not counting the healing and checking of each round
+ * @param eachOnce whether to go on for longer, if need be, until each of {@code mishaps} has been
+ *     done
  * @param servers all the brokers of a cluster that runs already, or none to start {@code brokers}
  * @param home the directory that holds {@code bin/keel}
  */
@@ -17,5 +19,6 @@ public record Plan(
     Duration length,
     int brokers,
     List<Mishap> mishaps,
+    boolean eachOnce,
     List<Address> servers,
     Path home) {}

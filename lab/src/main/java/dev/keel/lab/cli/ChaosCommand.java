@@ -41,8 +41,8 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--faults",
       paramLabel = "KIND",
       split = ",",
-      description = "Only these, of ${COMPLETION-CANDIDATES}.")
-  List<Mishap> mishaps = List.of(Mishap.values());
+      description = "Only these, and each at least once: ${COMPLETION-CANDIDATES}.")
+  List<Mishap> mishaps = new ArrayList<>();
 
   @Option(
       names = "--server",
@@ -88,7 +88,8 @@ final class ChaosCommand implements Callable<Integer> {
         seed,
         Duration.ofSeconds(seconds),
         count,
-        mishaps,
+        mishaps.isEmpty() ? List.of(Mishap.values()) : mishaps,
+        !mishaps.isEmpty(),
         servers.stream().map(Address::parse).toList(),
         Path.of(System.getProperty("keel.home", ".")));
   }

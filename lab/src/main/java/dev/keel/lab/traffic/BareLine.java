@@ -6,6 +6,7 @@ import dev.keel.client.session.Session;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
@@ -13,7 +14,6 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -57,10 +57,11 @@ public final class BareLine implements Connection.Handler {
     return ask(id -> new Frame.Call(id, request)).thenApply(request.replyCodec()::decode);
   }
 
-  /** Opens a stream of an active segment, and closes it as soon as anything is released. */
-  CompletableFuture<Bytes> peek(Segment segment, Notice.Subscribe.Pass pass) {
-    Steps from = Steps.over(segment.keys(), segment.start());
-    return ask(id -> new Notice.Subscribe(id, segment.id(), from, Leg.OPEN, pass, 1));
+  /** Opens a stream of some of a segment's keys, and closes it as soon as anything is released. */
+  public CompletableFuture<Bytes> peek(
+      Segment segment, KeyRange keys, long until, Notice.Subscribe.Pass pass) {
+    Steps from = Steps.over(keys, segment.start());
+    return ask(id -> new Notice.Subscribe(id, segment.id(), from, until, pass, 1));
   }
 
   @Override

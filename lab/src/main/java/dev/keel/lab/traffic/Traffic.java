@@ -1,11 +1,13 @@
 package dev.keel.lab.traffic;
 
 import dev.keel.client.produce.ProducerOptions;
+import dev.keel.lab.history.Event;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicSettings;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,14 @@ import java.util.function.Supplier;
  * next must wait until that holds.
  */
 public final class Traffic {
+  /** Some records, and the condition that every group has billed them. */
+  public record Sweep(List<Event> events, BooleanSupplier billed) implements BooleanSupplier {
+    @Override
+    public boolean getAsBoolean() {
+      return billed.getAsBoolean();
+    }
+  }
+
   private final Stage stage;
   private final Station office;
   private final Operator operator;
@@ -60,19 +70,33 @@ public final class Traffic {
     return () -> retained.getAsBoolean() && operator.isIdle();
   }
 
-  /** Sends a last record of each key, which each group must bill and each shift's readers read. */
-  public BooleanSupplier drain() {
+  /** Sends a record of each key of each lasting topic, at any time. */
+  public Sweep sweep() {
     Feed feed = new Feed(stage, office, ProducerOptions.DEFAULT);
+    Bytes value = Bytes.utf8("sweep " + office.recorder.now());
+    List<Event> events = new ArrayList<>();
     for (String topic : stage.lasting) {
       for (int key = 0; key < stage.mix.cargo().keys(); key++) {
-        NewRecord record = new NewRecord(stage.mix.cargo().key(key), Bytes.utf8("last"), Map.of());
-        stage.lastWords.add(office.recorder.eventOf(topic, record));
+        NewRecord record = new NewRecord(stage.mix.cargo().key(key), value, Map.of());
+        events.add(office.recorder.eventOf(topic, record));
         office.loop.execute(() -> feed.send(topic, record));
       }
     }
-    return () ->
-        feed.isIdle()
-            && stage.teams.stream().allMatch(team -> team.billed.containsAll(stage.lastWords));
+    return new Sweep(
+        events,
+        () ->
+            feed.isIdle()
+                && stage.teams.stream().allMatch(team -> team.billed.containsAll(events)));
+  }
+
+  /**
+   * Sweeps for the last time. Each group must bill those records, and each shift's readers read
+   * them.
+   */
+  public Sweep drain() {
+    Sweep last = sweep();
+    stage.lastWords.addAll(last.events());
+    return last;
   }
 
   public BooleanSupplier audit() {

@@ -14,6 +14,7 @@ import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import java.time.Duration;
@@ -164,7 +165,11 @@ final class Trespasser {
     station.abandon(
         station.probes.record(
             name,
-            () -> lines.to(writer).peek(segment, new Notice.Subscribe.Pass(seat, token)),
+            () ->
+                lines
+                    .to(writer)
+                    .peek(
+                        segment, segment.keys(), Leg.OPEN, new Notice.Subscribe.Pass(seat, token)),
             (call, done) ->
                 new Operation.Fetch(call, group, token, token.generation(), List.of())));
   }

@@ -1,11 +1,10 @@
-package dev.keel.lab.promises;
+package dev.keel.lab.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.KeelClient;
 import dev.keel.client.admin.Admin;
 import dev.keel.client.produce.Producer;
-import dev.keel.lab.process.DevCluster;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicSettings;

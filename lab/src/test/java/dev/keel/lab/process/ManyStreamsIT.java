@@ -1,4 +1,4 @@
-package dev.keel.lab.promises;
+package dev.keel.lab.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,6 @@ import dev.keel.client.KeelClient;
 import dev.keel.client.admin.Admin;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.client.produce.Producer;
-import dev.keel.lab.process.DevCluster;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.topic.TopicSettings;
 import java.io.IOException;
@@ -41,8 +40,8 @@ class ManyStreamsIT {
       make(GROUPS, "groups", i -> groups.join("group-" + i, List.of(topic(i)), Start.EARLIEST));
       make(TOPICS, "first records", i -> producer.send(topic(i), "ship-7", "docked"));
 
-      assertThat(Await.answer(admin.listTopics())).hasSize(TOPICS);
-      assertThat(Await.answer(admin.listGroups())).hasSize(GROUPS);
+      assertThat(admin.listTopics().join()).hasSize(TOPICS);
+      assertThat(admin.listGroups().join()).hasSize(GROUPS);
       for (DevCluster.Broker broker : cluster.brokers()) {
         long threads = count(broker, "task");
         long files = count(broker, "fd");
@@ -62,11 +61,11 @@ class ManyStreamsIT {
     Deque<CompletableFuture<?>> inFlight = new ArrayDeque<>();
     for (int i = 0; i < count; i++) {
       if (inFlight.size() == IN_FLIGHT) {
-        Await.answer(inFlight.removeFirst());
+        inFlight.removeFirst().join();
       }
       inFlight.add(call.apply(i));
     }
-    inFlight.forEach(Await::answer);
+    inFlight.forEach(CompletableFuture::join);
     System.out.printf("Made %d %s in %.1f s%n", count, what, (System.nanoTime() - began) / 1e9);
   }
 
