@@ -1,6 +1,7 @@
 package dev.keel.lab.chaos;
 
 import dev.keel.client.KeelClient;
+import dev.keel.lab.history.Deadlines;
 import dev.keel.lab.history.HardCase;
 import dev.keel.lab.history.History;
 import dev.keel.lab.history.Verdict;
@@ -95,7 +96,7 @@ public final class Chaos {
   }
 
   private List<String> judge(Mix mix, History history) {
-    Verdict verdict = history.check();
+    Verdict verdict = history.check(Deadlines.KEEL.times(plan.slack()));
     verdict.reached().forEach((hardCase, count) -> reached.merge(hardCase, count, Long::sum));
     if (verdict.violations().isEmpty()) {
       reread += archive.verify();

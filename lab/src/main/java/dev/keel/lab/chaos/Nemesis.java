@@ -3,6 +3,7 @@ package dev.keel.lab.chaos;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.lab.bench.fleet.Fleet;
 import dev.keel.lab.bench.keel.KeelContender;
+import dev.keel.lab.history.Deadlines;
 import dev.keel.lab.history.Harm;
 import dev.keel.lab.recording.FaultLog;
 import dev.keel.lab.traffic.Dice;
@@ -23,10 +24,14 @@ import java.util.function.Supplier;
  * meets many. While one fault is in force, another may strike.
  */
 final class Nemesis {
-  /** Now and then the cluster is left to settle, since only then is it held to its deadlines. */
-  private static final Duration LULL = Duration.ofSeconds(17);
+  /**
+   * Only the loss of one broker, from a cluster that had settled, is held to the short deadlines.
+   */
+  private static final List<Mishap> LOSSES =
+      List.of(Mishap.KILL, Mishap.RESTART, Mishap.PAUSE, Mishap.ISOLATE);
 
-  private static final int LULL_ONE_IN = 10;
+  private static final Duration LULL = Duration.ofSeconds(16);
+  private static final int LULL_ONE_IN = 8;
 
   private final Fleet fleet;
   private final List<Mishap> mishaps;
@@ -50,9 +55,12 @@ final class Nemesis {
   void strikeFor(Duration length, boolean eachOnce, Scene scene) {
     Deadline end = Deadline.after(length);
     while (!end.hasPassed() || (eachOnce && done.size() < Set.copyOf(mishaps).size())) {
-      scene
-          .patience()
-          .pass(dice.oneIn(LULL_ONE_IN) && !end.hasPassed() ? LULL : dice.millis(300, 4_000));
+      List<Mishap> losses = LOSSES.stream().filter(mishaps::contains).toList();
+      if (dice.oneIn(LULL_ONE_IN) && !losses.isEmpty() && !end.hasPassed()) {
+        scene.patience().pass(LULL);
+        strike(dice.any(losses), scene, () -> scene.patience().pass(Deadlines.KEEL.settling()));
+      }
+      scene.patience().pass(dice.millis(300, 4_000));
       if (deck.isEmpty()) {
         deck.addAll(dice.some(mishaps.size(), mishaps));
       }

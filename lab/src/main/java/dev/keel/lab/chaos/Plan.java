@@ -11,6 +11,7 @@ import java.util.List;
  * @param length for how long there are faults, not counting the healing and checking of each round
  * @param eachOnce whether to go on for longer, if need be, until each of {@code mishaps} has been
  *     done
+ * @param slack multiplies the deadlines for progress
  * @param servers all the brokers of a cluster that runs already, or none to start {@code brokers}
  * @param home the directory that holds {@code bin/keel}
  */
@@ -20,5 +21,6 @@ public record Plan(
     int brokers,
     List<Mishap> mishaps,
     boolean eachOnce,
+    int slack,
     List<Address> servers,
     Path home) {}

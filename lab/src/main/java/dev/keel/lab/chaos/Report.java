@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,8 @@ public record Report(
     fields.put("rounds", rounds);
     fields.put("violations", violations.size());
     fields.put("faults", faults.values().stream().mapToInt(count -> count).sum());
-    faults.forEach((mishap, count) -> fields.put("faults_" + word(mishap), count));
-    for (HardCase hardCase : HardCase.values()) {
-      fields.put(word(hardCase), reached.getOrDefault(hardCase, 0L));
-    }
+    fields.put("faults_by_kind", byName(Mishap.values(), kind -> faults.getOrDefault(kind, 0)));
+    fields.put("reached", byName(HardCase.values(), kind -> reached.getOrDefault(kind, 0L)));
     fields.put("old_records_reread", reread);
     if (evidence != null) {
       fields.put("breaches", violations);
@@ -44,7 +43,12 @@ public record Report(
     return fields;
   }
 
-  private static String word(Enum<?> constant) {
-    return constant.name().toLowerCase(Locale.ROOT);
+  private static <E extends Enum<E>> Map<String, Number> byName(
+      E[] kinds, Function<E, Number> count) {
+    Map<String, Number> counts = new LinkedHashMap<>();
+    for (E kind : kinds) {
+      counts.put(kind.name().toLowerCase(Locale.ROOT), count.apply(kind));
+    }
+    return counts;
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,6 +46,12 @@ final class ChaosCommand implements Callable<Integer> {
   List<Mishap> mishaps = new ArrayList<>();
 
   @Option(
+      names = "--slack",
+      paramLabel = "X",
+      description = "Multiplies the deadlines for progress, for a machine that is slow or shared.")
+  int slack = 1;
+
+  @Option(
       names = "--server",
       paramLabel = "ADDRS",
       split = ",",
@@ -67,7 +74,7 @@ final class ChaosCommand implements Callable<Integer> {
     if (json) {
       System.out.println(new JsonMapper().writeValueAsString(report.fields()));
     } else {
-      report.fields().forEach((name, value) -> System.out.printf("%-32s %s%n", name, value));
+      print(report.fields(), "");
     }
     if (report.evidence() != null) {
       System.err.println(
@@ -76,13 +83,26 @@ final class ChaosCommand implements Callable<Integer> {
     return report.violations().isEmpty() ? 0 : 1;
   }
 
+  private static void print(Map<?, ?> fields, String indent) {
+    fields.forEach(
+        (name, value) -> {
+          if (value instanceof Map<?, ?> inner) {
+            System.out.println(name);
+            print(inner, "  ");
+          } else if (!(value instanceof List)) {
+            System.out.printf("%-36s %s%n", indent + name, value);
+          }
+        });
+  }
+
   private Plan plan() {
     int count =
         brokers != null
             ? brokers
             : FEWEST_BROKERS + Math.floorMod(seed, MOST_BROKERS - FEWEST_BROKERS + 1);
-    if (seconds < 1 || count < FEWEST_BROKERS) {
-      throw new IllegalArgumentException("A run needs at least a second, and three brokers.");
+    if (seconds < 1 || slack < 1 || count < FEWEST_BROKERS) {
+      throw new IllegalArgumentException(
+          "A run needs at least a second, three brokers and a slack of 1.");
     }
     return new Plan(
         seed,
@@ -90,6 +110,7 @@ final class ChaosCommand implements Callable<Integer> {
         count,
         mishaps.isEmpty() ? List.of(Mishap.values()) : mishaps,
         !mishaps.isEmpty(),
+        slack,
         servers.stream().map(Address::parse).toList(),
         Path.of(System.getProperty("keel.home", ".")));
   }

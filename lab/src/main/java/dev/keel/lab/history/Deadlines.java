@@ -18,4 +18,12 @@ public record Deadlines(
           Duration.ofSeconds(5),
           Duration.ofSeconds(15),
           Duration.ofSeconds(5));
+
+  public Deadlines times(int factor) {
+    return new Deadlines(
+        failover.multipliedBy(factor),
+        settling.multipliedBy(factor),
+        recovery.multipliedBy(factor),
+        minority.multipliedBy(factor));
+  }
 }
