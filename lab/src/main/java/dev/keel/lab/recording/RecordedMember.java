@@ -13,7 +13,10 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One stay of a member that keeps its own token, and may be told to use an old one. */
@@ -73,17 +76,36 @@ public final class RecordedMember {
 
   /** Reads on from its last cursor. One fetch may be outstanding at a time. */
   public CompletableFuture<Result<Received>> fetch(Token carried, int max, Duration wait) {
-    Fetch fetch = new Fetch(seat, carried, last == null ? null : last.cursor(), max, wait, false);
-    return recorder.record(
+    return recorder.record(name, () -> fetch(carried, max, wait, false), fetchUnder(carried));
+  }
+
+  /** The same, carrying on past whatever retention has deleted. */
+  public CompletableFuture<Result<Received>> fetchSkippingExpired(
+      Token carried, int max, Duration wait) {
+    return recorder.recordAll(
         name,
-        () -> calls.fetch(fetch).thenApply(this::take),
+        () -> fetch(carried, max, wait, true),
         (call, delivery) ->
-            new Operation.Fetch(
-                call,
-                group,
-                carried,
-                carried.generation(),
-                delivery.map(Received::events).orElse(List.of())));
+            Stream.concat(
+                    delivery.stream().map(skipped -> new Operation.Skip(call)),
+                    Stream.of(fetchUnder(carried).apply(call, delivery)))
+                .toList());
+  }
+
+  private CompletableFuture<Received> fetch(Token carried, int max, Duration wait, boolean skips) {
+    return calls
+        .fetch(new Fetch(seat, carried, last == null ? null : last.cursor(), max, wait, skips))
+        .thenApply(this::take);
+  }
+
+  private BiFunction<Call, Optional<Received>, Operation> fetchUnder(Token carried) {
+    return (call, delivery) ->
+        new Operation.Fetch(
+            call,
+            group,
+            carried,
+            carried.generation(),
+            delivery.map(Received::events).orElse(List.of()));
   }
 
   public CompletableFuture<Result<Done>> commit(Token carried, Received delivery, boolean release) {

@@ -89,6 +89,10 @@ final class TokenMember {
       take(received);
       owesCommit = habits.commits(received, unbilled);
       station.rest(this::step);
+    } else if (Habits.hasFailed(result, ErrorCode.CURSOR_EXPIRED)) {
+      station.then(
+          member.fetchSkippingExpired(member.token(), habits.pollSize(), Habits.POLL_WAIT),
+          this::handle);
     } else {
       refresh();
     }

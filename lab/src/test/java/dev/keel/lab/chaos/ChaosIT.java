@@ -26,7 +26,7 @@ class ChaosIT {
 
   @Test
   void everyPromiseOutlivesOneFaultOfSeveralKinds() {
-    JsonNode report = chaos("KILL,KILL_ALL,RESTART,PAUSE,ISOLATE").finish().json();
+    JsonNode report = chaos("KILL,KILL_ALL,PAUSE,ISOLATE,WIPE").finish().json();
 
     assertThat(report.get("violations").asInt()).isZero();
     assertThat(
