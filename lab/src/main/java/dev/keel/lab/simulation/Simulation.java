@@ -89,6 +89,8 @@ public final class Simulation {
     await("every group has billed all", traffic.drain());
     await("every reader has read all", () -> sites.shifts().stream().allMatch(Shift::hasReadAll));
     await("the audit has read all", traffic.audit());
+    chronicle.note("comparing the copies");
+    scenario.mix().topics().keySet().forEach(new Inspection(cluster)::inspect);
   }
 
   private void awaitRepairs(SimCluster cluster) {

@@ -1,0 +1,117 @@
+package dev.keel.lab.simulation;
+
+import dev.keel.protocol.cluster.Address;
+import java.util.ArrayList;
+import dev.keel.lab.traffic.BareLine;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.cluster.DiskId;
+import java.time.Duration;
+import dev.keel.protocol.result.ErrorCode;
+import java.util.HashMap;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.topic.Leg;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.client.session.Session;
+import dev.keel.lab.sim.SimClient;
+import dev.keel.lab.sim.SimCluster;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.protocol.wire.Request;
+/**
+ * Does not take the cluster's word that every replica is whole. It reads each copy of each segment,
+ * from three brokers, and compares them. A client would notice a missing copy only after the next
+ * loss.
+ */
+final class Inspection {
+  private static final int COPIES = 3;
+  private static final int READ_BYTES = 1 << 20;
+  private static final int ATTEMPTS = 20;
+  private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(500);
+
+  private record Stretch(SegmentId segment, long start, long end, List<DiskId> replicas) {}
+
+  private final SimCluster cluster;
+  private final Session session;
+  private final Map<Address, BareLine> lines = new HashMap<>();
+  private final SimClient client;
+
+  Inspection(SimCluster cluster) {
+    this.cluster = cluster;
+    this.client = cluster.newClient();
+    this.session = new Session(client.loop(), client.network(), cluster.seeds());
+  }
+
+  /** A segment that was sealed a moment ago may still be being filled in, so it tries again. */
+  void inspect(String topic) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        ClusterView view = cluster.await(session.submit(session::freshView));
+        stretchesOf(new TopicName(topic)).forEach(stretch -> compare(stretch, view));
+        return;
+      } catch (KeelException e) {
+        if (attempt == ATTEMPTS) {
+          throw new AssertionError("A copy is still missing: " + e.getMessage(), e);
+        }
+        cluster.runFor(BETWEEN_ATTEMPTS);
+      }
+    }
+  }
+
+  private List<Stretch> stretchesOf(TopicName topic) {
+    Map<SegmentId, Stretch> stretches = new LinkedHashMap<>();
+    Steps ends = ask(new TopicRequest.Resolve(topic, Start.LATEST)).positions();
+    for (Segment active : ask(new TopicRequest.DescribeTopic(topic)).ranges()) {
+      long end = ends.at(active.keys().from());
+      stretches.put(active.id(), new Stretch(active.id(), active.start(), end, active.placement().replicas()));
+    }
+    Steps from = ask(new TopicRequest.Resolve(topic, Start.EARLIEST)).positions();
+    while (!from.isEmpty()) {
+      for (Leg leg : ask(new TopicRequest.Locate(topic, null, from, List.of())).legs()) {
+        if (leg.isActive()) {
+          from = new KeySet(from).minus(leg.keys()).select(from);
+        } else {
+          stretches.put(leg.segment(), new Stretch(leg.segment(), leg.start(), leg.end(), leg.sources()));
+          from = from.max(leg.keys().at(leg.end()));
+        }
+      }
+    }
+    return List.copyOf(stretches.values());
+  }
+
+  private void compare(Stretch stretch, ClusterView view) {
+    List<Address> holders = stretch.replicas().stream().flatMap(disk -> view.addressOf(disk).stream()).distinct().toList();
+    if (stretch.start() < stretch.end() && holders.size() < COPIES) {
+      throw KeelException.refused(ErrorCode.UNAVAILABLE, stretch + " lies only at " + holders);
+    }
+    if (holders.stream().map(holder -> read(stretch, holder)).distinct().count() > 1) {
+      throw new AssertionError("The copies of " + stretch + " differ.");
+    }
+  }
+
+  private List<Batch> read(Stretch stretch, Address holder) {
+    BareLine line = lines.computeIfAbsent(holder, unused -> new BareLine(client.loop(), client.network(), holder, new DiskId(0)));
+    List<Batch> batches = new ArrayList<>();
+    for (long from = stretch.start(); from < stretch.end(); from = batches.getLast().end()) {
+      try {
+        batches.addAll(cluster.await(line.call(new DataRequest.Copy(stretch.segment(), from, stretch.end(), READ_BYTES))).batches());
+      } catch (KeelException e) {
+        throw KeelException.refused(e.failure().code(), stretch + " at " + holder + ": " + e.getMessage());
+      }
+    }
+    return batches;
+  }
+
+  private <R> R ask(VnodeRequest<R> request) {
+    return cluster.await(session.<R>submit(done -> session.call(request, done)));
+  }
+}
