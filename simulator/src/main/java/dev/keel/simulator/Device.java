@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
  */
 final class Device {
   private static final Latency ACCESS = Latency.micros(2, 20);
-  private static final Latency FLUSH = Latency.micros(200, 2_000);
   private static final Latency SLOW_FLUSH = Latency.micros(5_000, 50_000);
   private static final int FLUSHES_PER_SLOW_ONE = 200;
 
@@ -17,6 +16,7 @@ final class Device {
 
   private final Timeline timeline;
   private final ArrayDeque<Change> ahead = new ArrayDeque<>();
+  private Latency usualFlush = Latency.micros(200, 2_000);
   private long busyUntilNanos;
   private long mostExtraFlushNanos;
   private boolean nextFlushFails;
@@ -39,7 +39,11 @@ final class Device {
 
   void flush(Runnable undo) {
     boolean slow = timeline.random().nextInt(FLUSHES_PER_SLOW_ONE) == 0;
-    record((slow ? SLOW_FLUSH : FLUSH).stretchedBy(mostExtraFlushNanos), undo);
+    record((slow ? SLOW_FLUSH : usualFlush).stretchedBy(mostExtraFlushNanos), undo);
+  }
+
+  void setUsualFlush(Latency latency) {
+    usualFlush = latency;
   }
 
   void slowFlushesBy(long mostNanos) {

@@ -43,6 +43,10 @@ public final class Drive {
     disk.replaceAll(copyOf(copy.files));
   }
 
+  public boolean has(String file) {
+    return disk.files().containsKey(file);
+  }
+
   public long sizeOf(String file) {
     return inode(file).length();
   }
@@ -97,6 +101,11 @@ public final class Drive {
   /** Withdraws a {@link #failNextFlush} that no flush has met. */
   public void mendFlushes() {
     device.setNextFlushFails(false);
+  }
+
+  /** Sets how long a flush takes when nothing is wrong. */
+  public void setUsualFlush(Duration least, Duration most) {
+    device.setUsualFlush(new Latency(least.toNanos(), most.toNanos()));
   }
 
   /** Adds up to this much to each flush. Zero ends the fault. */

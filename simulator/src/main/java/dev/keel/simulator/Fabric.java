@@ -17,6 +17,7 @@ final class Fabric {
   private final Set<Pipe> stalled = new LinkedHashSet<>();
   private final List<Consumer<Transmission>> taps = new ArrayList<>();
   private final NetworkCard nowhere;
+  private Latency usualLatency = Latency.micros(30, 300);
   private long connections;
 
   Fabric(Timeline timeline) {
@@ -33,6 +34,14 @@ final class Fabric {
   /** An unknown name leads to a machine where nothing listens. */
   NetworkCard find(String name) {
     return cards.getOrDefault(name, nowhere);
+  }
+
+  Latency usualLatency() {
+    return usualLatency;
+  }
+
+  void setUsualLatency(Latency latency) {
+    usualLatency = latency;
   }
 
   long numberConnection() {

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine's place on the network: its ports, its connections, and its paths to the others. */
 final class NetworkCard implements Network {
-  static final Latency USUAL_LATENCY = Latency.micros(30, 300);
   static final long FIRST_RESEND_NANOS = 200_000_000;
   static final int MOST_RESENDS = 4;
 
@@ -115,6 +114,10 @@ final class NetworkCard implements Network {
     latencies.put(other, latency);
   }
 
+  void restoreLatency(NetworkCard other) {
+    latencies.remove(other);
+  }
+
   void setLoss(NetworkCard other, double share) {
     losses.put(other, share);
   }
@@ -135,7 +138,7 @@ final class NetworkCard implements Network {
 
   /** A packet that is lost is sent again, after twice as long each time. */
   long drawDelayNanos(NetworkCard other) {
-    long nanos = latencies.getOrDefault(other, USUAL_LATENCY).drawNanos(timeline.random());
+    long nanos = latencies.getOrDefault(other, fabric.usualLatency()).drawNanos(timeline.random());
     double loss = losses.getOrDefault(other, 0.0);
     for (int i = 0; i < MOST_RESENDS && loss > 0 && timeline.random().nextDouble() < loss; i++) {
       nanos += FIRST_RESEND_NANOS << i;

@@ -38,10 +38,11 @@ final class Pipe {
   }
 
   void send(Packet packet) {
-    if (packet instanceof Packet.Frame(var bytes)) {
-      from.countSent(bytes);
-      unreadBytes += bytes.length();
-      occupyLine(bytes.length());
+    if (packet instanceof Packet.Frame(var sent)) {
+      fabric.show(sent);
+      from.countSent(sent.frame());
+      unreadBytes += sent.frame().length();
+      occupyLine(sent.frame().length());
     }
     arriveAt(Math.max(busyUntilNanos, drawArrivalNanos()), packet);
   }
@@ -80,9 +81,9 @@ final class Pipe {
   void dropBacklog() {
     while (backlogBytes() > 0
         && !inFlight.isEmpty()
-        && inFlight.getLast().packet() instanceof Packet.Frame(var bytes)) {
+        && inFlight.getLast().packet() instanceof Packet.Frame(var sent)) {
       inFlight.removeLast();
-      unreadBytes -= bytes.length();
+      unreadBytes -= sent.frame().length();
     }
   }
 

@@ -77,7 +77,7 @@ final class SimulatedConnection implements Connection {
     if (loop != null) {
       loop.checkCaller();
       firstFrame = firstFrame == null ? frame : firstFrame;
-      transmit(new Packet.Frame(frame));
+      transmit(new Packet.Frame(new Transmission(this, frame)));
     }
   }
 
@@ -154,9 +154,6 @@ final class SimulatedConnection implements Connection {
     timeline.inCallersTime(
         () -> {
           if (loop != null) {
-            if (packet instanceof Packet.Frame(var frame)) {
-              fabric.show(new Transmission(this, frame));
-            }
             out.send(packet);
           }
         });
@@ -165,7 +162,10 @@ final class SimulatedConnection implements Connection {
   private void receive(Packet packet) {
     switch (packet) {
       case Packet.Open open -> accept(card.acceptorFor(open));
-      case Packet.Frame(var frame) -> receive(frame);
+      case Packet.Frame(var sent) -> {
+        receive(sent.frame());
+        sent.arrive();
+      }
       case Packet.Part(int soFarBytes) -> receivePart(soFarBytes);
       case Packet.Close() -> lose();
     }

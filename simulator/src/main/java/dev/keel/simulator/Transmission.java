@@ -7,6 +7,7 @@ import java.time.Duration;
 public final class Transmission {
   private final SimulatedConnection sender;
   private final Bytes frame;
+  private Runnable onArrival = () -> {};
 
   Transmission(SimulatedConnection sender, Bytes frame) {
     this.sender = sender;
@@ -29,6 +30,23 @@ public final class Transmission {
   /** The same for every frame of one connection, whichever way it goes. */
   public long connection() {
     return sender.number();
+  }
+
+  /**
+   * Does {@code action} once the frame has reached the far machine. Plan faults with {@link
+   * World#after}.
+   */
+  public void onArrival(Runnable action) {
+    Runnable earlier = onArrival;
+    onArrival =
+        () -> {
+          earlier.run();
+          action.run();
+        };
+  }
+
+  void arrive() {
+    onArrival.run();
   }
 
   /** Holds this frame up, and all that follow it on its connection. Others pass. */

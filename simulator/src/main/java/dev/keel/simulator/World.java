@@ -120,6 +120,11 @@ public final class World {
     b.card().breakConnectionsTo(a.card());
   }
 
+  /** Sets how long a frame takes where nothing else has been set. */
+  public void setUsualLatency(Duration least, Duration most) {
+    fabric.setUsualLatency(new Latency(least.toNanos(), most.toNanos()));
+  }
+
   /** Sets how long a frame takes between two machines, each way. */
   public void setLatency(Machine a, Machine b, Duration least, Duration most) {
     var latency = new Latency(least.toNanos(), most.toNanos());
@@ -134,8 +139,8 @@ public final class World {
 
   /** Ends a {@link #setLatency}. */
   public void restoreLatency(Machine a, Machine b) {
-    a.card().setLatency(b.card(), NetworkCard.USUAL_LATENCY);
-    b.card().setLatency(a.card(), NetworkCard.USUAL_LATENCY);
+    a.card().restoreLatency(b.card());
+    b.card().restoreLatency(a.card());
   }
 
   /**

@@ -93,7 +93,6 @@ final class SimulateCommand implements Callable<Integer> {
   /** The real time of day and the order of threads would only confuse a simulated log. */
   private static void setLogLevel(String level) {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", level);
-    System.setProperty("org.slf4j.simpleLogger.log.io.microraft", level);
     System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
   }
 

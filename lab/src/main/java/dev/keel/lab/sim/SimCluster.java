@@ -72,6 +72,10 @@ public final class SimCluster {
     return world;
   }
 
+  public StorageSettings storage() {
+    return storage;
+  }
+
   public List<Address> seeds() {
     return List.copyOf(seeds);
   }

@@ -1,32 +1,32 @@
 package dev.keel.lab.simulation;
 
-import dev.keel.protocol.cluster.Address;
-import java.util.ArrayList;
-import dev.keel.lab.traffic.BareLine;
-import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.wire.DataRequest;
-import dev.keel.protocol.cluster.DiskId;
-import java.time.Duration;
-import dev.keel.protocol.result.ErrorCode;
-import java.util.HashMap;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.topic.Leg;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.segment.SegmentId;
 import dev.keel.client.session.Session;
 import dev.keel.lab.sim.SimClient;
 import dev.keel.lab.sim.SimCluster;
+import dev.keel.lab.traffic.BareLine;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
-import dev.keel.protocol.wire.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Does not take the cluster's word that every replica is whole. It reads each copy of each segment,
  * from three brokers, and compares them. A client would notice a missing copy only after the next
@@ -72,7 +72,9 @@ final class Inspection {
     Steps ends = ask(new TopicRequest.Resolve(topic, Start.LATEST)).positions();
     for (Segment active : ask(new TopicRequest.DescribeTopic(topic)).ranges()) {
       long end = ends.at(active.keys().from());
-      stretches.put(active.id(), new Stretch(active.id(), active.start(), end, active.placement().replicas()));
+      stretches.put(
+          active.id(),
+          new Stretch(active.id(), active.start(), end, active.placement().replicas()));
     }
     Steps from = ask(new TopicRequest.Resolve(topic, Start.EARLIEST)).positions();
     while (!from.isEmpty()) {
@@ -80,7 +82,8 @@ final class Inspection {
         if (leg.isActive()) {
           from = new KeySet(from).minus(leg.keys()).select(from);
         } else {
-          stretches.put(leg.segment(), new Stretch(leg.segment(), leg.start(), leg.end(), leg.sources()));
+          stretches.put(
+              leg.segment(), new Stretch(leg.segment(), leg.start(), leg.end(), leg.sources()));
           from = from.max(leg.keys().at(leg.end()));
         }
       }
@@ -89,7 +92,12 @@ final class Inspection {
   }
 
   private void compare(Stretch stretch, ClusterView view) {
-    List<Address> holders = stretch.replicas().stream().flatMap(disk -> view.addressOf(disk).stream()).distinct().toList();
+    List<Address> holders =
+        stretch.replicas().stream()
+            .filter(view.map()::isServing)
+            .flatMap(disk -> view.addressOf(disk).stream())
+            .distinct()
+            .toList();
     if (stretch.start() < stretch.end() && holders.size() < COPIES) {
       throw KeelException.refused(ErrorCode.UNAVAILABLE, stretch + " lies only at " + holders);
     }
@@ -99,13 +107,22 @@ final class Inspection {
   }
 
   private List<Batch> read(Stretch stretch, Address holder) {
-    BareLine line = lines.computeIfAbsent(holder, unused -> new BareLine(client.loop(), client.network(), holder, new DiskId(0)));
+    BareLine line =
+        lines.computeIfAbsent(
+            holder, unused -> new BareLine(client.loop(), client.network(), holder, new DiskId(0)));
     List<Batch> batches = new ArrayList<>();
     for (long from = stretch.start(); from < stretch.end(); from = batches.getLast().end()) {
       try {
-        batches.addAll(cluster.await(line.call(new DataRequest.Copy(stretch.segment(), from, stretch.end(), READ_BYTES))).batches());
+        batches.addAll(
+            cluster
+                .await(
+                    line.call(
+                        new DataRequest.Copy(
+                            stretch.segment(), from, stretch.end(), READ_BYTES, true)))
+                .batches());
       } catch (KeelException e) {
-        throw KeelException.refused(e.failure().code(), stretch + " at " + holder + ": " + e.getMessage());
+        throw KeelException.refused(
+            e.failure().code(), stretch + " at " + holder + ": " + e.getMessage());
       }
     }
     return batches;

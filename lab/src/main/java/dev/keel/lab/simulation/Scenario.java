@@ -6,7 +6,6 @@ import dev.keel.lab.traffic.Dice;
 import dev.keel.lab.traffic.Mix;
 import dev.keel.lab.traffic.Role;
 import dev.keel.protocol.topic.TopicSettings;
-import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,7 +22,7 @@ import java.util.stream.IntStream;
 record Scenario(
     int brokers,
     int vnodes,
-    StorageSettings storage,
+    Terrain terrain,
     Mix mix,
     List<List<Role>> sites,
     Malice malice,
@@ -38,7 +37,7 @@ record Scenario(
     return new Scenario(
         brokers,
         dice.scale(1, Math.max(3, brokers / 2)),
-        StorageSettings.TINY,
+        Terrain.draw(dice),
         mix,
         drawSites(dice, mix.groups().size()),
         Malice.draw(dice),
@@ -58,7 +57,7 @@ record Scenario(
         dice.millis(200, 2_000),
         dice.millis(500, 10_000),
         dice.scale(10, 300),
-        false);
+        dice.oneIn(8));
   }
 
   private static TopicSettings drawSettings(Dice dice) {
@@ -66,7 +65,11 @@ record Scenario(
         TopicSettings.DEFAULT
             .withMinRanges(dice.scale(1, 3))
             .withSegments(dice.scale(1_024, 1 << 20), dice.scale(1_000, 60_000));
-    return settings;
+    return switch (dice.from(1, 10)) {
+      case 1 -> settings.withRetention(dice.scale(1_000, 10_000), TopicSettings.UNLIMITED);
+      case 2 -> settings.withRetention(TopicSettings.UNLIMITED, dice.scale(4_096, 40_000));
+      default -> settings;
+    };
   }
 
   private static List<List<Role>> drawSites(Dice dice, int groups) {

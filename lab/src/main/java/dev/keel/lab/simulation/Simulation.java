@@ -68,7 +68,8 @@ public final class Simulation {
   private void play() {
     chronicle.note(scenario.toString());
     SimCluster cluster =
-        new SimCluster(world, scenario.brokers(), scenario.vnodes(), scenario.storage());
+        new SimCluster(world, scenario.brokers(), scenario.vnodes(), scenario.terrain().storage());
+    scenario.terrain().impose(cluster);
     Sites sites = new Sites(cluster, recorder, scenario.mix());
     Traffic traffic = sites.traffic();
     await("the topics exist", traffic.createTopics());
@@ -85,6 +86,7 @@ public final class Simulation {
     await("the faults have passed", faultsHavePassed);
     await("every produce is answered", () -> sites.shifts().stream().allMatch(Shift::isIdle));
     awaitRepairs(cluster);
+    nemesis.concede();
     recorder.faults().healed(scenario.mix().groups());
     await("every group has billed all", traffic.drain());
     await("every reader has read all", () -> sites.shifts().stream().allMatch(Shift::hasReadAll));

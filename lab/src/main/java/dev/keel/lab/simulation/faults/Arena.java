@@ -6,12 +6,21 @@ import dev.keel.lab.sim.SimCluster;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** What every kind of fault has to work with. */
+/**
+ * What every kind of fault has to work with.
+ *
+ * @param brokers those that have not been lost for good
+ */
 record Arena(
     SimCluster cluster,
+    List<SimBroker> brokers,
     Sites sites,
     Dice dice,
     Episodes episodes,
@@ -23,7 +32,7 @@ record Arena(
   }
 
   List<Machine> brokerMachines() {
-    return cluster.brokers().stream().map(SimBroker::machine).toList();
+    return brokers.stream().map(SimBroker::machine).toList();
   }
 
   List<Machine> brokersOtherThan(Machine one) {
@@ -31,8 +40,20 @@ record Arena(
   }
 
   Optional<SimBroker> brokerNamed(String name) {
-    return cluster.brokers().stream()
-        .filter(broker -> broker.machine().name().equals(name))
-        .findFirst();
+    return brokers.stream().filter(broker -> broker.machine().name().equals(name)).findFirst();
+  }
+
+  /** Goes on, outside every loop, soon after a condition comes to hold. */
+  void when(BooleanSupplier condition, Runnable next) {
+    if (condition.getAsBoolean()) {
+      next.run();
+    } else {
+      world().after(Duration.ofMillis(50), () -> when(condition, next));
+    }
+  }
+
+  /** Hears of the next sighting that passes a test, if one comes in time. */
+  void ambush(Predicate<Sighting> test, Duration limit, Consumer<Sighting> next) {
+    world().after(limit, eavesdropper.awaitOne(test, next));
   }
 }

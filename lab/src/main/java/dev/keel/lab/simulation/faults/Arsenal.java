@@ -9,36 +9,59 @@ import java.util.List;
 final class Arsenal {
   private final Arena arena;
   private final Dice dice;
+  private final Outages outages;
   private final MachineFaults machines;
   private final NetworkFaults network;
+  private final Truce truce;
+  private final Casualty casualty;
+  private final DiskFaults disks;
+  private final Plots plots;
 
-  Arsenal(Arena arena) {
+  Arsenal(Arena arena, Truce truce, Casualty casualty) {
     this.arena = arena;
     this.dice = arena.dice();
+    this.outages = new Outages(arena);
     this.machines = new MachineFaults(arena);
     this.network = new NetworkFaults(arena);
+    this.truce = truce;
+    this.casualty = casualty;
+    this.disks = new DiskFaults(arena, outages, truce, casualty);
+    this.plots = new Plots(arena, outages, network);
   }
 
-  /**
-   * Strikes, or answers false if that would go beyond what Keel promises to survive.
-   *
-   * @param other a second broker, for the faults that take two
-   */
-  boolean strike(Fault fault, SimBroker victim, Machine other) {
+  /** Whether a fault would now stay within what Keel promises to survive. */
+  boolean permits(Fault fault) {
+    boolean addsBroker = fault == Fault.NEW_BROKER || fault == Fault.LOST_BROKER;
+    return !truce.holds()
+        && (!fault.damagesDisk() || casualty.isRepaired())
+        && (!addsBroker || (disks.hasRoomForNewcomer() && !network.isPartitioned()));
+  }
+
+  /** {@code other} is a second broker, for the faults that take two. */
+  void strike(Fault fault, SimBroker victim, Machine other) {
     Machine machine = victim.machine();
-    List<SimBroker> brokers = arena.cluster().brokers();
+    List<SimBroker> brokers = arena.brokers();
     Machine site = dice.any(arena.sites().machines());
     switch (fault) {
-      case KILL -> machines.kill(victim);
-      case POWER_CUT -> machines.cutPower(victim);
+      case KILL -> outages.kill(victim);
+      case POWER_CUT -> outages.cutPower(victim);
       case POWER_CUT_OF_SEVERAL ->
           brokers.stream()
               .filter(
                   broker ->
                       broker.equals(victim) || broker.machine().equals(other) || dice.oneIn(4))
-              .forEach(machines::cutPower);
-      case POWER_CUT_OF_ALL -> brokers.forEach(machines::cutPower);
-      case FAILED_FLUSH -> machines.failFlush(victim);
+              .forEach(outages::cutPower);
+      case POWER_CUT_OF_ALL -> brokers.forEach(outages::cutPower);
+      case FORGETFUL_MAJORITY -> plots.forgetOnMajority();
+      case FAILED_FLUSH -> outages.failFlush(victim);
+      case GRACEFUL_STOP -> outages.stopGracefully(victim);
+      case FULL_DISK -> disks.fill(victim);
+      case WIPED_DISK -> disks.wipe(victim);
+      case ROLLED_BACK_DISK -> disks.rollBack(victim);
+      case FLIPPED_BIT -> disks.flipBit(victim);
+      case TRUNCATED_FILE -> disks.truncate(victim);
+      case LOST_BROKER -> disks.destroy(victim);
+      case NEW_BROKER -> disks.addBroker();
       case PAUSE -> machines.pause(machine);
       case SUSPENSION -> machines.suspend(machine);
       case STUTTER -> machines.stutter(machine);
@@ -56,12 +79,12 @@ final class Arsenal {
       case LOST_PACKETS -> network.losePackets(machine);
       case SLOW_NETWORK -> network.slowDown(machine);
       case LATE_FRAMES -> network.holdFrames(machine);
+      case LATE_STEP -> network.holdFramesAt(dice.any(List.of(Moment.values())));
       case DUPLICATE_REQUESTS -> network.repeatRequests(machine);
-      case CLIENT_CRASH -> machines.crashClient(site);
+      case CLIENT_CRASH -> outages.crashClient(site);
       case CLIENT_PAUSE -> machines.pause(site);
       case CLIENT_CUT -> network.cutPair(machine, site);
       case RESHAPE -> arena.sites().traffic().reshape();
     }
-    return true;
   }
 }

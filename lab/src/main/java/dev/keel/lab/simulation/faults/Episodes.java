@@ -2,7 +2,6 @@ package dev.keel.lab.simulation.faults;
 
 import dev.keel.lab.history.Harm;
 import dev.keel.lab.recording.FaultLog;
-import dev.keel.lab.traffic.Dice;
 import dev.keel.lab.traffic.Station;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
@@ -11,16 +10,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The faults in force. Each is logged before it begins and after it ends, and ends once. */
 final class Episodes {
   private final World world;
-  private final Dice dice;
+  private final Supplier<Duration> durations;
   private final FaultLog log;
   private final Chronicle chronicle;
   private final SequencedSet<Episode> inForce = new LinkedHashSet<>();
   private int lingering;
+  private boolean over;
 
   final class Episode {
     private final String story;
@@ -52,14 +53,8 @@ final class Episodes {
       world.after(duration, this::end);
     }
 
-    /** Ends before anyone has noticed, or after a failover, or after members have timed out. */
     void endSometime() {
-      endAfter(
-          switch (dice.from(1, 8)) {
-            case 1, 2, 3 -> dice.millis(5, 700);
-            case 4, 5, 6, 7 -> dice.millis(600, 3_000);
-            default -> dice.millis(3_000, 15_000);
-          });
+      endAfter(durations.get());
     }
 
     void end() {
@@ -81,9 +76,9 @@ final class Episodes {
     }
   }
 
-  Episodes(World world, Dice dice, FaultLog log, Chronicle chronicle) {
+  Episodes(World world, Supplier<Duration> durations, FaultLog log, Chronicle chronicle) {
     this.world = world;
-    this.dice = dice;
+    this.durations = durations;
     this.log = log;
     this.chronicle = chronicle;
   }
@@ -105,6 +100,16 @@ final class Episodes {
     chronicle.note(episode.story);
     inForce.add(episode);
     return episode;
+  }
+
+  /** Ends every fault. No more are wanted. */
+  void conclude() {
+    over = true;
+    endAll();
+  }
+
+  boolean areOver() {
+    return over;
   }
 
   boolean havePassed() {

@@ -3,10 +3,21 @@ package dev.keel.lab.simulation.faults;
 /** The things that a nemesis can do. */
 public enum Fault {
   KILL,
+  /** It hands its work over first, unless it is restarted before it has. */
+  GRACEFUL_STOP,
   POWER_CUT,
   POWER_CUT_OF_SEVERAL,
   POWER_CUT_OF_ALL,
+  /** A power cut of all, after which those whose disks were furthest behind come back first. */
+  FORGETFUL_MAJORITY,
   FAILED_FLUSH,
+  FULL_DISK,
+  WIPED_DISK,
+  ROLLED_BACK_DISK,
+  FLIPPED_BIT,
+  TRUNCATED_FILE,
+  LOST_BROKER,
+  NEW_BROKER,
   PAUSE,
   /** A pause during which the machine's clocks stand still. */
   SUSPENSION,
@@ -29,9 +40,18 @@ public enum Fault {
   SLOW_NETWORK,
   /** Single connections stall, while others between the same machines carry on. */
   LATE_FRAMES,
+  /** Every message of one delicate kind is late. */
+  LATE_STEP,
   DUPLICATE_REQUESTS,
   CLIENT_CRASH,
   CLIENT_PAUSE,
   CLIENT_CUT,
-  RESHAPE
+  RESHAPE;
+
+  boolean damagesDisk() {
+    return switch (this) {
+      case WIPED_DISK, ROLLED_BACK_DISK, FLIPPED_BIT, TRUNCATED_FILE, LOST_BROKER -> true;
+      default -> false;
+    };
+  }
 }

@@ -1,16 +1,12 @@
 package dev.keel.lab.simulation.faults;
 
 import dev.keel.lab.history.Harm;
-import dev.keel.lab.sim.SimBroker;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.simulator.Drive;
 import dev.keel.simulator.Machine;
-import java.io.SyncFailedException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.function.Consumer;
 
-/** Processes that die, sleep or limp, and clocks that stray. */
+/** Processes that sleep or limp, and clocks that stray. */
 final class MachineFaults {
   private final Arena arena;
   private final Episodes episodes;
@@ -20,44 +16,6 @@ final class MachineFaults {
     this.arena = arena;
     this.episodes = arena.episodes();
     this.dice = arena.dice();
-  }
-
-  void kill(SimBroker broker) {
-    takeDown(broker.machine(), Harm.DOWN, "kill", Machine::kill, () -> start(broker));
-  }
-
-  /** It also tears what a process that was killed earlier had not flushed. */
-  void cutPower(SimBroker broker) {
-    takeDown(broker.machine(), Harm.UNPLUGGED, "power cut", Machine::cutPower, () -> start(broker));
-  }
-
-  /** The broker must then stop, or the fault is withdrawn if it flushes nothing. */
-  void failFlush(SimBroker broker) {
-    Machine machine = broker.machine();
-    Drive drive = machine.drive();
-    episodes
-        .begin(Harm.HINDERED, machine, "next flush fails")
-        .undoneBy(drive::mendFlushes)
-        .lingering(Duration.ofSeconds(2))
-        .endAfter(Duration.ofSeconds(2));
-    machine.onCrash(
-        cause -> {
-          requireFailedFlush(cause);
-          episodes
-              .begin(Harm.DOWN, machine, "stop at a failed flush")
-              .undoneBy(() -> start(broker))
-              .endSometime();
-        });
-    drive.failNextFlush();
-  }
-
-  void crashClient(Machine site) {
-    takeDown(
-        site,
-        Harm.DOWN,
-        "crash",
-        dice.oneIn(2) ? Machine::kill : Machine::cutPower,
-        () -> arena.sites().start(site));
   }
 
   void pause(Machine machine) {
@@ -134,28 +92,5 @@ final class MachineFaults {
       arena.world().after(asleep, machine::resume);
       arena.world().after(asleep.plus(dice.micros(50, 100_000)), () -> stutter(machine, episode));
     }
-  }
-
-  private void start(SimBroker broker) {
-    try {
-      broker.start();
-    } catch (UncheckedIOException e) {
-      requireFailedFlush(e);
-      broker.restart();
-    }
-  }
-
-  private static void requireFailedFlush(RuntimeException crash) {
-    if (!(crash.getCause() instanceof SyncFailedException)) {
-      throw crash;
-    }
-  }
-
-  private void takeDown(
-      Machine machine, Harm harm, String what, Consumer<Machine> how, Runnable start) {
-    if (machine.isRunning()) {
-      episodes.begin(harm, machine, what).undoneBy(start).endSometime();
-    }
-    how.accept(machine);
   }
 }

@@ -12,24 +12,34 @@ import java.util.List;
  * @param moments those that it lies in wait for
  * @param gap the mean time between its blows, not counting those that follow up
  */
-public record Malice(List<Fault> faults, List<Moment> moments, Duration gap) {
+public record Malice(Temper temper, List<Fault> faults, List<Moment> moments, Duration gap) {
+  private static final List<Fault> LOSSES =
+      List.of(Fault.KILL, Fault.GRACEFUL_STOP, Fault.POWER_CUT, Fault.PAUSE, Fault.ISOLATION);
+  private static final List<Fault> STAPLES =
+      List.of(
+          Fault.KILL,
+          Fault.POWER_CUT,
+          Fault.FORGETFUL_MAJORITY,
+          Fault.PAUSE,
+          Fault.PARTITION,
+          Fault.CUT_PAIR);
+
   /** A run with few kinds of fault repeats and combines them, as one with all kinds seldom does. */
   public static Malice draw(Dice dice) {
-    List<Fault> all = List.of(Fault.values());
-    List<Fault> faults = new ArrayList<>(dice.some(dice.scale(2, all.size()), all));
-    List<Fault> staples =
-        List.of(
-            Fault.KILL,
-            Fault.POWER_CUT,
-            Fault.POWER_CUT_OF_ALL,
-            Fault.PAUSE,
-            Fault.ISOLATION,
-            Fault.CUT_PAIR);
-    faults.addAll(dice.some(dice.from(1, 2), staples));
-    List<Moment> moments = List.of(Moment.values());
+    List<Moment> moments = someOf(List.of(Moment.values()), 1, dice);
+    if (dice.oneIn(6)) {
+      return new Malice(Temper.GENTLE, LOSSES, moments, Duration.ofMillis(500));
+    }
+    List<Fault> faults = new ArrayList<>(someOf(List.of(Fault.values()), 2, dice));
+    faults.addAll(dice.some(dice.from(1, 2), STAPLES));
     return new Malice(
+        dice.oneIn(4) ? Temper.STUBBORN : Temper.HASTY,
         List.copyOf(faults),
-        List.copyOf(dice.some(dice.scale(1, moments.size()), moments)),
+        moments,
         dice.millis(700, 6_000));
+  }
+
+  private static <T> List<T> someOf(List<T> all, int least, Dice dice) {
+    return dice.some(dice.scale(least, all.size()), all);
   }
 }

@@ -14,6 +14,7 @@ public enum Moment {
   OPENING(seen -> seen.concerns(DataRequest.Open.class)),
   WRITER_STOPPING(seen -> seen.concerns(DataRequest.Stop.class)),
   FENCING(seen -> seen.asks(DataRequest.Fence.class)),
+  WRITER_WARNED(seen -> seen.concerns(Notice.Fenced.class)),
   FENCE_ANSWERED(seen -> seen.answers(DataRequest.Fence.class)),
   COPYING(seen -> seen.concerns(DataRequest.Fill.class) || seen.concerns(DataRequest.Copy.class)),
   SETTLING(seen -> seen.concerns(DataRequest.Chore.class)),

@@ -29,6 +29,8 @@ final class NetworkFaults {
   /** How many faults in force cut each route. */
   private final Map<Route, Integer> cuts = new HashMap<>();
 
+  private int partitions;
+
   NetworkFaults(Arena arena) {
     this.arena = arena;
     this.world = arena.world();
@@ -53,7 +55,17 @@ final class NetworkFaults {
     routes.forEach(this::cut);
     FaultLog.Entry complete =
         arena.log().partition(List.of(Episodes.hostsOf(near), Episodes.hostsOf(far)));
-    episode.undoneBy(complete::end).undoneBy(() -> mend(routes)).endSometime();
+    partitions++;
+    episode
+        .undoneBy(complete::end)
+        .undoneBy(() -> partitions--)
+        .undoneBy(() -> mend(routes))
+        .endSometime();
+  }
+
+  /** A broker that was added now would be on neither side. */
+  boolean isPartitioned() {
+    return partitions > 0;
   }
 
   void partitionOneWay(Machine victim) {
@@ -124,6 +136,23 @@ final class NetworkFaults {
               }
             });
     lingering(victim, "holds one frame in " + odds, Duration.ofSeconds(2), stop);
+  }
+
+  void holdFramesAt(Moment moment) {
+    Runnable stop =
+        arena
+            .eavesdropper()
+            .listen(
+                seen -> {
+                  if (moment.isAt(seen)) {
+                    seen.sent().hold(dice.millis(20, 1_000));
+                  }
+                });
+    episodes
+        .begin(Harm.HINDERED, arena.brokerMachines(), "late at " + moment)
+        .undoneBy(stop)
+        .lingering(Duration.ofSeconds(1))
+        .endAfter(dice.millis(2_000, 20_000));
   }
 
   /**

@@ -49,6 +49,10 @@ public final class Sites {
     return List.copyOf(shifts.values());
   }
 
+  void burst() {
+    shifts.values().forEach(Shift::burst);
+  }
+
   List<Machine> machines() {
     return List.copyOf(roles.keySet());
   }

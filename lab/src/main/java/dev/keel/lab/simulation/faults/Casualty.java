@@ -1,0 +1,65 @@
+package dev.keel.lab.simulation.faults;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.lab.history.Harm;
+import dev.keel.lab.recording.FaultLog;
+import dev.keel.lab.sim.SimBroker;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps to the promise's limit of one damaged disk between completed repairs. */
+final class Casualty {
+  private static final Duration TIME_TO_REPORT = Duration.ofSeconds(3);
+
+  private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(500);
+
+  private final Arena arena;
+  private FaultLog.@Nullable Entry unrepaired;
+
+  Casualty(Arena arena) {
+    this.arena = arena;
+  }
+
+  boolean isRepaired() {
+    return unrepaired == null;
+  }
+
+  void begin(SimBroker victim) {
+    check(isRepaired(), "one disk is damaged at a time");
+    unrepaired = arena.log().begin(Harm.DISK, List.of(victim.toString()));
+  }
+
+  /** Damage is in no status until it has come to light, so the wait for its repair begins then. */
+  void awaitDiscovery(BooleanSupplier hasComeToLight) {
+    arena.when(hasComeToLight, () -> arena.world().after(TIME_TO_REPORT, this::awaitRepair));
+  }
+
+  /** For the end of a run, when no further harm can follow. */
+  void close() {
+    if (unrepaired != null) {
+      unrepaired.end();
+      unrepaired = null;
+    }
+  }
+
+  /** Takes the cluster's word that any one disk may be lost. */
+  void awaitRepair() {
+    var unused =
+        arena
+            .cluster()
+            .admin()
+            .clusterStatus()
+            .whenComplete(
+                (status, failure) -> {
+                  if (status != null && status.isServing() && status.underReplicated() == 0) {
+                    arena.chronicle().note("the repair is complete");
+                    close();
+                  } else {
+                    arena.world().after(BETWEEN_QUESTIONS, this::awaitRepair);
+                  }
+                });
+  }
+}
