@@ -10,7 +10,7 @@ something that was acknowledged must not be.
 ## What was built
 
 Each loop makes one *unit* of a turn's writes. The journal's loop encodes and writes all the units
-that are waiting, and flushes once. Nothing but a recovery ever reads the journal: a batch stays in
+that are waiting, and flushes once. Only a recovery and the scrub read the journal: a batch stays in
 memory until it is in a sorted file (see `sorted-files.md`).
 
 - **Torn or damaged?** Units are numbered, and each says how many had been flushed when it was

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /**
  * The newest batches, in memory. The oldest go first when there are too many, but none goes before
- * it is in a sorted file, so the journal is only ever read by a recovery.
+ * it is in a sorted file, so no read needs the journal.
  */
 final class Tails {
   /** One edition's batches. The slots before {@code first} are empty, and are reclaimed in bulk. */

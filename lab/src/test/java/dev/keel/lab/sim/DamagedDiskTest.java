@@ -135,6 +135,23 @@ class DamagedDiskTest {
   }
 
   @Test
+  void aDamagedCopyKeepsWhatNoOtherReplicaStillHas() {
+    SimBroker laggard = followers.get(0);
+    SimBroker damaged = followers.get(1);
+    VALUES.subList(0, 50).forEach(value -> cluster.publish(TOPIC, value));
+    laggard.machine().kill();
+    VALUES.subList(50, 100).forEach(value -> cluster.publish(TOPIC, value));
+    cluster.runFor(Duration.ofSeconds(3));
+    writer.machine().wipe();
+    rot(damaged, 10);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    laggard.start();
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEqualTo(VALUES);
+  }
+
+  @Test
   void oneDiskAfterAnotherIsHarmedUnderLoad() {
     cluster.await(
         cluster.admin().alterTopic(TOPIC, settings -> settings.withSegments(64 << 10, 3_600_000)));

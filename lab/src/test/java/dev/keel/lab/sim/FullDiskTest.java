@@ -8,7 +8,10 @@ import dev.keel.client.produce.Producer;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Drive;
 import java.time.Duration;
@@ -67,6 +70,26 @@ class FullDiskTest {
     cluster.awaitStatus(status -> status.underReplicated() == 0);
     feeds.audit();
     assertThat(feeds.longestWait()).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void aFullWriterRefusesThoughItsFollowersHaveRoom() {
+    var cluster = new SimCluster(1);
+    Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
+    var probe = new Probe(cluster);
+    cluster.publish("arrivals", "a1");
+    fillToTheLastByte(cluster.writerOf("arrivals"));
+
+    for (int sequence = 1; ; sequence++) {
+      var answer = probe.produce(segment, 0, sequence, VALUE);
+      cluster.runUntil(answer::isDone);
+      if (answer.isCompletedExceptionally()) {
+        assertThat(cluster.awaitFailure(answer))
+            .extracting(Failure::code, Failure::outcome)
+            .containsExactly(ErrorCode.DISK_FULL, Outcome.REFUSED);
+        return;
+      }
+    }
   }
 
   @Test
