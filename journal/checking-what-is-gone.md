@@ -13,5 +13,10 @@ carried silently past deleted records.
   lies before one that was received must have been received too, or be behind the start, or have been skipped on request.
 
 **The choice** is the last. The rules by position needed no change, since a skip never goes beyond the final floor. Its
-price: two expired records of different producers that overlapped in time may be read in different orders unnoticed, and
-a limit on size is checked only roughly, with 256 bytes allowed for each record's overhead.
+price: a gap goes unnoticed if nothing that the reader got later is known to follow the missing record, and a limit on size
+is checked only roughly, with 256 bytes allowed for each record's overhead.
+
+**A wrong guess** was that anything old enough could lie before "the earliest". Dropping random records from the pages of
+simulated histories showed that this also excused gaps in the middle of a first page: only 50 of 92 drops of expired records
+from readers' pages were found, beside all 136 of kept ones. Now a start excuses nothing that follows a record received,
+and 66 are found. The rest were not looked into one by one; dropping a reader's first record of a key is rightly no breach.

@@ -12,3 +12,6 @@ finding a key's records: buckets on disk, or maps.
 Both now catch both cases. What needs more than the judge records, or is true of Keel and not of every contender, stays
 with the checker: that a resume is exactly at a commit, that no commit lands behind a successor's back, tokens, partitions
 and deadlines.
+
+The judge is no slower. For a million events and three million deliveries it took a median of 2.04 and 2.07 s of processor
+time in two sets of seven runs before `6569a5b`, and 1.96 and 2.12 s after, on the same busy machine.

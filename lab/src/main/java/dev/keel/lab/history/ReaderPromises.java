@@ -93,7 +93,7 @@ final class ReaderPromises {
     if (!behind.isEmpty()) {
       return OptionalInt.of(behind.getLast().end());
     }
-    return trails.originOf(reader) instanceof Beginning.Earliest
+    return trails.originOf(reader).beginning() instanceof Beginning.Earliest
         ? OptionalInt.of(0)
         : OptionalInt.empty();
   }

@@ -1,11 +1,13 @@
 package dev.keel.lab.history;
 
 import dev.keel.lab.history.Operation.Open;
-import dev.keel.lab.rules.Fate;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -13,108 +15,135 @@ import org.jspecify.annotations.Nullable;
  * Nobody misses a record in silence, even one that is gone by the audit. Such records have no
  * positions, so they are judged by what clients could tell of their order.
  */
-record RetentionPromises(Logs logs, Trails trails, Retention retention, Findings findings) {
-  /** Whether some reading may lack a record, at a time, without having asked to skip. */
-  private interface Excuse {
-    boolean covers(Sent missed, long time);
-  }
+final class RetentionPromises {
+  /** Two records of a key, which some client got one straight after the other. */
+  private record Step(Sent from, Sent to) {}
 
-  void check() {
-    Map<Key, Forerunners> keys = new HashMap<>();
+  private final Trails trails;
+  private final Retention retention;
+  private final Findings findings;
+  private final Map<Key, Forerunners> keys = new HashMap<>();
+  private final Set<Step> steps = new HashSet<>();
+
+  RetentionPromises(Logs logs, Trails trails, Retention retention, Findings findings) {
+    this.trails = trails;
+    this.retention = retention;
+    this.findings = findings;
     logs.all().stream()
         .filter(log -> log.sent().stream().anyMatch(Sent::isDeleted))
         .forEach(log -> keys.put(log.key(), new Forerunners(log)));
-    if (keys.isEmpty()) {
-      return;
-    }
-    for (Open open : trails.opens()) {
-      Trail trail = trails.of(open.call().client());
-      for (Key key : trail.keys()) {
-        checkResume(open, trail.of(key).getFirst());
-        check(trail.of(key), keys.get(key), (missed, time) -> isExcused(open, missed, time));
-      }
-    }
-    for (String group : trails.groups()) {
-      List<Skips> skips = trails.membersOf(group).stream().map(trails::skipsOf).toList();
-      long began = skips.stream().mapToLong(Skips::firstPage).min().orElse(0);
-      trails
-          .receiptsOf(group)
-          .forEach(
-              (key, receipts) ->
-                  check(
-                      receipts,
-                      keys.get(key),
-                      (missed, time) ->
-                          retention.mayHaveExpired(missed, began)
-                              || skips.stream().anyMatch(each -> isSkipped(each, missed, time))));
+  }
+
+  void check() {
+    if (!keys.isEmpty()) {
+      trails.opens().forEach(this::checkReader);
+      trails.groups().forEach(this::checkGroup);
     }
   }
 
-  private void check(List<Receipt> receipts, @Nullable Forerunners forerunners, Excuse excuse) {
+  private void checkReader(Open open) {
+    Trail trail = trails.of(open.call().client());
+    for (Key key : trail.keys().stream().filter(keys::containsKey).toList()) {
+      List<Receipt> own = trail.of(key);
+      List<Receipt> behind = trails.behind(open, key);
+      Sent first = own.getFirst().fate();
+      if (first.isDeleted() && behind.stream().anyMatch(had -> goesBack(had.fate(), first))) {
+        findings.breach(Promise.NO_REPLAY, "%s got %s, which lies behind it", open, first);
+      }
+      check(
+          own,
+          behind.isEmpty() ? null : behind.getLast().fate(),
+          (missed, time) -> wasPassed(open, missed, time),
+          missed -> liesBeforeStart(trails.originOf(open), missed, own.getFirst().polledNanos()));
+    }
+  }
+
+  private void checkGroup(String group) {
+    List<Skips> members = trails.membersOf(group).stream().map(trails::skipsOf).toList();
+    long began = members.stream().mapToLong(Skips::firstPage).min().orElse(0);
+    for (List<Receipt> receipts : trails.receiptsOf(group).values()) {
+      check(
+          receipts,
+          null,
+          (missed, time) -> members.stream().anyMatch(skips -> wasSkipped(skips, missed, time)),
+          missed -> retention.mayHaveExpired(missed, began));
+    }
+  }
+
+  /**
+   * Checks one key of a reader or a group.
+   *
+   * @param inherited the last record of the key behind the cursor at which it began
+   * @param passed whether it may lack a record, by a time, because of a skip or a forebear
+   * @param beforeStart whether a record may lie before where it began
+   */
+  private void check(
+      List<Receipt> receipts,
+      @Nullable Sent inherited,
+      BiPredicate<Sent, Long> passed,
+      Predicate<Sent> beforeStart) {
+    Forerunners forerunners = keys.get(receipts.getFirst().fate().event().key());
     if (forerunners == null) {
       return;
     }
-    Set<Fate> had = receipts.stream().map(Receipt::fate).collect(Collectors.toSet());
+    Set<Sent> had = receipts.stream().map(Receipt::fate).collect(Collectors.toSet());
     Receipt before = null;
     for (Receipt receipt : receipts) {
-      Sent record = receipt.fate();
-      if (before != null
-          && before.member() == receipt.member()
-          && goesBack(before.fate(), record)) {
-        findings.breach(
-            Promise.NO_REPLAY, "%s got %s after %s", receipt.holder(), record, before.fate());
+      Sent last = before != null && before.member() == receipt.member() ? before.fate() : inherited;
+      if (last != null && receipt.fate().isDeleted()) {
+        checkStep(last, receipt);
       }
-      for (Sent missed : forerunners.of(record)) {
+      for (Sent missed : forerunners.of(receipt.fate())) {
+        boolean hadBegun = last != null && last.isSurelyBefore(missed);
         if (missed.isDeleted()
             && !had.contains(missed)
-            && !excuse.covers(missed, receipt.polledNanos())) {
+            && (hadBegun || !beforeStart.test(missed))
+            && !passed.test(missed, receipt.polledNanos())) {
           findings.breach(
-              Promise.NO_GAPS, "%s got %s without %s", receipt.holder(), record, missed);
+              Promise.NO_GAPS, "%s got %s without %s", receipt.holder(), receipt.fate(), missed);
         }
       }
       before = receipt;
     }
   }
 
-  private void checkResume(Open open, Receipt first) {
-    Sent record = first.fate();
-    List<Receipt> behind = trails.behind(open, record.event().key());
-    if (record.isDeleted()
-        && behind.stream()
-            .map(Receipt::fate)
-            .anyMatch(had -> had.index() == record.index() || goesBack(had, record))) {
-      findings.breach(Promise.NO_REPLAY, "%s got %s, which lies behind it", open, record);
+  private void checkStep(Sent last, Receipt next) {
+    steps.add(new Step(last, next.fate()));
+    if (goesBack(last, next.fate()) || steps.contains(new Step(next.fate(), last))) {
+      findings.breach(Promise.NO_REPLAY, "%s got %s after %s", next.holder(), next.fate(), last);
     }
   }
 
-  private static boolean goesBack(Sent before, Sent record) {
-    return record.isDeleted() && (before.isStored() || record.isSurelyBefore(before));
+  private static boolean goesBack(Sent had, Sent deleted) {
+    return had.index() == deleted.index() || had.isStored() || deleted.isSurelyBefore(had);
   }
 
   /** A reader inherits what was received or skipped before its cursor was saved. */
-  private boolean isExcused(Open reader, Sent missed, long now) {
+  private boolean wasPassed(Open reader, Sent missed, long now) {
     long time = now;
     for (Open open = reader; open != null; open = trails.parentOf(open)) {
-      Skips skips = trails.skipsOf(open.call().client());
-      if (isSkipped(skips, missed, time)) {
+      if (wasSkipped(trails.skipsOf(open.call().client()), missed, time)) {
         return true;
       }
-      if (open.beginning() instanceof Beginning.Earliest) {
-        return retention.mayHaveExpired(missed, Math.min(time, skips.firstPage()));
+      if (open.beginning() instanceof Beginning.Saved(Mark cursor)) {
+        if (trails.of(cursor.client()).behind(cursor, missed.event().key()).stream()
+            .anyMatch(receipt -> receipt.fate().index() == missed.index())) {
+          return true;
+        }
+        time = cursor.issued();
       }
-      if (!(open.beginning() instanceof Beginning.Saved(Mark cursor))) {
-        return missed.offeredNanos() <= open.call().returned();
-      }
-      if (trails.of(cursor.client()).behind(cursor, missed.event().key()).stream()
-          .anyMatch(receipt -> receipt.fate().index() == missed.index())) {
-        return true;
-      }
-      time = cursor.issued();
     }
-    return missed.offeredNanos() <= time; // The cursor was a member's.
+    return false;
   }
 
-  private boolean isSkipped(Skips skips, Sent missed, long time) {
+  private boolean liesBeforeStart(Open origin, Sent missed, long time) {
+    long firstPage = trails.skipsOf(origin.call().client()).firstPage();
+    return origin.beginning() instanceof Beginning.Earliest
+        ? retention.mayHaveExpired(missed, Math.min(firstPage, time))
+        : missed.offeredNanos() <= origin.call().returned();
+  }
+
+  private boolean wasSkipped(Skips skips, Sent missed, long time) {
     boolean skipped =
         skips.excuse(missed.offeredNanos(), time) && retention.mayHaveExpired(missed, time);
     if (skipped) {

@@ -94,13 +94,13 @@ final class Trails {
     return List.of();
   }
 
-  /** Where the first of a reader's forebears began. */
-  Beginning originOf(Open reader) {
+  /** The first of a reader's forebears, or itself. */
+  Open originOf(Open reader) {
     Open origin = reader;
     for (Open open = reader; open != null; open = parentOf(open)) {
       origin = open;
     }
-    return origin.beginning();
+    return origin;
   }
 
   Set<String> groups() {

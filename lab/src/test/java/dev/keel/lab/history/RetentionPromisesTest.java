@@ -105,6 +105,26 @@ class RetentionPromisesTest {
   }
 
   @Test
+  void findsAGapInAFirstPageOfRecordsThatWereOldEnoughToGo() {
+    story.publish("a1 a2 a3");
+    story.pass(11);
+    story.read("reader", new Beginning.Earliest(), "a1 a3");
+    assertThat(story.broken("")).containsExactly(Promise.NO_GAPS);
+  }
+
+  @Test
+  void findsTwoOrdersOfExpiredRecordsThatWereSentTogether() {
+    long early = story.now();
+    story.produce(story.ok("one"), "a1");
+    story.produce(story.okSince(early, "other"), "a2");
+    story.read("first", new Beginning.Earliest(), "a2 a1");
+    story.pass(11);
+    assertThat(story.broken("")).isEmpty();
+    story.poll("ann", 1, "a1 a2");
+    assertThat(story.broken("")).containsExactly(Promise.NO_REPLAY);
+  }
+
+  @Test
   void findsExpiredRecordsReadOutOfOrder() {
     story.publish("a1 a2");
     story.read("reader", new Beginning.Earliest(), "a2 a1");
