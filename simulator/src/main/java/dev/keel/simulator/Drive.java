@@ -92,7 +92,8 @@ public final class Drive {
 
   /**
    * Makes the next flush of a file throw. What it should have saved can be read until the process
-   * ends, and is then lost in part, whatever later flushes say. See {@link Machine#onCrash}.
+   * ends, or even until the power is cut. It is then lost in part, whatever later flushes said,
+   * unless it was written again. See {@link Machine#onCrash}.
    */
   public void failNextFlush() {
     device.setNextFlushFails(true);

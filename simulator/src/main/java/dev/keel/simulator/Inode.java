@@ -13,15 +13,22 @@ import java.util.function.Supplier;
 
 /** A file's contents, and what they were before each change that has not been flushed. */
 final class Inode {
+  private static final int SIZE = -1;
+
+  /** A change to one sector, or to the {@link #SIZE}, and the way to lose it. */
+  private record Change(int sector, Runnable lose) {}
+
   private final Device device;
   private final Sectors sectors = new Sectors();
   private long size;
 
-  /** For each unflushed change of a sector or of the size, oldest first, the way to lose it. */
-  private List<Runnable> unflushed = new ArrayList<>();
+  /** Oldest first. */
+  private List<Change> unflushed = new ArrayList<>();
 
-  /** The same for the changes that a failed flush gave up on. */
-  private final List<Runnable> forsaken = new ArrayList<>();
+  /**
+   * What a failed flush gave up on. No later flush saves such a sector, unless it is written again.
+   */
+  private final List<Change> forsaken = new ArrayList<>();
 
   Inode(Device device) {
     this.device = device;
@@ -90,13 +97,13 @@ final class Inode {
   }
 
   void flush() {
-    List<Runnable> flushed = unflushed;
+    List<Change> flushed = unflushed;
     unflushed = new ArrayList<>();
     if (device.takeFlushFailure()) {
-      forsaken.addAll(flushed);
+      flushed.forEach(change -> (change.sector() == SIZE ? unflushed : forsaken).add(change));
       device.flush(
           () -> {
-            forsaken.clear();
+            forsaken.removeAll(flushed);
             unflushed = flushed;
           });
       throw new UncheckedIOException(
@@ -105,7 +112,11 @@ final class Inode {
     device.flush(() -> unflushed = flushed);
   }
 
-  /** Tears what a failed flush did not save, now that no process has it in memory. */
+  boolean hasForsaken() {
+    return !forsaken.isEmpty();
+  }
+
+  /** Tears what a failed flush did not save, now that the system no longer has it in memory. */
   void dropForsaken(Supplier<BooleanSupplier> losses) {
     if (!forsaken.isEmpty()) {
       unflushed.addAll(0, forsaken);
@@ -119,9 +130,9 @@ final class Inode {
     if (unflushed.isEmpty()) {
       return;
     }
-    for (Runnable lose : unflushed.reversed()) {
+    for (Change change : unflushed.reversed()) {
       if (isLost.getAsBoolean()) {
-        lose.run();
+        change.lose().run();
       }
     }
     clearBeyondEnd();
@@ -136,21 +147,25 @@ final class Inode {
 
   private void replace(int index, byte[] sector) {
     byte[] old = sectors.get(index);
+    if (!forsaken.isEmpty()) {
+      forsaken.stream().filter(change -> change.sector() == index).forEach(unflushed::add);
+      forsaken.removeIf(change -> change.sector() == index);
+    }
     if (!Arrays.equals(sector, old)) {
-      unflushed.add(() -> sectors.set(index, old));
+      unflushed.add(new Change(index, () -> sectors.set(index, old)));
       sectors.set(index, sector);
     }
   }
 
   private void resize(long newSize) {
     long old = size;
-    unflushed.add(() -> size = old);
+    unflushed.add(new Change(SIZE, () -> size = old));
     size = newSize;
   }
 
   private void undoBackTo(int changes) {
     while (unflushed.size() > changes) {
-      unflushed.removeLast().run();
+      unflushed.removeLast().lose().run();
     }
   }
 }

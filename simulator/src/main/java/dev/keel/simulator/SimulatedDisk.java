@@ -114,12 +114,16 @@ final class SimulatedDisk implements Disk {
     open.clear();
     device.rewind();
     replay(() -> false);
-    current.values().forEach(inode -> inode.dropForsaken(this::drawLosses));
+    // The system may or may not keep what a failed flush left in its cache.
+    current.values().stream()
+        .filter(inode -> inode.hasForsaken() && random.nextBoolean())
+        .forEach(inode -> inode.dropForsaken(this::drawLosses));
   }
 
   void losePower() {
     replay(drawLosses());
     settle();
+    current.values().forEach(inode -> inode.dropForsaken(this::drawLosses));
     current.values().forEach(inode -> inode.losePower(drawLosses()));
   }
 

@@ -121,6 +121,22 @@ class JournalTest {
   }
 
   @Test
+  void whatARestartShowsAfterAFailedFlushOutlivesAPowerCut() {
+    rig.machine.onCrash(failedFlush -> {});
+    for (int trial = 0; trial < 20; trial++) {
+      rig.idle();
+      rig.machine.drive().failNextFlush();
+      rig.append(SEGMENT, 2_000);
+      rig.world.runUntil(() -> !rig.machine.isRunning());
+      long shown = rig.start().segments().end(SEGMENT);
+
+      rig.cutPowerAndRestart();
+
+      assertThat(rig.segments().end(SEGMENT)).isEqualTo(shown);
+    }
+  }
+
+  @Test
   void filesThatAreNotStoragesAreLeftAlone() {
     rig.machine.disk().replace("identity", Bytes.utf8("mine"));
     rig.cutPowerAndRestart();

@@ -30,6 +30,11 @@ final class Clearance {
    */
   private static final Duration GRACE = Duration.ofMillis(250);
 
+  /**
+   * The last run's final marks may still have been on their way to a peer when it first answered.
+   */
+  private static final Duration SECOND_THOUGHTS = Duration.ofSeconds(2);
+
   private enum State {
     ASKING,
     WAITING,
@@ -46,6 +51,7 @@ final class Clearance {
   private final List<Runnable> listeners = new ArrayList<>();
   private final Set<BrokerId> asking = new HashSet<>();
   private final Set<BrokerId> answered = new HashSet<>();
+  private final Set<BrokerId> dueAgain = new HashSet<>();
   private State state;
 
   Clearance(
@@ -91,7 +97,8 @@ final class Clearance {
     }
     for (Broker peer : roll.others()) {
       boolean worthAsking = state == State.ASKING || beliefs.isAlive(peer.disk());
-      if (worthAsking && !answered.contains(peer.id()) && asking.add(peer.id())) {
+      boolean due = !answered.contains(peer.id()) || dueAgain.contains(peer.id());
+      if (worthAsking && due && asking.add(peer.id())) {
         ask(peer);
       }
     }
@@ -113,7 +120,10 @@ final class Clearance {
   }
 
   private void hear(Recall.Seen seen) {
-    answered.add(seen.witness());
+    dueAgain.remove(seen.witness());
+    if (answered.add(seen.witness())) {
+      loop.schedule(SECOND_THOUGHTS, () -> dueAgain.add(seen.witness()));
+    }
     if (state != State.REFUTED && seen.marks().stream().anyMatch(identity::isBehind)) {
       state = State.REFUTED;
       onOldDisk.accept(

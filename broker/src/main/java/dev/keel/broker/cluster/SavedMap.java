@@ -5,6 +5,7 @@ import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  * first one ties the disk to its cluster for good.
  */
 final class SavedMap {
-  private final Identity identity;
+  private static final Duration SCRUB_PERIOD = Duration.ofSeconds(10);
   private final Disk disk;
   private final Loop loop;
   private final Loop diskLoop;
   private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable ClusterMap current;
   private @Nullable ClusterMap newest;
+
+  /** What the file should hold. It belongs to the disk's loop. */
+  private Identity identity;
 
   SavedMap(Identity identity, Disk disk, Loop loop, Loop diskLoop) {
     this.identity = identity;
@@ -29,6 +33,7 @@ final class SavedMap {
     this.diskLoop = diskLoop;
     this.current = identity.map();
     this.newest = identity.map();
+    diskLoop.execute(() -> diskLoop.every(SCRUB_PERIOD, () -> this.identity.mendOn(disk)));
   }
 
   @Nullable ClusterMap current() {
@@ -72,7 +77,8 @@ final class SavedMap {
 
   /** Runs on the disk's loop. */
   private void save(ClusterMap map) {
-    identity.with(map).saveTo(disk);
+    identity = identity.with(map);
+    identity.saveTo(disk);
     loop.execute(
         () -> {
           current = map;

@@ -61,6 +61,15 @@ public record Identity(
     FILE.replace(directory, this);
   }
 
+  /**
+   * Writes the file again if it has rotted, which the next start would pay for with the whole disk.
+   */
+  public void mendOn(Disk directory) {
+    if (FILE.readIfWhole(directory).isEmpty()) {
+      saveTo(directory);
+    }
+  }
+
   /** The identity of the next run, which has found {@code units} in the journal. */
   Identity next(long units, RandomGenerator random) {
     List<Mark> ends =

@@ -4,10 +4,8 @@ import dev.keel.protocol.cluster.Mark;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
-import dev.keel.storage.format.DamageException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -26,11 +24,12 @@ public final class MarkFiles {
   private final Disk disk;
   private Saved last;
 
+  /** To lose marks is only to be a worse witness for a while, so damage is passed over. */
   public MarkFiles(Disk disk) {
     this.disk = disk;
     this.last =
         FILES.stream()
-            .flatMap(file -> readIfWhole(file, disk).stream())
+            .flatMap(file -> file.readIfWhole(disk).stream())
             .max(Comparator.comparingLong(Saved::saves))
             .orElse(new Saved(0, List.of()));
   }
@@ -49,16 +48,5 @@ public final class MarkFiles {
     }
     last = next;
     return true;
-  }
-
-  /**
-   * To lose marks is to be a worse witness for a while. It costs none of this broker's own data.
-   */
-  private static Optional<Saved> readIfWhole(SmallFile<Saved> file, Disk disk) {
-    try {
-      return file.read(disk);
-    } catch (DamageException tornOrRotten) {
-      return Optional.empty();
-    }
   }
 }

@@ -24,6 +24,15 @@ record SmallFile<T>(String name, int version, Codec<T> codec) {
     return disk.readAll(name).map(this::decode);
   }
 
+  /** The same, but a damaged file is as good as none. */
+  Optional<T> readIfWhole(Disk disk) {
+    try {
+      return read(disk);
+    } catch (DamageException tornOrRotten) {
+      return Optional.empty();
+    }
+  }
+
   /** A power cut leaves either the old record or the new. */
   void replace(Disk disk, T value) {
     disk.replace(name, encode(value));

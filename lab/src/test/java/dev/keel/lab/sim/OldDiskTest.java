@@ -120,6 +120,27 @@ class OldDiskTest {
   }
 
   @Test
+  void anAcknowledgmentThatArrivesAfterTheQuestionIsStillHeldAgainstIt() {
+    var producer = cluster.client().producer();
+    cluster.await(producer.send("arrivals", "a", "a1"));
+    bystander.machine().kill();
+    cluster.runFor(WHILE);
+    backup = suspect.machine().drive().copy();
+    var slow = Duration.ofMillis(100);
+    cluster.world().setLatency(suspect.machine(), writer.machine(), slow, slow);
+    var sent = producer.send("arrivals", "a", "a2");
+    cluster.runFor(slow.plusMillis(20));
+    cluster.world().clearDelays();
+
+    suspect.machine().drive().restore(backup);
+    suspect.start();
+
+    cluster.await(sent);
+    cluster.runFor(WHILE);
+    assertThat(suspect.timesSetAside()).isOne();
+  }
+
+  @Test
   void startingAgainAndAgainDoesNotWearOutAWitness() {
     acknowledgeToTheWriterAlone();
     suspect.machine().drive().restore(backup);

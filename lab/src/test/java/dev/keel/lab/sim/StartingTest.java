@@ -76,6 +76,16 @@ class StartingTest {
   }
 
   @Test
+  void anIdentityThatRotsUnderARunningBrokerIsMendedBeforeItIsNeeded() {
+    first.machine().drive().flipBit("identity", 10);
+    cluster.runFor(WHILE);
+
+    first.restart();
+
+    assertThat(first.timesSetAside()).isZero();
+  }
+
+  @Test
   void damageToWhatItSawOfOthersCostsABrokerNothing() {
     damage(first, "marks");
 
