@@ -19,7 +19,10 @@ memory until it is in a sorted file (see `sorted-files.md`).
   vote has a witness too.
 - **Nothing comes back.** A power cut can keep a whole unit behind a torn one. If recovery wrote on
   from the tear, a new unit of the same length would make the old one valid again. So each run of
-  the process begins a new file, and recovery changes no journal file that it has read.
+  the process begins a new file, and recovery changes no byte of a journal file that it has read.
+- **A failed flush.** Linux then holds the pages to be clean, so a restart without a reboot would read
+  them, flush nothing, and trust them. Recovery writes each file's last group over itself before it
+  flushes.
 - **Reused files.** When a file is half full, the next is prepared in the background, from an old
   file or from zeros. If it is late, the full file grows and nobody waits. Only the first file of a
   run starts empty, which keeps start-up quick. Each file has a random salt, which begins both the
@@ -70,4 +73,5 @@ case by hand, and that fails without the rule.
 ## What it cannot see
 
 Damage to the very last group before a crash, or a journal cut short or missing its last file, looks
-like a torn tail. Only a peer that remembers how far this journal had got can tell the difference.
+like a torn tail. Only a peer that remembers how far this journal had got can tell the difference
+(see `witnesses-of-a-disk.md`).

@@ -127,6 +127,20 @@ final class Beliefs {
     }
   }
 
+  /** A broker's own word. Any other disk that had its name and its address has evidently gone. */
+  void meet(Rumor speaker) {
+    hear(speaker);
+    up.stream()
+        .map(disk -> requireNonNull(others.get(disk)))
+        .filter(
+            known ->
+                known.broker().id().equals(speaker.broker().id())
+                    && known.address().equals(speaker.address())
+                    && !known.disk().equals(speaker.disk()))
+        .toList()
+        .forEach(former -> believe(former.with(Health.DEAD)));
+  }
+
   void hear(Rumor rumor) {
     if (rumor.disk().equals(self.disk())) {
       refute(rumor);

@@ -96,7 +96,7 @@ final class Gossiper {
     ClusterId ours = saved.cluster();
     ClusterId theirs = gossip.cluster();
     if (Objects.equals(ours, theirs)) {
-      beliefs.hear(gossip.sender());
+      beliefs.meet(gossip.sender());
       gossip.rumors().forEach(beliefs::hear);
       gossip.leaders().forEach(beliefs::hear);
     } else if (ours != null && theirs != null) {

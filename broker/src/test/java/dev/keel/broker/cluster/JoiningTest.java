@@ -72,6 +72,21 @@ class JoiningTest {
   }
 
   @Story
+  void aNewDiskAtTheOldOnesAddressHasItsNameAtOnce(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "a", 3);
+    Node root = nodes.getFirst();
+    Node wiped = nodes.getLast();
+    root.leadRoot();
+
+    wiped.machine.wipe();
+    wiped.start(root);
+
+    world.runUntil(
+        () -> root.view().map().roster().contains(wiped.broker()), Duration.ofSeconds(1));
+  }
+
+  @Story
   void aNewDiskCannotTakeTheNameOfALiveBroker(long seed) {
     var world = new World(seed);
     List<Node> nodes = formWithRoot(world, "a");
