@@ -42,3 +42,8 @@
 | Only a whole frame was a sign of life, so a large record never crossed a slow line, in either direction. | Review | `SlowLineTest` |
 | A record in flight outlived its producer's timeout by up to 10 s. | Review of the client | `ProducerTest.aRecordInFlightFailsOnTimeAndLaterOnesCarryOn` |
 | Each silent seed cost a client its whole timeout, on top of the request's own limit. | Review of the client | `ClientTest.silentSeedsDoNotEachCostTheirTimeout` |
+| Offered a few times what it could take, a cluster suspected its own brokers, sealed and resent, and stored almost nothing for long after the load had gone. | Real brokers on two cores; then a story | `OverloadTest.brokersOfferedTwentyTimesAsMuchSettleIntoCarryingItAndLoseNoMember` |
+| Each reader that stopped reading could hold 16 MiB of a broker's memory, with no limit on them all. | Review | `OverloadTest.hundredsOfStuckReadersHoldBoundedMemoryAndDelayNobody` |
+| A producer answered `OVERLOADED` with a look-up and a resend of its whole window, so most of what it sent was in vain. | Review; counting bytes | `OverloadTest.disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain` |
+| An HTTP `PUT` that had made its topic, and then failed to alter it, said `refused`. | Review of the gateway | `AlteringTest.anHttpPutThatMadeItsTopicIsNotCalledRefused` |
+| HTTP callers that hung up left their work running, with no limit on how much. | Review of the gateway | `HttpServerTest.workThatNobodyWaitsForAnyMoreIsBounded` |

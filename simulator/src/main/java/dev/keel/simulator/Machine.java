@@ -126,6 +126,11 @@ public final class Machine {
     return disk.openFiles();
   }
 
+  /** How much its process holds that the network has yet to take. */
+  public long backlogBytes() {
+    return card.backlogBytes();
+  }
+
   public int openConnections() {
     return card.openConnections();
   }

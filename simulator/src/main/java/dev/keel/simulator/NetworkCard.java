@@ -159,6 +159,10 @@ final class NetworkCard implements Network {
     return bytesSent;
   }
 
+  long backlogBytes() {
+    return connections.stream().mapToLong(SimulatedConnection::backlogBytes).sum();
+  }
+
   int openConnections() {
     return connections.size();
   }

@@ -22,7 +22,7 @@ final class Throttle {
   private static final long SMALLEST_WINDOW_BYTES = 4 << 10;
   private static final long FIRST_WINDOW_BYTES = 2 << 20;
   private static final long LARGEST_WINDOW_BYTES = 32 << 20;
-  private static final int SMALLEST_BATCH_BYTES = 32 << 10;
+  private static final int SMALLEST_BATCH_BYTES = 16 << 10;
   private static final int LARGEST_BATCH_BYTES = 256 << 10;
 
   /** What a batch costs a broker, however little it holds. */
@@ -76,17 +76,21 @@ final class Throttle {
   }
 
   private void giveTurns() {
-    while (!paused && inFlightBytes < windowBytes && !ready.isEmpty()) {
+    // After a refusal one small batch goes ahead, so that little is sent in vain.
+    long roomBytes = refusals > 0 ? 1 : windowBytes;
+    while (!paused && inFlightBytes < roomBytes && !ready.isEmpty()) {
       ready
           .removeFirst()
-          .sendBatch(Math.clamp(windowBytes, SMALLEST_BATCH_BYTES, LARGEST_BATCH_BYTES));
+          .sendBatch(Math.clamp(roomBytes, SMALLEST_BATCH_BYTES, LARGEST_BATCH_BYTES));
     }
   }
 
   private void adjust(Result<Done> result, long weight, long tookNanos) {
     if (result instanceof Result.Failed<Done>(var failure)) {
       if (failure.code() == ErrorCode.OVERLOADED) {
-        halve();
+        if (refusals == 0) {
+          halve();
+        }
         pause();
       }
       return;

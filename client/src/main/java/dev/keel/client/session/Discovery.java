@@ -21,9 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps a client's picture of the cluster, and asks for a new one only when something is missing.
- */
+/** Keeps a client's picture of the cluster, and asks for a new one only when something is stuck. */
 final class Discovery implements Links.Listener {
   private static final Duration SHORTEST_GAP = Duration.ofSeconds(1);
   private static final Duration LONGEST_GAP = Duration.ofSeconds(16);
@@ -74,8 +72,7 @@ final class Discovery implements Links.Listener {
       lookAgain();
     } else if (down.contains(disk) && !refreshDue) {
       refreshDue = true;
-      session.loop().schedule(gap, () -> refresh(result -> refreshDue = false));
-      gap = Collections.min(List.of(gap.multipliedBy(2), LONGEST_GAP));
+      refreshIfStuck();
     }
     return address;
   }
@@ -103,6 +100,29 @@ final class Discovery implements Links.Listener {
   @Override
   public void down(DiskId peer) {
     down.add(peer);
+  }
+
+  /** A broker that nothing waits for is not worth a question from each of thousands of clients. */
+  private void refreshIfStuck() {
+    session
+        .loop()
+        .schedule(
+            gap.dividedBy(2),
+            () -> {
+              long before = session.retries().backoffs();
+              session
+                  .loop()
+                  .schedule(
+                      gap.dividedBy(2),
+                      () -> {
+                        if (session.retries().backoffs() == before) {
+                          refreshDue = false;
+                        } else {
+                          gap = Collections.min(List.of(gap.multipliedBy(2), LONGEST_GAP));
+                          refresh(result -> refreshDue = false);
+                        }
+                      });
+            });
   }
 
   /** The seeds, and then a few brokers that were up, in case the seeds have gone. */

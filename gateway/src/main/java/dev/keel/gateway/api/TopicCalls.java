@@ -7,11 +7,13 @@ import dev.keel.gateway.json.TopicJson;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Makes, changes, describes and deletes topics. */
 record TopicCalls(Admin admin) {
@@ -32,7 +34,7 @@ record TopicCalls(Admin admin) {
             created.exceptionallyCompose(
                 thrown ->
                     thrown instanceof KeelException e && e.code() == ErrorCode.CONFLICT
-                        ? alter(topic, given)
+                        ? alter(topic, given).exceptionally(later -> failAfter(e, later))
                         : created)));
   }
 
@@ -60,7 +62,7 @@ record TopicCalls(Admin admin) {
     return Fields.ofBody(request, "key", "keyBase64").bytes("key");
   }
 
-  /** Writes nothing if nothing would change, so as not to undo another caller's change. */
+  /** Writes nothing if nothing would change. */
   private CompletableFuture<TopicDescription> alter(String topic, Fields given) {
     return admin
         .describeTopic(topic)
@@ -69,6 +71,14 @@ record TopicCalls(Admin admin) {
                 changed(found.settings(), given).equals(found.settings())
                     ? CompletableFuture.completedFuture(found)
                     : admin.alterTopic(topic, settings -> changed(settings, given)));
+  }
+
+  /** If the attempt to create it may have worked, the request as a whole was not refused. */
+  private static TopicDescription failAfter(KeelException creating, Throwable altering) {
+    if (!creating.failure().isRefusal() && altering.getCause() instanceof KeelException known) {
+      throw new KeelException(known.failure().withOutcome(Outcome.UNKNOWN));
+    }
+    throw new CompletionException(altering);
   }
 
   private static TopicSettings changed(TopicSettings old, Fields given) {

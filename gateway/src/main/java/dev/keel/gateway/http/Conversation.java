@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
   private final Routes routes;
   private final Limits limits;
   private final Allowance.Share answerShare;
+  private final Semaphore workUnderWay;
   private final Deque<Arrival> waiting = new ArrayDeque<>();
   private @Nullable Future<?> timer;
   private @Nullable Exchange current;
@@ -42,7 +44,13 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
 
   private record Exchange(Work work, Allowance.Share share, boolean keepAlive) {}
 
-  Conversation(SocketChannel channel, Routes routes, Limits limits, Allowance allowance) {
+  Conversation(
+      SocketChannel channel,
+      Routes routes,
+      Limits limits,
+      Allowance allowance,
+      Semaphore workUnderWay) {
+    this.workUnderWay = workUnderWay;
     this.channel = channel;
     this.routes = routes;
     this.limits = limits;
@@ -98,7 +106,7 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
     boolean keepAlive = HttpUtil.isKeepAlive(request.head());
     Work work;
     try {
-      work = routes.start(request.head(), request.body());
+      work = start(request);
     } catch (RuntimeException refusal) {
       request.share().release();
       send(Responses.of(Problem.of(refusal)), keepAlive);
@@ -114,6 +122,16 @@ final class Conversation extends SimpleChannelInboundHandler<Arrival> {
         work.answer()
             .whenCompleteAsync(
                 (shape, thrown) -> answer(exchange, shape, thrown), channel.eventLoop());
+  }
+
+  private Work start(Arrival.Whole request) {
+    if (workUnderWay.availablePermits() == 0) {
+      throw new KeelException(Allowance.SPENT);
+    }
+    Work work = routes.start(request.head(), request.body());
+    workUnderWay.acquireUninterruptibly(); // Only this thread takes permits, so it never waits.
+    var unused = work.answer().whenComplete((shape, thrown) -> workUnderWay.release());
+    return work;
   }
 
   private void answer(Exchange exchange, @Nullable Object shape, @Nullable Throwable thrown) {

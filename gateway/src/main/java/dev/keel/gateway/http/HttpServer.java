@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Semaphore;
 
 /** Takes connections, as many as the limits allow, and starts a conversation on each. */
 public final class HttpServer {
@@ -30,11 +31,16 @@ public final class HttpServer {
   private final Routes routes;
   private final Limits limits;
   private final Allowance allowance;
+
+  /** Work outlives a caller that hangs up or is told "late", so connections do not bound it. */
+  private final Semaphore workUnderWay;
+
   private int connections;
 
   public HttpServer(List<Route> routes, Limits limits) {
     this.routes = new Routes(routes);
     this.limits = limits;
+    this.workUnderWay = new Semaphore(2 * limits.connections());
     this.allowance = new Allowance(limits.bytesInFlight());
   }
 
@@ -79,7 +85,7 @@ public final class HttpServer {
         .addLast(
             new HttpServerCodec(decoding, MAX_PIPELINED),
             new Assembler(limits.bodyBytes(), allowance),
-            new Conversation(channel, routes, limits, allowance));
+            new Conversation(channel, routes, limits, allowance, workUnderWay));
   }
 
   private static UncheckedIOException cannotListen(Address address, Throwable cause) {

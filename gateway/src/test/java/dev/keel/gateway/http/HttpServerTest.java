@@ -164,6 +164,17 @@ class HttpServerTest {
     assertThat(first.ask("POST /echo/a", "").status()).isEqualTo(200);
   }
 
+  @Test
+  void workThatNobodyWaitsForAnyMoreIsBounded() throws IOException {
+    Dialler caller = serve(new Limits(1, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
+    caller.ask("POST /stuck", "");
+    caller.ask("POST /slow", "");
+
+    assertThat(caller.ask("POST /echo/a", "").problem()).isEqualTo("429 OVERLOADED refused");
+    slowAnswer.complete("at last");
+    assertThat(caller.ask("POST /echo/a", "").status()).isEqualTo(200);
+  }
+
   private Dialler serve(Limits limits) throws IOException {
     var moved = new KeelException(Failure.unknown(ErrorCode.MOVED, "It has moved."));
     List<Route> routes =

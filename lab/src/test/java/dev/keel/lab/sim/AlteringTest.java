@@ -2,9 +2,20 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.gateway.api.Api;
+import dev.keel.gateway.http.Request;
+import dev.keel.gateway.http.Route;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +64,47 @@ class AlteringTest {
 
     assertThat(cluster.await(altered).settings().segmentBytes())
         .isEqualTo(TopicSettings.DEFAULT.segmentBytes() + 1);
+  }
+
+  @Test
+  void anHttpPutThatMadeItsTopicIsNotCalledRefused() {
+    SimClient gateway = cluster.newClient();
+    Machine leader = cluster.leaderFor("arrivals").machine();
+    cluster.awaitFailure(gateway.keel().admin().describeTopic("arrivals"));
+    Route put =
+        Api.routes(gateway.keel(), () -> true, Runnable::run).stream()
+            .filter(route -> route.method().equals("PUT"))
+            .findFirst()
+            .orElseThrow();
+    cluster.world().cut(leader, gateway.machine());
+    var answer =
+        put.handler()
+            .apply(new Request(Map.of("topic", "arrivals"), Map.of(), Bytes.EMPTY))
+            .answer();
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.await(cluster.admin().alterTopic("arrivals", old -> old.withSegments(1024, 1000)));
+
+    // The second try finds other settings, and the topic goes before they can be looked at.
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (sent.from().equals(gateway.machine().name())
+                  && Frame.CODEC.decode(sent.frame())
+                      instanceof Frame.Call(long id, DescribeTopic look)) {
+                sent.hold(Duration.ofMillis(300));
+                cluster
+                    .world()
+                    .after(
+                        Duration.ZERO,
+                        () -> cluster.admin().deleteTopic("arrivals").getNow(Done.DONE));
+              }
+            });
+    cluster.world().heal();
+
+    assertThat(cluster.awaitFailure(answer))
+        .extracting(Failure::code, Failure::outcome)
+        .containsExactly(ErrorCode.NO_SUCH_TOPIC, Outcome.UNKNOWN);
   }
 
   @Test

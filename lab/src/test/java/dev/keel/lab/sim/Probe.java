@@ -16,11 +16,13 @@ import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.Links;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -136,6 +138,21 @@ final class Probe implements Links.Listener {
     var request = new Notice.Subscribe(stream, segment.id(), from, until, pass, 1 << 20);
     client.loop().execute(() -> links.tell(source, request));
     return first;
+  }
+
+  /** Opens a stream that lets the broker send a whole segment, and then reads nothing. */
+  void askForEverythingAndFreeze(Segment segment) {
+    cluster.await(send(cluster.withDisk(segment.placement().writer()), new ClusterRequest.View()));
+    client
+        .loop()
+        .execute(
+            () -> {
+              links.tell(
+                  segment.placement().writer(),
+                  new Notice.Subscribe(
+                      0, segment.id(), Steps.ZERO, Leg.OPEN, null, Integer.MAX_VALUE));
+              cluster.world().after(Duration.ZERO, client.machine()::pause);
+            });
   }
 
   private DiskId diskOf(SimBroker broker) {

@@ -61,6 +61,7 @@ final class Link implements Connection.Handler {
   private final Supplier<Optional<Address>> address;
   private final PendingCalls calls = new PendingCalls();
   private final List<Frame> unsent = new ArrayList<>();
+  private final Suspicion suspicion;
   private @Nullable Connection connection;
   private @Nullable Mark told;
   private State state = State.NEW;
@@ -83,6 +84,7 @@ final class Link implements Connection.Handler {
     this.shared = shared;
     this.peer = peer;
     this.address = address;
+    this.suspicion = new Suspicion(shared.patience());
     dial();
   }
 
@@ -135,7 +137,10 @@ final class Link implements Connection.Handler {
       }
     } else if (expecting || watchers > 0 || !calls.isEmpty()) {
       silence++;
-      if (silence >= patience.ticksToGiveUp()) {
+      if (silence >= suspicion.ticksToGiveUp(now)) {
+        if (state == State.UP) {
+          suspicion.raised(now);
+        }
         fail();
       } else if (state == State.UP
           && (silence == patience.ticksToPing() || now - lastSent > patience.ticksIn(CALL_LIMIT))) {
@@ -206,6 +211,7 @@ final class Link implements Connection.Handler {
   private void welcomed() {
     state = State.UP;
     failures = 0;
+    suspicion.allayed(now);
     unsent.forEach(this::send);
     unsent.clear();
     report(Links.Listener::up);

@@ -20,9 +20,15 @@ public final class Retries {
   private long owedNanos;
 
   private long lastRetryNanos;
+  private long backoffs;
 
   public Retries(Loop loop) {
     this.loop = loop;
+  }
+
+  /** How many retries have had to back off, which rises only while something is stuck. */
+  public long backoffs() {
+    return backoffs;
   }
 
   /** Runs {@code retry} later; without backing off if {@code failures} in a row are at most one. */
@@ -31,6 +37,7 @@ public final class Retries {
     owedNanos -= Math.clamp(now - lastRetryNanos, 0, owedNanos);
     owedNanos += COST_NANOS;
     lastRetryNanos = now;
+    backoffs += failures > 1 ? 1 : 0;
     long delay = Math.max(owedNanos - BURST_NANOS, failures <= 1 ? 0 : backoffNanos(failures));
     if (delay == 0) {
       loop.execute(retry);

@@ -1,0 +1,127 @@
+package dev.keel.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.produce.Producer;
+import dev.keel.client.produce.ProducerOptions;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.simulator.Machine;
+import dev.keel.storage.StorageSettings;
+import dev.keel.storage.journal.JournalSettings;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** More is offered than the cluster can take, or than its readers will. */
+class OverloadTest {
+  private static final Duration A_WHILE = Duration.ofSeconds(5);
+  private static final NewRecord LARGE = NewRecord.of("a", "a".repeat(10_000));
+
+  /** A sixteenth of the usual, so that it is soon overloaded. */
+  private static final StorageSettings SMALL =
+      new StorageSettings(
+          new JournalSettings(1 << 20, 8, 1 << 20),
+          StorageSettings.DEFAULT.sorted(),
+          2 << 20,
+          Duration.ofSeconds(10),
+          2 << 20,
+          8 << 20,
+          64 << 10,
+          StorageSettings.DEFAULT.scrubBytesPerSecond(),
+          2);
+
+  @Test
+  void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain() {
+    SimCluster cluster = new SimCluster(1, 3, SMALL);
+    Fuss fuss = new Fuss(cluster);
+    cluster.createTopic(
+        "arrivals",
+        TopicSettings.DEFAULT.withSegments(1 << 30, TopicSettings.DEFAULT.segmentMillis()));
+    cluster
+        .brokers()
+        .forEach(broker -> broker.machine().drive().slowFlushesBy(Duration.ofMillis(60)));
+    SimClient feed = cluster.newClient();
+    Producer producer = feed.keel().producer(ProducerOptions.DEFAULT.withBufferBytes(8 << 20));
+    long atTheLimit = storedOf(cluster, producer, 800) + storedOf(cluster, producer, 800);
+    assertThat(atTheLimit).isLessThan(2 * 800 * A_WHILE.toSeconds());
+    fuss.startAfresh();
+    long sentBefore = feed.machine().bytesSent();
+
+    long farBeyond = storedOf(cluster, producer, 3200) + storedOf(cluster, producer, 3200);
+
+    assertThat(farBeyond).isGreaterThan(atTheLimit * 3 / 4);
+    assertThat(feed.machine().bytesSent() - sentBefore)
+        .isLessThan(farBeyond * LARGE.size() * 3 / 2);
+    assertThat(fuss.byKind().keySet())
+        .contains("OVERLOADED")
+        .isSubsetOf("OVERLOADED", "OUT_OF_ORDER");
+    storedOf(cluster, producer, 100);
+    assertThat(storedOf(cluster, producer, 100)).isGreaterThan(90 * A_WHILE.toSeconds());
+  }
+
+  /** Each task takes half a millisecond, so the brokers can carry this only in large batches. */
+  @Test
+  void brokersOfferedTwentyTimesAsMuchSettleIntoCarryingItAndLoseNoMember() {
+    SimCluster cluster = new SimCluster(1, 3, StorageSettings.DEFAULT);
+    Fuss fuss = new Fuss(cluster);
+    int topics = 600;
+    Crowd crowd = new Crowd(cluster, topics);
+    crowd.sendAt(1);
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.brokers().forEach(broker -> broker.machine().slowTasksBy(Duration.ofMillis(1)));
+
+    crowd.sendAt(20);
+    cluster.runFor(A_WHILE.multipliedBy(2));
+    long before = crowd.delivered();
+    cluster.runFor(A_WHILE);
+    assertThat(crowd.delivered() - before)
+        .isGreaterThan(3L * 20 * topics * A_WHILE.toSeconds() * 9 / 10);
+
+    crowd.sendAt(1);
+    cluster.runFor(A_WHILE);
+    fuss.startAfresh();
+    crowd.finish();
+    assertThat(fuss.byKind()).isEmpty();
+  }
+
+  @Test
+  void hundredsOfStuckReadersHoldBoundedMemoryAndDelayNobody() {
+    SimCluster cluster = new SimCluster(1, 3, StorageSettings.DEFAULT);
+    Segment segment = cluster.createTopic("archive").ranges().getFirst();
+    Producer producer = cluster.client().producer();
+    Stream.generate(() -> producer.send("archive", LARGE))
+        .limit(400)
+        .toList()
+        .forEach(cluster::await);
+    Machine broker = cluster.writerOf("archive").machine();
+    var healthy = cluster.await(cluster.client().read("archive", Start.LATEST));
+    long mostHeldBytes = 0;
+
+    for (int i = 0; i < 300; i++) {
+      new Probe(cluster).askForEverythingAndFreeze(segment);
+      Duration start = cluster.world().now();
+      cluster.publish("archive", "a" + i);
+      assertThat(cluster.await(healthy.poll(1, A_WHILE)).records()).hasSize(1);
+      assertThat(cluster.world().now().minus(start)).isLessThan(Duration.ofMillis(100));
+      mostHeldBytes = Math.max(mostHeldBytes, broker.backlogBytes());
+    }
+
+    assertThat(mostHeldBytes).isBetween(64L << 20, 300L << 20);
+  }
+
+  /** Offers records for a while, and says how many of them were stored in that time. */
+  private static long storedOf(SimCluster cluster, Producer producer, int perSecond) {
+    AtomicLong stored = new AtomicLong();
+    for (int tick = 0; tick < 100 * A_WHILE.toSeconds(); tick++) {
+      for (int i = 0; i < perSecond / 100; i++) {
+        var unused = producer.send("arrivals", LARGE).thenRun(stored::incrementAndGet);
+      }
+      cluster.runFor(Duration.ofMillis(10));
+    }
+    return stored.get();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.keel.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One kill moves a quarter of all groups, and the broker's return moves them back. For Tidewater's
+ * 15,000, run with {@code -Dkeel.stampede.topics=20000 -Dkeel.stampede.vnodes=64}.
+ */
+class StampedeTest {
+  private static final Duration SETTLING = Duration.ofSeconds(5);
+  private static final int TOPICS = Integer.getInteger("keel.stampede.topics", 400);
+  private static final int VNODES = Integer.getInteger("keel.stampede.vnodes", 16);
+
+  private final SimCluster cluster =
+      new SimCluster(new World(1), 4, VNODES, StorageSettings.DEFAULT);
+  private final Fuss fuss = new Fuss(cluster);
+  private final Crowd crowd = new Crowd(cluster, TOPICS);
+  private final SimBroker lost = cluster.brokers().getFirst();
+
+  @Test
+  void groupsSettleAtTheLossAndAgainAtTheReturn() {
+    crowd.sendAt(1);
+    cluster.runFor(SETTLING);
+    List<String> moved = crowd.groups().stream().filter(this::wasLastAnsweredByTheLost).toList();
+    assertThat(moved).hasSizeGreaterThan(crowd.groups().size() / 5);
+
+    settleAfter(lost.machine()::kill, moved);
+    assertThat(moved).noneMatch(this::wasLastAnsweredByTheLost);
+    // Segments that lost a follower are still being rolled, at a rate that no fault can raise.
+    assertThat(fussOfTheNextSecond().keySet()).isSubsetOf("Locate", "MOVED");
+    cluster.awaitStatus(status -> fussOfTheNextSecond().isEmpty());
+
+    settleAfter(lost::start, moved);
+    assertThat(moved).allMatch(this::wasLastAnsweredByTheLost);
+    assertThat(fussOfTheNextSecond()).isEmpty();
+    crowd.finish();
+  }
+
+  private void settleAfter(Runnable event, List<String> moved) {
+    fuss.startAfresh();
+    event.run();
+    cluster.runFor(SETTLING);
+    List<Integer> costs = moved.stream().map(fuss::causedBy).sorted().toList();
+    int median = costs.get(costs.size() / 2);
+    System.out.printf(
+        "%d groups moved, at a median cost of %d and a highest of %d: %s%n",
+        moved.size(), median, costs.getLast(), fuss.byKind());
+    assertThat(median).isBetween(1, 10);
+  }
+
+  private Map<String, Integer> fussOfTheNextSecond() {
+    fuss.startAfresh();
+    cluster.runFor(Duration.ofSeconds(1));
+    return fuss.byKind();
+  }
+
+  private boolean wasLastAnsweredByTheLost(String group) {
+    return fuss.lastToAnswer(group).equals(lost.machine().name());
+  }
+}
