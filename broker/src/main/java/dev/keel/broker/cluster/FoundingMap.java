@@ -15,12 +15,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Lays out a new cluster: equal arcs, with replicas and leaders spread evenly over its brokers. */
-final class FoundingMap {
+public final class FoundingMap {
   static final int REPLICAS = 3;
 
   private FoundingMap() {}
 
-  static ClusterMap of(ClusterId id, List<Broker> founders, int vnodes, int maxRecordBytes) {
+  public static ClusterMap of(ClusterId id, List<Broker> founders, int vnodes, int maxRecordBytes) {
     check(founders.size() >= REPLICAS, "a cluster has enough brokers for a vnode's replicas");
     List<Broker> roster =
         founders.stream().sorted(Comparator.comparing(broker -> broker.id().value())).toList();

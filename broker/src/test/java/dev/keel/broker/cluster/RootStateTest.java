@@ -1,5 +1,6 @@
 package dev.keel.broker.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cluster.Address;
@@ -50,6 +51,15 @@ class RootStateTest {
     assertThat(epochAfter(new RootCommand.Enrol(broker("c", 4), lost))).isEqualTo(Result.ok(2L));
     assertThat(epochAfter(new RootCommand.Enrol(broker("c", 5), lost)))
         .isEqualTo(Result.failed(RootState.nameTaken(broker("c", 5))));
+  }
+
+  @Test
+  void aRevisionOfAnOldMapIsRefused() {
+    var revise = new RootCommand.Revise(FOUNDING.withLost(List.of(new DiskId(3))).inNextEpoch());
+    epochAfter(new RootCommand.Enrol(broker("d", 4), null));
+
+    assertThat(epochAfter(revise)).isInstanceOf(Result.Failed.class);
+    assertThat(requireNonNull(state.map()).lost()).isEmpty();
   }
 
   @Test

@@ -25,6 +25,13 @@ final class Answer<T> implements Callback<T> {
     return result instanceof Result.Ok<T>;
   }
 
+  T value() {
+    if (result instanceof Result.Ok<T>(T value)) {
+      return value;
+    }
+    throw new AssertionError("Expected a value, but got " + result);
+  }
+
   Failure failure() {
     if (result instanceof Result.Failed<T>(Failure failure)) {
       return failure;

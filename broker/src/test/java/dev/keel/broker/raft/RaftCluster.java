@@ -1,43 +1,70 @@
 package dev.keel.broker.raft;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.Move;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Result;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sites that all replicate the same groups. Group {@code n} prefers site {@code n}, in rotation.
+ * Sites that at first all replicate the same groups. Group {@code n} prefers site {@code n}, in
+ * rotation.
  */
 final class RaftCluster {
   final World world;
   final Wires wires;
   final List<Site> sites = new ArrayList<>();
   final List<VnodeId> groups = new ArrayList<>();
+  final Map<VnodeId, Lineup> lineups = new LinkedHashMap<>();
+  private final StorageSettings settings;
+  private long epoch;
   private final List<History> histories = new ArrayList<>();
 
   RaftCluster(long seed, int siteCount, int groupCount, StorageSettings settings) {
     world = new World(seed);
     wires = new Wires(world);
+    this.settings = settings;
     for (int i = 0; i < siteCount; i++) {
-      sites.add(new Site(world.addMachine("site" + i), new DiskId(100 + i), wires, settings));
-      wires.attach(sites.getLast());
+      addSite();
     }
     for (int i = 0; i < groupCount; i++) {
       groups.add(new VnodeId(i));
       histories.add(new History());
+      List<DiskId> replicas = new ArrayList<>(sites.stream().map(Site::disk).toList());
+      Collections.rotate(replicas, -i);
+      lineups.put(groups.getLast(), Lineup.founding(replicas));
     }
   }
 
   /** Three sites, not yet started. */
   static RaftCluster of(int groupCount) {
     return new RaftCluster(1, 3, groupCount, StorageSettings.TINY);
+  }
+
+  /** A site that is in no group, and is not started. */
+  Site addSite() {
+    Site site =
+        new Site(
+            world.addMachine("site" + sites.size()),
+            new DiskId(100 + sites.size()),
+            wires,
+            settings);
+    sites.add(site);
+    wires.attach(site);
+    return site;
   }
 
   RaftCluster startAll() {
@@ -58,9 +85,61 @@ final class RaftCluster {
   }
 
   void join(Site site, VnodeId group) {
-    List<DiskId> replicas = new ArrayList<>(sites.stream().map(Site::disk).toList());
-    Collections.rotate(replicas, -group.value());
-    site.join(group, replicas, history(group));
+    site.learn(group, site.saved(group).orElse(lineup(group)), history(group));
+  }
+
+  Lineup lineup(VnodeId group) {
+    return requireNonNull(lineups.get(group));
+  }
+
+  /** Orders a move, as the root would. No site knows of it yet. */
+  void plan(VnodeId group, @Nullable Site in, @Nullable Site out) {
+    Move move =
+        new Move(++epoch, in == null ? null : in.disk(), out == null ? null : out.disk(), false);
+    lineups.put(group, lineup(group).with(move));
+  }
+
+  void callOff(VnodeId group) {
+    lineups.put(group, lineup(group).with(requireNonNull(lineup(group).move()).callOff()));
+  }
+
+  /** Gives a site the latest map, if it is running. */
+  void inform(Site site) {
+    if (site.machine().isRunning()) {
+      groups.forEach(group -> site.learn(group, lineup(group), history(group)));
+    }
+  }
+
+  /** Tells a site of a move, and takes note if it answers that the move has ended. */
+  void order(Site site, VnodeId group, Move move) {
+    site.tell(
+        raft -> {
+          Lineup lineup = lineup(group);
+          if (raft.order(group, move) instanceof Result.Ok<Move.Stage>(var stage)
+              && stage != Move.Stage.UNDER_WAY
+              && lineup.epoch() == move.epoch()) {
+            lineups.put(group, stage == Move.Stage.MADE ? lineup.moved() : lineup.unmoved());
+          }
+        });
+  }
+
+  /** Keeps ordering a group's move until it has ended, and then tells everyone. */
+  void finishMove(VnodeId group) {
+    sites.forEach(this::inform);
+    for (int tries = 0; lineup(group).move() != null; tries++) {
+      assertThat(tries).as("tries to finish a move").isLessThan(200);
+      Move move = requireNonNull(lineup(group).move());
+      sites.forEach(site -> order(site, group, move));
+      world.runFor(Duration.ofMillis(50));
+    }
+    sites.forEach(this::inform);
+  }
+
+  /** Whether the group's leader finds all its voters there. */
+  boolean isWhole(VnodeId group) {
+    Answer<Boolean> whole = new Answer<>();
+    leader(group).orElseThrow().tell(raft -> raft.callRoll(group, whole));
+    return await(whole).value();
   }
 
   /** Kills the process. Its peers see their connections close, each at a moment of its own. */
@@ -77,7 +156,11 @@ final class RaftCluster {
   }
 
   Site preferred(VnodeId group) {
-    return sites.get(group.value() % sites.size());
+    return withDisk(lineup(group).disks().getFirst());
+  }
+
+  Site withDisk(DiskId disk) {
+    return sites.stream().filter(site -> site.disk().equals(disk)).findFirst().orElseThrow();
   }
 
   History history(VnodeId group) {
@@ -119,12 +202,13 @@ final class RaftCluster {
     }
   }
 
-  /** Runs until every running site has applied every note that was acknowledged. */
+  /** Runs until every running replica has applied every note that was acknowledged. */
   void converge(VnodeId group) {
     int acknowledged = history(group).acknowledged();
     world.runUntil(
         () ->
-            sites.stream()
+            lineup(group).disks().stream()
+                .map(this::withDisk)
                 .filter(site -> site.machine().isRunning())
                 .allMatch(site -> site.seat(group).notebook().ids().size() >= acknowledged));
   }

@@ -34,6 +34,29 @@ class RaftHostRandomTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyPromiseHoldsWhileReplicasMove(long seed) {
+    RaftCluster cluster = new RaftCluster(seed, 3, 2, StorageSettings.TINY);
+    cluster.addSite();
+    cluster.addSite();
+    FickleRoot root = new FickleRoot(cluster.startAll());
+    suffer(cluster, root::act);
+    endFaults(cluster);
+    root.finish();
+    heal(cluster);
+
+    for (VnodeId group : cluster.groups) {
+      cluster.commit(group, 1, 0);
+      cluster.converge(group);
+      assertThat(cluster.isWhole(group)).isTrue();
+    }
+    for (Site site : cluster.sites) {
+      assertThat(site.ledgersOnDisk())
+          .allMatch(group -> cluster.lineup(group).disks().contains(site.disk()));
+    }
+  }
+
   @Test
   void aSeedAlwaysGivesTheSameTrace() {
     assertThat(suffer(1).world.traceHash())
@@ -44,11 +67,16 @@ class RaftHostRandomTest {
   private static RaftCluster suffer(long seed) {
     RaftCluster cluster =
         new RaftCluster(seed, seed % 4 == 0 ? 5 : 3, 3, StorageSettings.TINY).startAll();
+    return suffer(cluster, () -> {});
+  }
+
+  private static RaftCluster suffer(RaftCluster cluster, Runnable atEachStep) {
     RandomGenerator random = cluster.world.random();
     for (int fault = 0; fault < FAULTS; fault++) {
       strike(cluster, random);
       for (int step = random.nextInt(random.nextInt(10) == 0 ? 800 : 100); step > 0; step--) {
         use(cluster, random);
+        atEachStep.run();
         cluster.world.runFor(ofMillis(random.nextInt(12)));
       }
     }
@@ -106,10 +134,14 @@ class RaftHostRandomTest {
     }
   }
 
-  private static void heal(RaftCluster cluster) {
+  private static void endFaults(RaftCluster cluster) {
     cluster.wires.heal();
     cluster.wires.setTrouble(0);
     reviveAll(cluster);
+  }
+
+  private static void heal(RaftCluster cluster) {
+    endFaults(cluster);
     cluster.world.runFor(ofSeconds(10));
     assertThat(cluster.allAreLedByPreferred()).isTrue();
   }

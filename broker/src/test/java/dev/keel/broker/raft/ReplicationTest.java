@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.ErrorCode;
@@ -132,7 +133,7 @@ class ReplicationTest {
 
   @Test
   void aGroupOfOneIsRefused() {
-    leader.join(new VnodeId(7), List.of(leader.disk()), new History());
+    leader.learn(new VnodeId(7), Lineup.founding(List.of(leader.disk())), new History());
 
     assertThatThrownBy(() -> world.runFor(ofMillis(1))).hasMessageContaining("more than one voter");
   }

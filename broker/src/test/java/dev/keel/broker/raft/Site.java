@@ -12,8 +12,9 @@ import dev.keel.simulator.Machine;
 import dev.keel.storage.Storage;
 import dev.keel.storage.StorageSettings;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class Site {
   private final DiskId disk;
   private final Wires wires;
   private final StorageSettings settings;
+  private final Map<VnodeId, Lineup> savedMap = new HashMap<>();
   private @Nullable Running process;
 
   Site(Machine machine, DiskId disk, Wires wires, StorageSettings settings) {
@@ -51,13 +53,39 @@ final class Site {
     process = new Running(loop, ledgers, raft, new HashMap<>());
   }
 
-  void join(VnodeId group, List<DiskId> replicas, History history) {
-    Seat seat = new Seat(disk, process().loop(), history);
-    process().seats().put(group, seat);
+  /** Saves a lineup, as a broker saves the map, and then acts on it. */
+  void learn(VnodeId group, Lineup lineup, History history) {
+    Lineup old = savedMap.put(group, lineup);
+    if (lineup.tenureOf(disk).isEmpty()
+        || old == null
+        || !old.tenureOf(disk).equals(lineup.tenureOf(disk))) {
+      process().seats().remove(group);
+    }
+    Seat seat =
+        process()
+            .seats()
+            .computeIfAbsent(group, unused -> new Seat(disk, process().loop(), history));
     tell(
-        raft ->
-            raft.start(
-                group, Lineup.founding(replicas), Codec.of(Note.class), seat.notebook(), seat));
+        raft -> {
+          if (raft.update(group, lineup)) {
+            raft.start(group, lineup, Codec.of(Note.class), seat.notebook(), seat);
+          }
+        });
+  }
+
+  Optional<Lineup> saved(VnodeId group) {
+    return Optional.ofNullable(savedMap.get(group));
+  }
+
+  /** Restarts the process, only to see which ledgers the disk holds. */
+  Set<VnodeId> ledgersOnDisk() {
+    machine.kill();
+    Host host = machine.start();
+    Loop loop = host.newLoop("control");
+    return Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, mark -> {})
+        .ledgers()
+        .takeRecovered()
+        .keySet();
   }
 
   /** Calls the host on its loop, unless the machine is down. */

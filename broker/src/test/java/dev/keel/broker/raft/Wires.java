@@ -9,8 +9,10 @@ import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Carries Raft messages as badly as {@link RaftTransport} allows, or as a story wants. */
@@ -24,6 +26,7 @@ final class Wires {
   private final World world;
   private final Map<DiskId, Site> sites = new HashMap<>();
   private final List<Parcel> held = new ArrayList<>();
+  private final Set<DiskId> unfit = new HashSet<>();
   private Predicate<Parcel> holding = parcel -> false;
   private Duration latency = Duration.ofMillis(1);
   private int troublePercent;
@@ -34,8 +37,17 @@ final class Wires {
     this.world = world;
   }
 
+  /** Stands in for gossip, which here reaches everyone at once. */
   boolean isFit(DiskId disk) {
-    return true;
+    return !unfit.contains(disk);
+  }
+
+  void setFit(Site site, boolean fit) {
+    if (fit) {
+      unfit.remove(site.disk());
+    } else {
+      unfit.add(site.disk());
+    }
   }
 
   void attach(Site site) {

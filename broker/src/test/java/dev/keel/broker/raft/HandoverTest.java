@@ -1,0 +1,97 @@
+package dev.keel.broker.raft;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.simulator.World;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Leadership keeps away from brokers that are stopping or limping. Durations are simulated. */
+class HandoverTest {
+  private static final VnodeId GROUP = new VnodeId(0);
+
+  private final RaftCluster cluster = RaftCluster.of(60).startAll();
+  private final World world = cluster.world;
+  private final Site first = cluster.sites.get(0);
+  private final Site second = cluster.sites.get(1);
+  private final Site third = cluster.sites.get(2);
+
+  @BeforeEach
+  void settle() {
+    world.runFor(ofMillis(500));
+  }
+
+  @Test
+  void anUnfitLeaderHandsAllItsGroupsOverAtOnceAndHasThemBackWhenFit() {
+    cluster.wires.setFit(first, false);
+    world.runUntil(() -> cluster.allAreLedWithout(first), ofMillis(200));
+    world.runFor(ofSeconds(5));
+    assertThat(cluster.history(GROUP).leaders()).containsExactly(first.disk(), second.disk());
+
+    cluster.wires.setFit(first, true);
+    world.runUntil(cluster::allAreLedByPreferred, ofSeconds(5));
+  }
+
+  @Test
+  void aBusyLeaderWithASlowDiskStillHandsOver() {
+    first.ledgers().slowBy(ofMillis(300));
+    cluster.wires.setFit(first, false);
+
+    for (int millis = 0; millis < 1_000 && first.leads(GROUP); millis += 10) {
+      first.seat(GROUP).propose();
+      world.runFor(ofMillis(10));
+    }
+
+    assertThat(first.leads(GROUP)).isFalse();
+  }
+
+  @Test
+  void anHeirThatDoesNotTakeOverIsPassedBy() {
+    cluster.wires.hold(
+        parcel ->
+            parcel.to().equals(second.disk()) && parcel.message() instanceof Message.TakeOver);
+
+    cluster.wires.setFit(first, false);
+
+    world.runUntil(() -> third.leads(GROUP), ofSeconds(1));
+  }
+
+  @Test
+  void whenAllAreUnfitLeadersStayAndTheDeadAreStillReplaced() {
+    cluster.sites.forEach(site -> cluster.wires.setFit(site, false));
+    world.runFor(ofSeconds(5));
+    assertThat(cluster.history(GROUP).leaders()).hasSize(1);
+
+    cluster.kill(first);
+
+    world.runUntil(cluster::allAreLed, ofMillis(100));
+  }
+
+  @Test
+  void anUnfitReplicaLeavesAnElectionToAFitOne() {
+    cluster.wires.setFit(second, false);
+    world.runFor(ofSeconds(1));
+
+    cluster.kill(first);
+    world.runUntil(cluster::allAreLed, ofMillis(100));
+
+    assertThat(cluster.groups).allMatch(third::leads);
+  }
+
+  @Test
+  void anUnfitReplicaLeadsIfOnlyItCanAndThenHandsOver() {
+    cluster.wires.setFit(second, false);
+    cluster.wires.isolate(third);
+    cluster.commit(GROUP, 1, 0);
+    cluster.kill(first);
+    cluster.wires.heal();
+
+    world.runUntil(() -> third.leads(GROUP), ofMillis(500));
+
+    assertThat(cluster.history(GROUP).leaders())
+        .containsExactly(first.disk(), second.disk(), third.disk());
+  }
+}

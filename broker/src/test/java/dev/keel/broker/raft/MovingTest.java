@@ -1,0 +1,176 @@
+package dev.keel.broker.raft;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.simulator.World;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A group's replicas change. */
+class MovingTest {
+  private static final VnodeId GROUP = new VnodeId(0);
+
+  private final RaftCluster cluster = RaftCluster.of(1);
+  private final World world = cluster.world;
+  private final Site first = cluster.sites.get(0);
+  private final Site second = cluster.sites.get(1);
+  private final Site third = cluster.sites.get(2);
+  private final Site spare = cluster.addSite();
+
+  @BeforeEach
+  void begin() {
+    cluster.startAll().commit(GROUP, 3, 0);
+  }
+
+  @Test
+  void aNewcomerCatchesUpFromASnapshotAndThenCounts() {
+    cluster.commit(GROUP, 2_500, 0);
+    cluster.kill(third);
+    assertThat(cluster.isWhole(GROUP)).isFalse();
+
+    move(spare, third);
+
+    assertThat(spare.seat(GROUP).notebook().restores()).isEqualTo(1);
+    assertThat(cluster.isWhole(GROUP)).isTrue();
+    cluster.kill(first);
+    cluster.commit(GROUP, 1, 0);
+  }
+
+  @Test
+  void aNewcomerDoesNotVoteUntilItHasCaughtUp() {
+    cluster.kill(third);
+    cluster.wires.isolate(spare);
+
+    order(spare, third);
+    world.runFor(ofSeconds(2));
+
+    cluster.commit(GROUP, 1, 0);
+  }
+
+  @Test
+  void aLeaderThatIsToLeaveHandsOverToTheNewcomerInItsPlace() {
+    move(spare, first);
+
+    assertThat(cluster.history(GROUP).leaders()).containsExactly(first.disk(), spare.disk());
+    world.runFor(ofMillis(100));
+    assertThat(first.ledgersOnDisk()).isEmpty();
+  }
+
+  @Test
+  void aLaterLeaderFinishesAMoveUnasked() {
+    cluster.wires.isolate(spare);
+    order(spare, first);
+    world.runFor(ofMillis(50));
+
+    cluster.kill(first);
+    cluster.wires.heal();
+    world.runFor(ofSeconds(2));
+
+    assertThat(cluster.isWhole(GROUP)).isTrue();
+  }
+
+  @Test
+  void aMoveThatIsCalledOffIsUndoneAndStaysSo() {
+    cluster.kill(spare);
+    Move move = order(spare, third);
+    world.runFor(ofMillis(50));
+
+    cluster.callOff(GROUP);
+    cluster.start(spare);
+    cluster.wires.isolate(spare);
+    cluster.finishMove(GROUP);
+    cluster.wires.heal();
+    cluster.order(first, GROUP, move);
+    world.runFor(ofSeconds(1));
+
+    assertThat(cluster.lineup(GROUP).disks())
+        .containsExactly(first.disk(), second.disk(), third.disk());
+    cluster.kill(second);
+    cluster.commit(GROUP, 1, 0);
+  }
+
+  @Test
+  void aDiskThatJoinsAgainIsNotTakenForItsFormerSelf() {
+    cluster.wires.hold(parcel -> parcel.from().equals(third.disk()));
+    cluster.commit(GROUP, 3, 0);
+    move(spare, third);
+    List<Wires.Parcel> oldAcks = cluster.wires.takeHeld();
+    cluster.wires.isolate(third);
+    order(third, second);
+    world.runFor(ofMillis(50));
+
+    oldAcks.forEach(cluster.wires::deliver);
+    world.runFor(ofMillis(50));
+    cluster.wires.heal();
+    cluster.finishMove(GROUP);
+
+    cluster.converge(GROUP);
+    assertThat(cluster.isWhole(GROUP)).isTrue();
+  }
+
+  @Test
+  void aRemovedReplicaWithAnOldMapDisturbsNobodyAndCleansUpOnceItKnows() {
+    cluster.kill(third);
+    move(spare, third);
+    Term term = cluster.history(GROUP).latestTerm();
+
+    cluster.start(third);
+    first.tell(
+        raft ->
+            raft.receive(
+                third.disk(),
+                GROUP,
+                Envelope.CODEC.encode(new Envelope(0, 0, new Message.AskVote(99, 99, 99, false)))));
+    world.runFor(ofSeconds(5));
+    cluster.inform(third);
+    world.runFor(ofMillis(100));
+
+    assertThat(cluster.history(GROUP).latestTerm()).isEqualTo(term);
+    assertThat(third.ledgersOnDisk()).isEmpty();
+  }
+
+  @Test
+  void aLearnerKeepsNoLeaderInOffice() {
+    cluster.wires.hold(
+        parcel ->
+            parcel.to().equals(spare.disk())
+                && parcel.message() instanceof Message.Append append
+                && !append.entries().isEmpty());
+    order(spare, third);
+    world.runFor(ofMillis(50));
+
+    cluster.kill(second);
+    cluster.kill(third);
+
+    world.runUntil(() -> !first.leads(GROUP), ofSeconds(1));
+  }
+
+  @Test
+  void aVoterThatHasJustDiedIsNotCountedAsThere() {
+    assertThat(cluster.isWhole(GROUP)).isTrue();
+
+    third.machine().cutPower();
+
+    assertThat(cluster.isWhole(GROUP)).isFalse();
+  }
+
+  private Move order(Site in, Site out) {
+    cluster.plan(GROUP, in, out);
+    cluster.sites.forEach(cluster::inform);
+    Move move = requireNonNull(cluster.lineup(GROUP).move());
+    cluster.order(cluster.leader(GROUP).orElseThrow(), GROUP, move);
+    return move;
+  }
+
+  private void move(Site in, Site out) {
+    order(in, out);
+    cluster.finishMove(GROUP);
+  }
+}

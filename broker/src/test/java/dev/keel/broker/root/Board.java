@@ -1,0 +1,126 @@
+package dev.keel.broker.root;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.broker.cluster.FoundingMap;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.Boot;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Condition;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.Presence;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** A cluster on paper: a map and who is up. Each move that is planned is made at once. */
+final class Board {
+  final Set<DiskId> down = new HashSet<>();
+  final Set<DiskId> limping = new HashSet<>();
+  ClusterMap map;
+  private int brokersEver;
+
+  Board(int brokers, int vnodes) {
+    map =
+        FoundingMap.of(
+            new ClusterId(1),
+            Stream.generate(this::newBroker).limit(brokers).toList(),
+            vnodes,
+            100);
+  }
+
+  DiskId add() {
+    Broker broker = newBroker();
+    map = map.withRoster(Stream.concat(map.roster().stream(), Stream.of(broker)).toList());
+    return broker.disk();
+  }
+
+  DiskId disk(int place) {
+    return map.roster().get(place).disk();
+  }
+
+  void lose(DiskId disk) {
+    down.add(disk);
+    map =
+        map.withRoster(
+            map.roster().stream().filter(broker -> !broker.disk().equals(disk)).toList());
+  }
+
+  /** Plans once, and gives the moves that are then under way. */
+  List<Move> plan() {
+    map = Planner.plan(map, view(false)).inNextEpoch();
+    return map.lineups().values().stream()
+        .flatMap(lineup -> Stream.ofNullable(lineup.move()))
+        .toList();
+  }
+
+  /** Plans until there is nothing left to do, and gives the moves of vnodes that were made. */
+  List<Move> settle() {
+    List<Move> made = new ArrayList<>();
+    for (int round = 0; !plan().isEmpty(); round++) {
+      assertThat(round).as("rounds of planning").isLessThan(1_000);
+      map.ring().vnodes().stream()
+          .flatMap(vnode -> Stream.ofNullable(vnode.lineup().move()))
+          .forEach(made::add);
+      Map<VnodeId, Lineup> lineups = map.lineups();
+      lineups.replaceAll((group, lineup) -> lineup.moved());
+      map = map.withLineups(lineups);
+    }
+    assertThat(Planner.plan(map, view(false))).as("a plan at rest").isEqualTo(map);
+    return made;
+  }
+
+  List<Vnode> vnodesOf(DiskId disk) {
+    return map.ring().vnodes().stream().filter(vnode -> vnode.replicas().contains(disk)).toList();
+  }
+
+  long partners(DiskId disk) {
+    return vnodesOf(disk).stream()
+        .flatMap(vnode -> vnode.replicas().stream())
+        .filter(other -> !other.equals(disk))
+        .distinct()
+        .count();
+  }
+
+  long leads(DiskId disk) {
+    return vnodesOf(disk).stream()
+        .filter(vnode -> vnode.replicas().getFirst().equals(disk))
+        .count();
+  }
+
+  /** The gap between the brokers with the most and the least of something. */
+  long spreadOf(ToLongFunction<DiskId> measure) {
+    var all = map.serving().stream().map(Broker::disk).mapToLong(measure).summaryStatistics();
+    return all.getMax() - all.getMin();
+  }
+
+  ClusterView view(boolean inMinority) {
+    Map<DiskId, Presence> presence = new HashMap<>();
+    for (Broker broker : map.roster()) {
+      DiskId disk = broker.disk();
+      Condition condition = Condition.FINE.withLimping(limping.contains(disk));
+      presence.put(
+          disk,
+          new Presence(disk, new Boot(1), broker.address(), !down.contains(disk), null, condition));
+    }
+    return new ClusterView(map, presence, List.of(), inMinority);
+  }
+
+  private Broker newBroker() {
+    String name = "broker-%04d".formatted(++brokersEver);
+    return new Broker(new BrokerId(name), new DiskId(brokersEver), new Address(name, 1));
+  }
+}
