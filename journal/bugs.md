@@ -47,3 +47,6 @@
 | A producer answered `OVERLOADED` with a look-up and a resend of its whole window, so most of what it sent was in vain. | Review; counting bytes | `OverloadTest.disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain` |
 | An HTTP `PUT` that had made its topic, and then failed to alter it, said `refused`. | Review of the gateway | `AlteringTest.anHttpPutThatMadeItsTopicIsNotCalledRefused` |
 | HTTP callers that hung up left their work running, with no limit on how much. | Review of the gateway | `HttpServerTest.workThatNobodyWaitsForAnyMoreIsBounded` |
+| MicroRaft counted a learner in its check for a lost quorum, so a leader cut off with one never stepped down. | Known from reading, and it mattered once there were learners | `MovingTest.aLearnerKeepsNoLeaderInOffice`, patch 19 |
+| MicroRaft's timer for a transfer of leadership outlived the term. A leader elected again within 100 ms logged `no leadership transfer state` as an error. Nothing else came of it. | The log of a run, then reading | Patch 20 |
+| Cluster status could show nothing under-replicated for seconds after a disk was wiped, and while a vnode gave no answer. | Review | `HealingTest.theStatusIsNeverZeroAfterAWipeOfAnyBrokerUntilItIsRepaired` |

@@ -40,4 +40,4 @@ the journal wants a ledger replaced, the same rewrite is made from memory with n
 Held proposals cannot follow it, since a command belongs to its term. They are refused, with the new leader as the hint.
 
 **Evidence and limits.** Eight deliberate faults in the host each failed at least one story, and 640 seeds of random faults
-passed. A group's replicas are fixed at founding: the host neither encodes nor asks for a change of members.
+passed. Changes of members came later: see `moving-replicas.md`.

@@ -50,5 +50,5 @@ milliseconds, elections on suspicion, a quick search for a follower's place, and
   for two voters, and just 1190 and 2650 for the learner. All of 30,000 seeds pass. The figures above are from before
   this; the released jar now fails 321 seeds, 118 of them for want of progress.
 
-**Left as it is.** At most two learners, and the check for a lost quorum counts them. The fuzzer crashes nodes only between
+**Left as it is.** At most two learners. The fuzzer crashes nodes only between
 tasks. It does not call `suspect`, which the released jar lacks; the host's random test does.

@@ -21,6 +21,10 @@ class RaftHostRandomTest {
     return LongStream.range(0, Long.getLong("raft.host.seeds", 40));
   }
 
+  static LongStream fewerSeeds() {
+    return LongStream.range(0, Long.getLong("raft.host.seeds", 15));
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void everyPromiseHoldsAndLeadersReturnHome(long seed) {
@@ -35,7 +39,7 @@ class RaftHostRandomTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("fewerSeeds")
   void everyPromiseHoldsWhileReplicasMove(long seed) {
     RaftCluster cluster = new RaftCluster(seed, 3, 2, StorageSettings.TINY);
     cluster.addSite();

@@ -41,7 +41,8 @@ final class Reports {
     Table brokers = new Table().row("BROKER", "STATE", "ADDRESS", "HTTP", "VNODES LED");
     for (ClusterJson.BrokerJson broker : ClusterJson.of(status).brokers()) {
       String http = Objects.toString(broker.http(), "-");
-      brokers.row(broker.id(), broker.up() ? "up" : "down", broker.address(), http, broker.leads());
+      String state = broker.up() ? "up" : broker.lost() ? "lost" : "down";
+      brokers.row(broker.id(), state, broker.address(), http, broker.leads());
     }
     return facts + "\n" + brokers;
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster.
  *
  * @param serving whether every vnode has a leader
- * @param underReplicated how many segments and vnodes lack a replica
+ * @param underReplicated see {@link ClusterStatus#underReplicated}
  */
 public record ClusterJson(
     String id,
@@ -30,9 +30,11 @@ public record ClusterJson(
     List<BrokerJson> brokers,
     List<VnodeJson> vnodes) {
 
-  /** A broker, and how many vnodes it {@code leads}. */
+  /**
+   * A broker, and how many vnodes it {@code leads}. What a {@code lost} one holds is being rebuilt.
+   */
   public record BrokerJson(
-      String id, String address, @Nullable String http, boolean up, long leads) {
+      String id, String address, @Nullable String http, boolean up, boolean lost, long leads) {
     static BrokerJson of(Broker broker, ClusterStatus status) {
       ClusterView view = status.view();
       DiskId disk = broker.disk();
@@ -44,6 +46,7 @@ public record ClusterJson(
               .map(Address::toString)
               .orElse(null),
           view.isUp(disk),
+          !view.map().isServing(disk),
           status.vnodes().stream().filter(vnode -> vnode.leader().leader().equals(disk)).count());
     }
   }
