@@ -15,6 +15,9 @@ Silence is counted in ticks of the listener's own loop, not read from a clock. A
 it reads what has queued up before it blames anyone. Only a link that expects something is checked: 0.6 s between brokers, and 0.9 s
 from clients, which are many. These figures are first guesses, not tuned.
 
+Part of a frame is a sign of life too. A caller's own ping is stuck behind a large frame that it is sending, so the receiver says
+`Hearing` unasked. While either goes on, calls are given three minutes and not ten seconds: sending one again would only put it further back.
+
 A `Route` is one vnode's leader. In doubt, calls queue on it and a single `FindLeader` goes round the replicas. A replica holds that
 question for up to 250 ms, until it knows of a later term. So the number of look-ups follows the number of vnodes, not of groups.
 

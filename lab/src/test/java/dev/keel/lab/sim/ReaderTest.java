@@ -12,6 +12,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,12 +108,18 @@ class ReaderTest {
       cluster.publish("cargo", large);
     }
     cluster.runFor(A_WHILE);
-    long before = bytesSentByBrokers();
+    AtomicLong sentToReader = new AtomicLong();
+    cluster
+        .world()
+        .tap(
+            sent ->
+                sentToReader.addAndGet(
+                    sent.to().equals(client.machine().name()) ? sent.frame().length() : 0));
 
     var reader = cluster.await(client.keel().read("cargo", Start.EARLIEST));
     cluster.runFor(A_WHILE);
 
-    assertThat(bytesSentByBrokers() - before).isBetween(1L << 20, 10L << 20);
+    assertThat(sentToReader.get()).isBetween(1L << 20, 10L << 20);
     for (int count = 0; count < 80; ) {
       var records = cluster.await(reader.poll(100, A_WHILE)).records();
       assertThat(records).isNotEmpty();
@@ -139,9 +146,5 @@ class ReaderTest {
 
   private Reader open() {
     return cluster.await(client.keel().read("arrivals", Start.EARLIEST));
-  }
-
-  private long bytesSentByBrokers() {
-    return cluster.brokers().stream().mapToLong(broker -> broker.machine().bytesSent()).sum();
   }
 }

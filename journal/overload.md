@@ -1,0 +1,45 @@
+# Overload
+
+## The problem
+
+The baseline stalled for up to 42 s when a broker was killed at peak. To see why, three brokers with 1 GiB of heap each were pinned to two cores,
+with 500 topics, 1,000 feeds and 1,500 groups, and offered 300,000 events a second for 10 s between spells of 5,000. The machine was shared
+and busy, and each figure is from one run.
+
+| | Before | After |
+|---|---|---|
+| Links that brokers gave up | 40 | 0 |
+| Terms beyond the first | 12 | 0 |
+| Events stored in the 30 s from the start of the burst | 0.28 million | 2.99 million |
+| Longest wait of an event | 62 s | 32 s |
+
+A turn of the data loop took all that every client had sent, and so lasted longer than the 0.6 s that peers wait. They sealed its segments,
+clients resent everything to the successors, and those turns grew longer still. On one core, the cluster stored nothing for 40 s after the
+load had gone.
+
+## What was built (c1ae8f3, 6ffe18b)
+
+**A turnstile above the sockets.** Ceasing to read a busy socket was considered first. But a client's pings, heartbeats and commits share that socket,
+and would have waited behind its records. Reading is cheap, so everything is read, and only batches wait. The allowance is counted in bytes and
+not in time, so the simulator runs the same code.
+
+**A window for each client and broker.** A refusal alone makes things worse if it is answered with a resend: in the simulator, with slow disks
+and tiny storage, a producer sent ten times what was stored, with a look-up for every few refusals. Halving the window was not enough, since a refusal
+takes all that is in flight; so one small batch now goes ahead after each.
+
+It has a price. A lone producer that hammers a slow disk keeps it a little busier: in `OverloadTest`'s setting it stored about 820 records a
+second before, and 670 after. With storage that is overloaded by a single batch, it was more than twice as many.
+
+**Links learn from wrong suspicions.** One that is answered within 3 s of giving up doubles its patience, twice at most.
+
+**Streams that are behind take turns**, apart from those at the tail, so that neither a crowd that is catching up nor one that is stuck delays
+the others. Shares that shrink with the number of connections do not bound their sum, as the first were given more. So there is also a hard limit,
+at which the longest stuck are closed.
+
+## Not built
+
+A second connection from each client, for control. It would double the sockets, and each would have to find out for itself that a broker had frozen.
+So on a slow line a commit still waits behind the frames already sent.
+
+The simulator charges time by the task, whatever the task does. It shows the feedback between long turns and suspicion, but it cannot show that
+reading a batch costs less than storing it. Only the real runs show that.
