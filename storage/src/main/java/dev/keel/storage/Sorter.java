@@ -176,7 +176,7 @@ final class Sorter {
   private void keepUpWithDeletions(List<Change> sorted) {
     long owedBytes =
         TIDIED_BYTES_PER_SORTED_BYTE * sorted.stream().mapToLong(Change::weightBytes).sum();
-    while (owedBytes > 0 && archive.mayFreeSpace(measure()) && tidyALittle()) {
+    while (owedBytes > 0 && archive.mayFreeSpace(measure()) && archive.tidy(measure())) {
       owedBytes -= settings.sorted().stepBytes();
     }
   }
@@ -188,18 +188,9 @@ final class Sorter {
   }
 
   private void tidy() {
-    tidying = tidyALittle();
+    tidying = archive.tidy(measure());
     if (tidying) {
       loop.execute(this::tidy);
     }
-  }
-
-  /** Tidying needs room for a while before it frees any, so a sort that is waiting goes first. */
-  private boolean tidyALittle() {
-    if (unsaved) {
-      archive.abandonMerge();
-      return false;
-    }
-    return archive.tidy(measure());
   }
 }

@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.simulator.Drive;
+import dev.keel.storage.format.FileKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,6 +133,56 @@ class FullDiskTest {
     assertThat(rig.segments().flushDelay()).isLessThan(Duration.ofMillis(100));
     rig.cutPowerAndRestart();
     assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+  }
+
+  @Test
+  void aSortThatFoundNoRoomIsMadeOnceThereIsSome() {
+    rig.fill(List.of(FIRST), 1, 500);
+    drive.limitTo(0);
+    rig.idle();
+    assertThat(rig.files(FileKind.SORTED)).isEmpty();
+
+    drive.removeLimit();
+    rig.idle();
+
+    assertThat(rig.files(FileKind.SORTED)).hasSize(1);
+    assertThat(rig.segments().isFull()).isFalse();
+  }
+
+  @Test
+  void roomIsKeptToRewriteTheLargestFile() {
+    rig.fill(FIVE, 1, 200_000);
+    rig.idle();
+
+    drive.limitTo(drive.usedBytes() + 900_000);
+    rig.idle();
+
+    assertThat(rig.segments().isFull()).isTrue();
+  }
+
+  @Test
+  void aDiskWithLittleRoomMakesNoLargeFiles() {
+    drive.limitTo(1 << 20);
+
+    rig.fill(LongStream.range(0, 40).mapToObj(number -> segment(1, number)).toList(), 50, 100);
+    rig.idle();
+
+    assertThat(rig.files(FileKind.SORTED)).allMatch(file -> drive.sizeOf(file) < 64 << 10);
+  }
+
+  @Test
+  void aFileThatThereIsNoRoomToRewriteDoesNotHoldUpOneThatFits() {
+    rig.fill(FIVE.subList(0, 2), 1, 600_000);
+    rig.fill(FIVE.subList(0, 2), 1, 10_000);
+    rig.cutPowerAndRestart();
+    rig.idle();
+    List<String> files = rig.files(FileKind.SORTED);
+    rig.fillToTheLastByte();
+
+    rig.segments().delete(FIRST);
+    rig.idle();
+
+    assertThat(rig.files(FileKind.SORTED)).contains(files.get(0)).doesNotContain(files.get(1));
   }
 
   private List<Batch> fillUp() {

@@ -117,6 +117,16 @@ class SortingTest {
   }
 
   @Test
+  void anIdleBrokerKeepsNoOldJournalFilesForReuse() {
+    for (int rounds = 10; rounds < 40; rounds++) {
+      rig.fill(List.of(FIRST), rounds, 1_000);
+      rig.idle();
+
+      assertThat(rig.files(FileKind.JOURNAL)).as("the current one, and a spare").hasSizeLessThan(3);
+    }
+  }
+
+  @Test
   void anIdleBrokerFreesDeadRecordsThatAreStillInItsJournal() {
     Bytes entry = Bytes.utf8("entry");
     rig.ledgers().onReplaceWanted(ledger -> rig.ledgers().replace(ledger, List.of(entry)));

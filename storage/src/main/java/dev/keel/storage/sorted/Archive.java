@@ -134,7 +134,7 @@ public final class Archive {
     }
   }
 
-  public void abandonMerge() {
+  private void abandonMerge() {
     if (merge != null) {
       merge.abandon();
       merge = null;
