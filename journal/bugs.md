@@ -42,6 +42,8 @@
 | Only a whole frame was a sign of life, so a large record never crossed a slow line, in either direction. | Review | `SlowLineTest` |
 | A record in flight outlived its producer's timeout by up to 10 s. | Review of the client | `ProducerTest.aRecordInFlightFailsOnTimeAndLaterOnesCarryOn` |
 | Each silent seed cost a client its whole timeout, on top of the request's own limit. | Review of the client | `ClientTest.silentSeedsDoNotEachCostTheirTimeout` |
+| A search that probed a damaged sorted file failed, though the records it wanted were in a sound one. | Review | `DamageTest.aMissingFileHidesNothingInTheOthers` |
+| A broker that fell idle could keep up to eight old journal files for ever. | A story that waited for a damaged one to go | `SortingTest.anIdleBrokerKeepsNoOldJournalFilesForReuse` |
 | Offered a few times what it could take, a cluster suspected its own brokers, sealed and resent, and stored almost nothing for long after the load had gone. | Real brokers on two cores; then a story | `OverloadTest.brokersOfferedTwentyTimesAsMuchSettleIntoCarryingItAndLoseNoMember` |
 | Each reader that stopped reading could hold 16 MiB of a broker's memory, with no limit on them all. | Review | `OverloadTest.hundredsOfStuckReadersHoldBoundedMemoryAndDelayNobody` |
 | A producer answered `OVERLOADED` with a look-up and a resend of its whole window, so most of what it sent was in vain. | Review; counting bytes | `OverloadTest.disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain` |

@@ -27,3 +27,28 @@ fenced follower tells the writer, for one, which then stops before the fence is 
 It now picks a topic whose leader has no copy, and looks at the metadata instead of at the request.
 
 The storm needs clients that keep old tokens, faults aimed at the steps of a seal, and slow disks, before its passing says much.
+
+## Damaged and full disks
+
+Fifty-two rules were taken out in turn, at ee3d688. Eight removals were caught by nothing. One of those rules was needless, and is gone.
+The other seven, marked *, have a story now, which fails without the rule.
+
+| Rule removed | Caught by |
+|---|---|
+| a damaged copy gives no length; it mends itself when it is fenced; it reads its own remains* | `DamagedDiskTest` |
+| its writer gives up; an active segment is rolled; a sealed one's chore is put back | `DamagedDiskTest` |
+| a copy that no vnode wants is given up, and only such a one | `DamagedDiskTest` |
+| a damaged copy is fenced; its remains can be read; they outlive a half-made edition | `DamageTest` |
+| a damaged file stays while anything live is in its holes; a merge that meets one is dropped; the checkpoint marks the file | `DamageTest` |
+| a read stops at a hole; a search by time fails if it met one | `DamageTest` |
+| a bad page condemns all the editions that it may cover | `ScrubTest` |
+| the scrub reads blocks, keeps its pace, and begins at a random file | `ScrubTest` |
+| it mends the journal, and checks units' bodies, a spare's header and the checkpoint | `ScrubTest` |
+| a filler and a source each keep their pace, and a seal's fill does not | `BackfillTest` |
+| a full writer*, a writer with full followers, a full follower and a full filler refuse; a stranded writer gives up | `FullDiskTest` |
+| a seal may use the headroom; the producer is told why; the reserve is drawn on | `FullDiskTest` |
+| a burst counts at once; the margin; the lower bar for rewriting; emptying the journal; the reserve's floors | storage's `FullDiskTest` |
+| a sort is tried again*; room is kept for the largest file*; a merge* and a rewrite* must fit | storage's `FullDiskTest` |
+| a group that found no room is written again in the same place, and in the same file | `CrashTest` |
+| the journal, the spares, a sort and a merge each wait only for room, and stop at any other error | `FailedWriteTest` |
+| an idle broker lets its old journal files go* | `SortingTest` |

@@ -54,3 +54,4 @@ Three brokers, each on a tmpfs of 600 MiB, one run, on a shared machine.
 - A file system that compresses zeros, or needs room to overwrite, gets no help from the reserve. One that
   reports a lack of room only at the flush stops the broker.
 - Retention deletes whole sealed segments, so it frees nothing of an active one until that is rolled.
+- If the device is filled while more is unsorted than the reserve holds, nothing is freed until that sort fits.
