@@ -15,3 +15,13 @@ The 15 s after worse trouble is a choice, not a measurement: the members' timeou
 **A wrong guess** was that random faults would test this by themselves. At `6355a67`, 300 simulated runs with 133,983
 acknowledged records timed only 122 calls during the loss of a broker: the faults came too thick. The count is a hard case
 of its own, `TIMED_DURING_LOSS`, so that a run which tests no deadline shows it.
+
+**Two false alarms** were put right, both at `50063d7`.
+
+- Seed 7000870, with no fault at all, and a run of chaos on a crowded machine, blamed Keel for producers that gave up after 20
+  and 50 ms, while a patient one beside the first was answered in 11 to 61 ms. A history cannot tell giving up from being
+  refused, so producers whose timeout is below the deadline are now owed nothing. The patient ones are timed as before.
+- With only crashes and pauses of clients, and reshapes, 3 of 300 seeds had a member wait 2.6 to 6.1 s for keys that it
+  held. In the two that were read, another member was silent, and the wait ended with a reshape: a range is served only to
+  a member that holds all of it. The target with a silent member is its timeout and 2 s, so that is now allowed, but only
+  when the topic was reshaped and a member's host was harmed.

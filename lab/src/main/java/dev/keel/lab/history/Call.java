@@ -46,6 +46,10 @@ public record Call(
     return failure != null && failure.code() == code;
   }
 
+  boolean overlaps(long from, long to) {
+    return invoked <= to && from <= returned;
+  }
+
   /** Whether this was ok before the other began. What is unknown may yet take effect. */
   boolean precedes(Call other) {
     return isOk() && returned < other.invoked;

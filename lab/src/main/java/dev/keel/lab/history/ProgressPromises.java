@@ -10,8 +10,10 @@ import dev.keel.lab.history.Operation.InGroup;
 import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.history.Operation.Produce;
 import dev.keel.lab.history.Operation.Receiving;
+import dev.keel.lab.history.Operation.Reshape;
 import dev.keel.lab.rules.Fate;
 import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Member;
 import dev.keel.protocol.result.ErrorCode;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,7 +71,9 @@ final class ProgressPromises {
   private void checkCall(Operation operation, Object subject, Duration allowed, Promise promise) {
     Call call = operation.call();
     long since = waitingSince(operation, subject, call.isUnserved());
-    checkWait(operation, since, allowed, promise);
+    if (isLate(call, since, allowed, Duration.ZERO)) {
+      breach(promise, operation, since);
+    }
     if (weather.spells().isTimedDuringLoss(call.invoked())
         && weather.isOwed(call.host(), since, call.returned())) {
       findings.reach(HardCase.TIMED_DURING_LOSS);
@@ -80,19 +84,35 @@ final class ProgressPromises {
   private void checkPage(Receiving page) {
     Call call = page.call();
     boolean idle = page.events().isEmpty() && (call.isOk() || call.isUnserved());
-    long since = Math.max(waitingSince(page, "", idle), tenureOf(page));
-    page.events().stream()
-        .map(logs::find)
-        .filter(Objects::nonNull)
-        .mapToLong(Sent::knownNanos)
-        .min()
-        .ifPresent(
-            known ->
-                checkWait(
-                    page,
-                    Math.max(since, known),
-                    weather.deadlines().failover(),
-                    Promise.PROGRESS));
+    long ready = Math.max(waitingSince(page, "", idle), tenureOf(page));
+    long since =
+        page.events().stream()
+            .map(logs::find)
+            .filter(Objects::nonNull)
+            .mapToLong(record -> Math.max(ready, record.knownNanos()))
+            .reduce(call.returned(), Math::min);
+    Duration allowed = weather.deadlines().failover();
+    if (isLate(call, since, allowed, Duration.ZERO)
+        && (!mayAwaitSilentMember(page, since) || isLate(call, since, allowed, Member.TIMEOUT))) {
+      breach(Promise.PROGRESS, page, since);
+    }
+  }
+
+  /** A range that is merged from two members' keys is served to neither until one has all of it. */
+  private boolean mayAwaitSilentMember(Receiving page, long since) {
+    long lately = since - Member.TIMEOUT.toNanos();
+    long until = page.call().returned();
+    return page instanceof Fetch fetch
+        && history
+            .tried(Reshape.class)
+            .filter(reshape -> reshape.call().overlaps(lately, until))
+            .anyMatch(
+                reshape ->
+                    fetch.events().stream().anyMatch(e -> e.key().topic().equals(reshape.topic())))
+        && history
+            .all(InGroup.class)
+            .filter(other -> other.group().equals(fetch.group()) && !other.isDescription())
+            .anyMatch(other -> weather.isAiling(other.call().host(), lately, until));
   }
 
   private void checkAfterHealing(Produce produce) {
@@ -106,19 +126,21 @@ final class ProgressPromises {
     }
   }
 
-  private void checkWait(Operation operation, long since, Duration allowed, Promise promise) {
-    Call call = operation.call();
-    if (weather.spells().isOverdue(since, call.returned(), allowed, Duration.ZERO)
-        && weather.isOwed(call.host(), since, call.returned())) {
-      findings.breach(
-          promise,
-          "%s of %s on \"%s\" ended a wait of %d ms, since %d",
-          operation.getClass().getSimpleName(),
-          call,
-          call.host(),
-          Duration.ofNanos(call.returned() - since).toMillis(),
-          since);
-    }
+  private boolean isLate(Call call, long since, Duration allowed, Duration timeout) {
+    return weather.spells().isOverdue(since, call.returned(), allowed, timeout)
+        && weather.isOwed(call.host(), since, call.returned());
+  }
+
+  private void breach(Promise promise, Operation late, long since) {
+    Call call = late.call();
+    findings.breach(
+        promise,
+        "%s of %s on \"%s\" ended a wait of %d ms, since %d",
+        late.getClass().getSimpleName(),
+        call,
+        call.host(),
+        Duration.ofNanos(call.returned() - since).toMillis(),
+        since);
   }
 
   /** When the client began to ask for this. If it was in vain, the wait goes on. */

@@ -64,7 +64,7 @@ final class Weather {
 
   /** Those that may have been in force at any time between two others. */
   Stream<Fault> faults(long from, long to) {
-    return faults.stream().filter(fault -> overlaps(fault.call(), from, to));
+    return faults.stream().filter(fault -> fault.call().overlaps(from, to));
   }
 
   boolean did(Harm harm, long from, long to) {
@@ -77,17 +77,19 @@ final class Weather {
     return faults(time, time)
         .filter(fault -> fault.harm() == Harm.PAUSED)
         .map(fault -> fault.call().returned())
-        .anyMatch(woke -> overlaps(call, woke, woke + slack));
+        .anyMatch(woke -> call.overlaps(woke, woke + slack));
   }
 
   /**
    * Whether a host's clients are owed progress: they may go to any broker, and nothing ails them.
    */
   boolean isOwed(String host, long from, long to) {
-    long lately = from - deadlines.recovery().toNanos();
-    return !isPinned(host)
-        && troublesOfHosts.getOrDefault(host, List.of()).stream()
-            .noneMatch(trouble -> overlaps(trouble, lately, to));
+    return !isPinned(host) && !isAiling(host, from - deadlines.recovery().toNanos(), to);
+  }
+
+  boolean isAiling(String host, long from, long to) {
+    return troublesOfHosts.getOrDefault(host, List.of()).stream()
+        .anyMatch(trouble -> trouble.overlaps(from, to));
   }
 
   private void note(Fault fault) {
@@ -105,9 +107,5 @@ final class Weather {
             .containsAll(brokers)) {
       powerCuts.add(began);
     }
-  }
-
-  private static boolean overlaps(Call call, long from, long to) {
-    return call.invoked() <= to && from <= call.returned();
   }
 }

@@ -2,6 +2,8 @@ package dev.keel.lab.traffic;
 
 import dev.keel.client.produce.Producer;
 import dev.keel.client.produce.ProducerOptions;
+import dev.keel.lab.history.Deadlines;
+import dev.keel.lab.recording.Recorder;
 import dev.keel.protocol.record.NewRecord;
 import java.time.Duration;
 
@@ -13,6 +15,7 @@ final class Feed {
   private final Station station;
   private final Dice dice;
   private final Producer producer;
+  private final Recorder recorder;
   private final String name;
   private int unanswered;
 
@@ -21,6 +24,9 @@ final class Feed {
     this.station = station;
     this.dice = station.dice;
     this.producer = station.keel.producer(options);
+    // One that gives up before Keel is due to answer may fail for ever, with no promise broken.
+    boolean hasty = options.timeout().compareTo(Deadlines.KEEL.failover()) < 0;
+    this.recorder = hasty ? station.probes : station.recorder;
     this.name = "feed-" + station.recorder.now();
   }
 
@@ -38,7 +44,7 @@ final class Feed {
 
   void send(String topic, NewRecord record) {
     unanswered++;
-    station.then(station.recorder.produce(name, producer, topic, record), answer -> unanswered--);
+    station.then(recorder.produce(name, producer, topic, record), answer -> unanswered--);
   }
 
   boolean isIdle() {

@@ -3,7 +3,9 @@ package dev.keel.lab.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Pinned;
+import dev.keel.lab.history.Operation.Reshape;
 import dev.keel.protocol.group.Token;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +91,36 @@ class ProgressPromisesTest {
       story.fetch(story.slow("ann", 1.1), TOKEN, "");
     }
     story.fetch(story.ok("ann"), Story.token(1, generation), "a1");
+    assertBroken("a1", late, Promise.PROGRESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,  bob,   11.9, false",
+    "true,  bob,   12.1, true",
+    "false, bob,   2.1,  true",
+    "true,  other, 2.1,  true"
+  })
+  void onlyAReshapeWithASilentMemberExcusesAHoldersWaitingOutTheTimeout(
+      boolean reshaped, String crashed, double seconds, boolean late) {
+    story.poll("bob", 1, "");
+    story.during(
+        Harm.DOWN,
+        crashed,
+        () -> {
+          if (reshaped) {
+            story.add(new Reshape(story.ok("operator"), Story.TOPIC));
+          }
+          story.publish("a1");
+          story.poll("ann", 1, "");
+          story.add(
+              new Fetch(
+                  story.slow("ann", seconds),
+                  Story.GROUP,
+                  null,
+                  TOKEN.generation(),
+                  Story.events("a1")));
+        });
     assertBroken("a1", late, Promise.PROGRESS);
   }
 
