@@ -52,3 +52,7 @@
 | MicroRaft counted a learner in its check for a lost quorum, so a leader cut off with one never stepped down. | Known from reading, and it mattered once there were learners | `MovingTest.aLearnerKeepsNoLeaderInOffice`, patch 19 |
 | MicroRaft's timer for a transfer of leadership outlived the term. A leader elected again within 100 ms logged `no leadership transfer state` as an error. Nothing else came of it. | The log of a run, then reading | Patch 20 |
 | Cluster status could show nothing under-replicated for seconds after a disk was wiped, and while a vnode gave no answer. | Review | `HealingTest.theStatusIsNeverZeroAfterAWipeOfAnyBrokerUntilItIsRepaired` |
+| A link that had heard its peer's mark but not yet its welcome stopped counting silence. If the peer lost power just then, it was never dialled again, and a Raft replica stayed mute to that leader for good. | `simulate`, seed 1968 | `DiallingTest.aPeerThatLosesPowerJustBeforeItsWelcomeIsDialledAgain` |
+| A client that was sent to a new broker learnt its address at once, but dialled only after its link had given up, 0.9 s later. A failover onto that broker took over 2 s. | `simulate`, seeds 72 and 2395 | `DiallingTest.aPeerIsDialledAsSoonAsItsAddressIsKnown` |
+| A new leader began to find out that the last one was gone only when a client asked for its segment, and the last one had held that client for 0.75 s first: over 2 s in all. | `simulate`, seed 2270 | `CutOffLeaderTest.theNewLeaderFindsOutThatTheWriterIsGoneBeforeAnyoneAsks` |
+| A member that was sent to a cut-off replica just after an election waited 1.5 s at its gate, and so over 2 s in all. | `simulate`, seed 2877 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |

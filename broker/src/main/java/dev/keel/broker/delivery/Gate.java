@@ -30,7 +30,7 @@ import java.util.SequencedSet;
  */
 final class Gate {
   /** Long enough for an election. After it, the member had better try another broker. */
-  private static final Duration LIMIT = Duration.ofMillis(1500);
+  private static final Duration LIMIT = Duration.ofSeconds(1);
 
   /**
    * A question takes no more claims once their keys have this many steps, so that it fits in a

@@ -9,6 +9,7 @@ import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.RoleListener;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Lineup;
 import dev.keel.protocol.cluster.VnodeId;
@@ -21,6 +22,7 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.protocol.wire.VnodeRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class Vnodes {
   /** How often a request is held for news of a leader, before it is sent back. */
   private static final int HOLDS = 3;
+
+  private static final Duration CHECKING_TIME = Duration.ofSeconds(1);
 
   private final ControlContext context;
   private final RaftHost raft;
@@ -120,9 +124,19 @@ public final class Vnodes {
     }
   }
 
+  /**
+   * The last leader may have written segments too. Whether it is gone takes a link's whole patience
+   * to find out, so that begins before any client asks.
+   */
+  private void checkOn(DiskId predecessor) {
+    context.replicas().watch(predecessor);
+    context.loop().schedule(CHECKING_TIME, () -> context.replicas().unwatch(predecessor));
+  }
+
   private final class Replica implements RoleListener<VnodeCommand, Done> {
     final VnodeId vnode;
     final VnodeState state = new VnodeState();
+    @Nullable DiskId predecessor;
 
     Replica(VnodeId vnode) {
       this.vnode = vnode;
@@ -131,6 +145,9 @@ public final class Vnodes {
     @Override
     public void lead(Leadership<VnodeCommand, Done> leadership) {
       led.put(vnode, new VnodeLeader(context, raft, vnode, leadership, state));
+      if (predecessor != null) {
+        checkOn(predecessor);
+      }
     }
 
     @Override
@@ -142,6 +159,7 @@ public final class Vnodes {
     public void leaderIs(@Nullable LeaderHint leader) {
       if (leader != null) {
         membership.leaderIs(leader);
+        predecessor = leader.leader().equals(context.self()) ? predecessor : leader.leader();
       }
     }
   }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.helpers.NOP_FallbackServiceProvider;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -53,7 +54,7 @@ final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "Give at least one run and one thread, and only one run for a timeline or a history.");
     }
-    setLogLevel(replays ? "info" : "off");
+    setUpLogs(replays);
     Report report =
         replays
             ? replay()
@@ -90,10 +91,15 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  /** The real time of day and the order of threads would only confuse a simulated log. */
-  private static void setLogLevel(String level) {
-    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", level);
-    System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
+  /** Only a replay has logs, and the real time of day would confuse them. */
+  private static void setUpLogs(boolean wanted) {
+    if (wanted) {
+      System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "info");
+      System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
+    } else {
+      System.setProperty("slf4j.provider", NOP_FallbackServiceProvider.class.getName());
+      System.setProperty("slf4j.internal.verbosity", "WARN");
+    }
   }
 
   private static String summary(Report report) {

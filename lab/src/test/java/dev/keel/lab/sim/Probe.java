@@ -94,6 +94,12 @@ final class Probe implements Links.Listener {
     return subscribe(diskOf(replica), segment, end, null);
   }
 
+  /** The same as a member. */
+  CompletableFuture<Notice.Deliver> fetch(
+      SimBroker replica, Segment segment, long end, Notice.Subscribe.Pass pass) {
+    return subscribe(diskOf(replica), segment, end, pass);
+  }
+
   /**
    * Appends one record to an active segment, under a producer and number of the test's choosing.
    */

@@ -135,13 +135,15 @@ final class Link implements Connection.Handler {
       if (now >= nextDial) {
         dial();
       }
-    } else if (expecting || watchers > 0 || !calls.isEmpty()) {
+    } else if (state != State.UP || expecting || watchers > 0 || !calls.isEmpty()) {
       silence++;
       if (silence >= suspicion.ticksToGiveUp(now)) {
         if (state == State.UP) {
           suspicion.raised(now);
         }
         fail();
+      } else if (connection == null) {
+        connect();
       } else if (state == State.UP
           && (silence == patience.ticksToPing() || now - lastSent > patience.ticksIn(CALL_LIMIT))) {
         send(new Frame.Ping());
@@ -200,6 +202,11 @@ final class Link implements Connection.Handler {
     silence = 0;
     expecting = true;
     partSince = NEVER;
+    connect();
+  }
+
+  /** Does nothing while the peer's address is not known. */
+  private void connect() {
     address
         .get()
         .ifPresent(
