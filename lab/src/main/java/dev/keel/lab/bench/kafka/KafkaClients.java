@@ -29,6 +29,7 @@ final class KafkaClients implements Clients {
   private final List<String> addresses;
   private final LongAdder[] recordsSent;
   private final ExtraRequests extraRequests = new ExtraRequests();
+  private final Crowding crowding = new Crowding();
   private final Map<Integer, Producer<byte[], byte[]>> producers = new ConcurrentHashMap<>();
   private final Queue<KafkaMember> members = new ConcurrentLinkedQueue<>();
 
@@ -62,7 +63,8 @@ final class KafkaClients implements Clients {
       int client, String group, List<String> topics, GroupMember.Witness witness) {
     joining.acquireUninterruptibly();
     try {
-      var member = new KafkaMember(newConsumer(group), witness, extraRequests);
+      var member =
+          new KafkaMember(newConsumer(group), witness, new Pace(crowding::isFull), extraRequests);
       members.add(member);
       member.join(topics);
       return member;

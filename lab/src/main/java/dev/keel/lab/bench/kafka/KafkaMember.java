@@ -25,7 +25,7 @@ final class KafkaMember implements GroupMember {
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private final Witness witness;
   private final Progress progress = new Progress();
-  private final Pace pace = new Pace();
+  private final Pace pace;
   private final Commits commits;
   private final Place place;
 
@@ -42,9 +42,11 @@ final class KafkaMember implements GroupMember {
   KafkaMember(
       KafkaConsumer<ByteBuffer, ByteBuffer> consumer,
       Witness witness,
+      Pace pace,
       ExtraRequests extraRequests) {
     this.consumer = consumer;
     this.witness = witness;
+    this.pace = pace;
     this.commits = new Commits(consumer, progress, extraRequests);
     this.place = new Place(consumer, witness, progress, commits);
   }

@@ -23,7 +23,7 @@ record Tuning(boolean flushEveryAppend) {
           + " and a largest group of g members; at least 1";
 
   static final Map<String, String> CONTROLLER =
-      Map.of("broker.heartbeat.interval.ms", "500", "broker.session.timeout.ms", "3000");
+      Map.of("broker.heartbeat.interval.ms", "200", "broker.session.timeout.ms", "1000");
 
   /** A controller is nearly idle, so a second compiler would cost more than it saved. */
   static final List<String> CONTROLLER_FLAGS =
@@ -34,6 +34,8 @@ record Tuning(boolean flushEveryAppend) {
           // A request to a stopped broker is only given up, and its leader looked up, after this.
           "request.timeout.ms", "5000",
           "retry.backoff.max.ms", "250",
+          // A client asks who has replaced a dead broker each time that it fails to reach it.
+          "reconnect.backoff.max.ms", "100",
           "send.buffer.bytes", "-1",
           "receive.buffer.bytes", "-1",
           "enable.metrics.push", "false",
@@ -45,8 +47,11 @@ record Tuning(boolean flushEveryAppend) {
           "enable.idempotence", "true",
           "compression.type", "none",
           "retry.backoff.ms", "50",
-          "linger.ms", "10",
-          "batch.size", "65536",
+          // A broker serves one request of a connection at a time. More would only queue there,
+          // while records that wait in the producer grow into one batch, with one flush.
+          "max.in.flight.requests.per.connection", "1",
+          "batch.size", "262144",
+          "buffer.memory.allocation.strategy", "incremental",
           "buffer.memory", "67108864",
           "delivery.timeout.ms", "86400000",
           "max.block.ms", "86400000");
@@ -56,8 +61,6 @@ record Tuning(boolean flushEveryAppend) {
           "group.protocol", "consumer",
           "enable.auto.commit", "false",
           "auto.offset.reset", "earliest",
-          // A waiting consumer also wakes its two threads this often, for nothing.
-          "retry.backoff.ms", "250",
           "max.poll.records", String.valueOf(RECORDS_PER_POLL),
           // A slow member may take minutes over one poll's records, and must keep its place.
           "max.poll.interval.ms", "3600000");
