@@ -56,3 +56,4 @@
 | A client that was sent to a new broker learnt its address at once, but dialled only after its link had given up, 0.9 s later. A failover onto that broker took over 2 s. | `simulate`, seeds 72 and 2395 | `DiallingTest.aPeerIsDialledAsSoonAsItsAddressIsKnown` |
 | A new leader began to find out that the last one was gone only when a client asked for its segment, and the last one had held that client for 0.75 s first: over 2 s in all. | `simulate`, seed 2270 | `CutOffLeaderTest.theNewLeaderFindsOutThatTheWriterIsGoneBeforeAnyoneAsks` |
 | A member that was sent to a cut-off replica just after an election waited 1.5 s at its gate, and so over 2 s in all. | `simulate`, seed 2877 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
+| The lab's Kafka members rested whenever records came late, even with cores to spare, which only added to Kafka's waits. | Review of the driver | `PaceTest.noRestIsTakenWhileThereAreCoresToSpare` |
