@@ -66,6 +66,11 @@ public final class Drive {
     return file;
   }
 
+  /** Makes every read of a file throw from now on. */
+  public void failReads(String file) {
+    inode(file).failReads();
+  }
+
   public void truncate(String file, long size) {
     inode(file).amputate(size);
   }

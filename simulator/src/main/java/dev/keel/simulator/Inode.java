@@ -2,6 +2,7 @@ package dev.keel.simulator;
 
 import static dev.keel.protocol.Invariant.check;
 
+import java.io.IOException;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ final class Inode {
   private final Device device;
   private final Sectors sectors = new Sectors();
   private long size;
+  private boolean unreadable;
 
   /** Oldest first. */
   private List<Change> unflushed = new ArrayList<>();
@@ -55,6 +57,10 @@ final class Inode {
     sectors.flipBit(offset, bit);
   }
 
+  void failReads() {
+    unreadable = true;
+  }
+
   /** Shortens the file behind its owner's back. */
   void amputate(long newSize) {
     size = Math.min(size, newSize);
@@ -70,6 +76,9 @@ final class Inode {
 
   void read(long offset, ByteBuffer into) {
     device.read();
+    if (unreadable) {
+      throw new UncheckedIOException("Cannot read: Input/output error", new IOException());
+    }
     sectors.read(offset, Math.min(size, offset + into.remaining()), into);
   }
 

@@ -72,6 +72,7 @@ class GossipTest {
     restored.start();
 
     world.runUntil(() -> allSeeEachOther(nodes), AT_ONCE);
+    world.runUntil(() -> !restored.oldDisks.isEmpty(), AT_ONCE);
   }
 
   @Story

@@ -87,6 +87,27 @@ class JoiningTest {
   }
 
   @Story
+  void aDiskThatIsNotClearedCannotTakeItsNameBack(long seed) {
+    var world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "a", 5);
+    Node root = nodes.getFirst();
+    Node restored = nodes.getLast();
+    root.leadRoot();
+    var backup = restored.machine.drive().copy();
+    restored.machine.wipe();
+    Broker successor = restored.start(root).broker();
+    world.runUntil(() -> root.view().map().roster().contains(successor), WHILE);
+    world.runFor(WHILE);
+
+    restored.machine.drive().restore(backup);
+    world.partition(List.of(restored.machine), Fleet.machines(nodes.subList(1, 4)));
+    restored.start(root);
+    world.runFor(WHILE);
+
+    assertThat(root.view().map().roster()).contains(successor);
+  }
+
+  @Story
   void aNewDiskCannotTakeTheNameOfALiveBroker(long seed) {
     var world = new World(seed);
     List<Node> nodes = formWithRoot(world, "a");

@@ -61,6 +61,25 @@ class OldDiskTest {
   }
 
   @Test
+  void aLeaderThatGotTheLastEntryAcknowledgedIsAWitnessAtOnce() {
+    String name =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "topic-" + i)
+            .filter(each -> cluster.leaderFor(each).equals(writer))
+            .findFirst()
+            .orElseThrow();
+    bystander.machine().kill();
+    cluster.runFor(WHILE);
+    backup = suspect.machine().drive().copy();
+    cluster.createTopic(name);
+    suspect.machine().drive().restore(backup);
+
+    suspect.start();
+
+    assertNeverAnswers();
+  }
+
+  @Test
   void aMajorityWaitsBrieflyForASlowWitness() {
     acknowledgeToTheWriterAlone();
     suspect.machine().drive().restore(backup);
@@ -111,6 +130,7 @@ class OldDiskTest {
     IntStream.range(0, 50).forEach(i -> cluster.publish("other", "b" + i));
     suspect.restart();
     cluster.publish("other", "c");
+    cluster.runFor(WHILE);
     assertThat(suspect.timesSetAside()).isZero();
 
     writer.machine().resume();
@@ -155,6 +175,21 @@ class OldDiskTest {
     bystander.start();
 
     assertNeverAnswers();
+  }
+
+  @Test
+  void aWritersOwnLastFlushReachesItsPeersByGossip() {
+    cluster.publish("arrivals", "a1");
+    cluster.runFor(WHILE);
+    Drive.Copy before = writer.machine().drive().copy();
+    cluster.await(peer.produce(segment, 0, 1, "a2"));
+    cluster.runFor(Duration.ofMillis(600));
+
+    writer.machine().drive().restore(before);
+    writer.start();
+
+    cluster.runFor(WHILE);
+    assertThat(writer.timesSetAside()).isOne();
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.keel.runtime.DiskFile;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.format.UnknownFormatException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -112,6 +113,17 @@ class StartingTest {
     List<String> files = first.machine().disk().list();
 
     assertThatThrownBy(first::start).isInstanceOf(UnknownFormatException.class);
+    assertThat(first.machine().disk().list()).isEqualTo(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal", "checkpoint", "identity"})
+  void aFileThatCannotBeReadRefusesTheStartAndNothingIsMoved(String kind) {
+    first.machine().kill();
+    first.machine().drive().failReads(fileOf(first, kind));
+    List<String> files = first.machine().disk().list();
+
+    assertThatThrownBy(first::start).isInstanceOf(UncheckedIOException.class);
     assertThat(first.machine().disk().list()).isEqualTo(files);
   }
 

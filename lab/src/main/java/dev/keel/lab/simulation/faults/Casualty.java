@@ -6,6 +6,8 @@ import dev.keel.lab.history.Harm;
 import dev.keel.lab.recording.FaultLog;
 import dev.keel.lab.sim.SimBroker;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ final class Casualty {
   private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(500);
 
   private final Arena arena;
+  private final List<SimBroker> victims = new ArrayList<>();
   private FaultLog.@Nullable Entry unrepaired;
 
   Casualty(Arena arena) {
@@ -29,12 +32,22 @@ final class Casualty {
 
   void begin(SimBroker victim) {
     check(isRepaired(), "one disk is damaged at a time");
+    victims.add(victim);
     unrepaired = arena.log().begin(Harm.DISK, List.of(victim.toString()));
   }
 
   /** Damage is in no status until it has come to light, so the wait for its repair begins then. */
   void awaitDiscovery(BooleanSupplier hasComeToLight) {
     arena.when(hasComeToLight, () -> arena.world().after(TIME_TO_REPORT, this::awaitRepair));
+  }
+
+  /** A sound disk that is set aside is rebuilt like any other, so no client would ever tell. */
+  void checkThatNoSoundDiskWasDisowned() {
+    for (SimBroker broker : arena.brokers()) {
+      check(
+          broker.timesSetAside() <= Collections.frequency(victims, broker),
+          "only a harmed disk is set aside");
+    }
   }
 
   /** For the end of a run, when no further harm can follow. */

@@ -58,6 +58,7 @@ public final class Nemesis {
 
   /** Takes note that the cluster has healed. */
   public void concede() {
+    casualty.checkThatNoSoundDiskWasDisowned();
     casualty.close();
   }
 
