@@ -44,8 +44,8 @@ class OldDiskTest {
                 .filter(file -> !file.equals("reserve"))
                 .map(file -> "aside-1." + file)
                 .toList());
-    cluster.awaitAnswer(
-        cluster.admin()::view, view -> view.map().serving().stream().anyMatch(this::isSuccessor));
+    cluster.awaitStatus(
+        status -> status.view().map().serving().stream().anyMatch(this::isSuccessor));
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
   }
 

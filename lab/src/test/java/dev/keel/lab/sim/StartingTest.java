@@ -72,7 +72,7 @@ class StartingTest {
     first.start();
 
     assertThat(first.machine().disk().list()).contains("aside-1." + file);
-    cluster.awaitAnswer(cluster.admin()::view, view -> !diskOf(view).equals(old));
+    cluster.awaitStatus(status -> !diskOf(status.view()).equals(old));
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1");
   }
 

@@ -1,0 +1,25 @@
+# Counting the reachable
+
+**Problem.** A broker in a minority must know within 5 s. Gossip declares a death only after seconds of suspicion, and calls a broker alive
+if anyone can reach it. Pinging everyone all the time would cost the square of the cluster.
+
+**Choice.** A broker pings the whole roster only in doubt: when its own probes keep failing, which is how a small minority notices, or when
+rumors leave about half alive, which is how a large one does. It refuses once counts have fallen short for a second. It then hails two of the
+missing in each round, and counts again when one answers.
+
+Simulated time until every broker of the minority knew, and from the heal until none refused. Each row is 30 seeds (6 for 100 brokers), a third
+each of two-way cuts and of the two one-way cuts. No broker of the larger side ever took itself for a minority.
+
+| Brokers | Minority | Mean | Worst | Heal, worst |
+|---|---|---|---|---|
+| 3 | 1 | 1.6 s | 1.8 s | 0.2 s |
+| 12 | 1, 3, 5 | 2.0 to 2.2 s | 2.8 s | 0.4 s |
+| 30 | 1, 3, 7 | 2.3 to 2.6 s | 2.9 s | 0.4 s |
+| 30 | 14 | 3.1 s | 6.5 s | 0.4 s |
+| 100 | 1, 10, 25 | 2.5 to 3.2 s | 3.6 s | 0.4 s |
+| 100 | 49 | 4.0 s | 7.2 s | 0.4 s |
+
+That was a draft of 4683f0f, which doubted only when fewer than half were rumored alive. Near an even split that means finding every last broker
+of the other side by probing at random, hence the two slow rows. So now any fall near half is cause for a count.
+
+A broker in a minority gossips that it limps. If it is only partly cut off, that is what moves its work to brokers that can do it.
