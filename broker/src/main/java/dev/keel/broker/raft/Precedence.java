@@ -2,7 +2,6 @@ package dev.keel.broker.raft;
 
 import dev.keel.broker.raft.Message.AskPreVote;
 import dev.keel.broker.raft.Message.PreVote;
-import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
 import io.microraft.model.log.BaseLogEntry;
@@ -54,13 +53,6 @@ final class Precedence {
     rivalsMet.clear();
     givingWayUntilMillis = 0;
     endHeadStart();
-  }
-
-  /** A replica that is unfit gives the others a head start. */
-  void leaderLost(DiskId former) {
-    if (roster.shouldStandAside(former)) {
-      headStartUntilMillis = clock.millis() + HEAD_START_MILLIS;
-    }
   }
 
   boolean letsOut(Message message) {

@@ -143,12 +143,10 @@ final class Replica<C, R> {
   private void announceLeader() {
     LeaderHint leader = node.leader();
     if (!Objects.equals(leader, announced)) {
+      announced = leader;
       if (leader != null) {
         precedence.leaderFound();
-      } else if (announced != null) {
-        precedence.leaderLost(announced.leader());
       }
-      announced = leader;
       listener.leaderIs(leader);
     }
   }

@@ -54,10 +54,4 @@ final class Roster {
     List<Tenure> succession = succession();
     return !succession.contains(peer) || succession.indexOf(self) < succession.indexOf(peer);
   }
-
-  /** Whether this replica is unfit, and another is fit to follow {@code former} as leader. */
-  boolean shouldStandAside(DiskId former) {
-    return !isFit(self)
-        && lineup.hosts().stream().anyMatch(host -> isFit(host) && !host.disk().equals(former));
-  }
 }

@@ -77,23 +77,68 @@ class MovingTest {
   }
 
   @Test
-  void aMoveThatIsCalledOffIsUndoneAndStaysSo() {
-    cluster.kill(spare);
+  void aMoveThatIsCalledOffIsUndoneAndNoLateOrderRevivesIt() {
+    cluster.wires.isolate(spare);
     Move move = order(spare, third);
     world.runFor(ofMillis(50));
 
     cluster.callOff(GROUP);
-    cluster.start(spare);
-    cluster.wires.isolate(spare);
-    cluster.finishMove(GROUP);
+    cluster.orderUntilEnded(GROUP);
     cluster.wires.heal();
     cluster.order(first, GROUP, move);
     world.runFor(ofSeconds(1));
+    cluster.sites.forEach(cluster::inform);
 
     assertThat(cluster.lineup(GROUP).disks())
         .containsExactly(first.disk(), second.disk(), third.disk());
-    cluster.kill(second);
-    cluster.commit(GROUP, 1, 0);
+    assertThat(cluster.isWhole(GROUP)).isTrue();
+  }
+
+  @Test
+  void aMoveIsNotReportedMadeUntilItsLastStepIsCommitted() {
+    cluster.wires.hold(
+        parcel ->
+            parcel.message() instanceof Message.Append append
+                && append.entries().stream()
+                    .anyMatch(
+                        entry ->
+                            entry.operation() instanceof Operation.Change change
+                                && change.subject().disk().equals(third.disk())));
+    Move move = order(spare, third);
+    world.runUntil(() -> !cluster.wires.takeHeld().isEmpty());
+
+    cluster.order(first, GROUP, move);
+    world.runFor(ofMillis(50));
+
+    assertThat(cluster.lineup(GROUP).move()).isEqualTo(move);
+  }
+
+  @Test
+  void aMoveOutlastsASnapshotAndAPowerCutOfAll() {
+    cluster.kill(spare);
+    order(spare, third);
+    cluster.commit(GROUP, 2_500, 0);
+    cluster.sites.forEach(site -> site.machine().cutPower());
+
+    List.of(first, second, third).forEach(cluster::start);
+    cluster.start(spare);
+    cluster.inform(spare);
+    world.runFor(ofSeconds(2));
+    cluster.kill(third);
+
+    assertThat(cluster.isWhole(GROUP)).isTrue();
+  }
+
+  @Test
+  void aLedgerWhoseDeletionACrashUndidIsDeletedAtTheNextStart() {
+    third.ledgers().stick();
+    move(spare, third);
+    third.machine().cutPower();
+
+    cluster.start(third);
+    world.runFor(ofMillis(100));
+
+    assertThat(third.ledgersOnDisk()).isEmpty();
   }
 
   @Test

@@ -123,16 +123,20 @@ final class RaftCluster {
         });
   }
 
-  /** Keeps ordering a group's move until it has ended, and then tells everyone. */
+  /** Has a group finish its move, with everyone told of the map before and after. */
   void finishMove(VnodeId group) {
     sites.forEach(this::inform);
+    orderUntilEnded(group);
+    sites.forEach(this::inform);
+  }
+
+  void orderUntilEnded(VnodeId group) {
     for (int tries = 0; lineup(group).move() != null; tries++) {
       assertThat(tries).as("tries to finish a move").isLessThan(200);
       Move move = requireNonNull(lineup(group).move());
       sites.forEach(site -> order(site, group, move));
       world.runFor(Duration.ofMillis(50));
     }
-    sites.forEach(this::inform);
   }
 
   /** Whether the group's leader finds all its voters there. */
