@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Lineup;
 import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.Presence;
 import dev.keel.protocol.cluster.VnodeId;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ final class Draft {
     this.view = view;
     this.lineups = map.lineups();
     map.serving().forEach(broker -> shares.put(broker.disk(), new LinkedHashSet<>()));
-    lineups.replaceAll((group, lineup) -> withoutAbsentNewcomer(lineup));
+    lineups.replaceAll((group, lineup) -> withoutHopelessMove(lineup));
     lineups.keySet().forEach(this::count);
   }
 
@@ -61,6 +62,15 @@ final class Draft {
 
   boolean isFit(DiskId disk) {
     return isServing(disk) && view.isFit(disk);
+  }
+
+  boolean mayJoin(Lineup lineup, DiskId disk) {
+    return isFit(disk) && lineup.tenureOf(disk).isEmpty();
+  }
+
+  boolean isFull(DiskId disk) {
+    Presence seen = view.presence().get(disk);
+    return seen != null && seen.condition().full();
   }
 
   /** Whether enough of a group is up for it to make a move. */
@@ -108,12 +118,15 @@ final class Draft {
     lineups.put(group, lineup(group).ledBy(leader));
   }
 
-  private Lineup withoutAbsentNewcomer(Lineup lineup) {
+  /** A newcomer that is up but unfit may never catch up. It is kept only for want of another. */
+  private Lineup withoutHopelessMove(Lineup lineup) {
     Move move = lineup.move();
     DiskId in = move == null ? null : move.in();
-    return move != null && in != null && !(isServing(in) && view.isUp(in))
-        ? lineup.with(move.callOff())
-        : lineup;
+    if (move == null || in == null || isFit(in)) {
+      return lineup;
+    }
+    boolean hasRival = serving().stream().anyMatch(disk -> mayJoin(lineup, disk));
+    return isServing(in) && view.isUp(in) && !hasRival ? lineup : lineup.with(move.callOff());
   }
 
   /** A move that cannot go on, for want of a majority, keeps no other from its newcomer. */

@@ -14,15 +14,16 @@ import org.jspecify.annotations.Nullable;
  * Decides where replicas and leaders should be. It is pure, and plans only the next few moves.
  *
  * <ol>
- *   <li>A move to a broker that has gone is called off.
+ *   <li>A move to a broker that has gone, or is no longer fit, is called off.
  *   <li>Replicas on disks that no longer serve are replaced.
  *   <li>Once that is done, the root is given its proper size, and shares of vnodes are evened out.
  *   <li>Once nothing moves, so are leaderships.
  * </ol>
  *
- * <p>A replica goes to the broker with the smallest share, and among equals to one that has the
- * group's other replicas as partners already. It leaves a healthy broker only for one that has at
- * least two fewer, so every such move is a gain and the planning comes to rest.
+ * <p>A replica goes to a full disk only as a last resort. It goes to the broker with the smallest
+ * share, and among equals to one that has the group's other replicas as partners already. It leaves
+ * a healthy broker only for one that has at least two fewer, so every such move is a gain and the
+ * planning comes to rest.
  */
 final class Planner {
   /** How many replicas may be on their way to one broker. It bounds the rate of copying. */
@@ -99,9 +100,10 @@ final class Planner {
 
   private Optional<DiskId> bestNewcomer(VnodeId group, @Nullable DiskId out) {
     return draft.serving().stream()
-        .filter(disk -> mayJoin(group, disk))
+        .filter(disk -> draft.mayJoin(draft.lineup(group), disk))
         .min(
-            Comparator.comparingInt(draft::share)
+            Comparator.comparing(draft::isFull)
+                .thenComparingInt(draft::share)
                 .thenComparingLong(disk -> draft.newPartners(group, disk, out)));
   }
 
@@ -109,7 +111,10 @@ final class Planner {
   private void evenOutShares() {
     int largest = draft.serving().stream().mapToInt(draft::share).max().orElse(0);
     for (int shifts = 0; shifts < SHIFTS_AT_ONCE; shifts++) {
-      List<DiskId> fit = draft.serving().stream().filter(draft::isFit).toList();
+      List<DiskId> fit =
+          draft.serving().stream()
+              .filter(disk -> draft.isFit(disk) && !draft.isFull(disk))
+              .toList();
       int smallest = fit.stream().mapToInt(draft::share).min().orElse(largest);
       for (DiskId in : fit) {
         if (draft.share(in) == smallest
@@ -123,15 +128,12 @@ final class Planner {
 
   private Optional<Offer> bestOffer(DiskId in) {
     return draft.groups().stream()
-        .filter(group -> !group.equals(VnodeId.ROOT) && draft.isAtEase(group) && mayJoin(group, in))
+        .filter(group -> !group.equals(VnodeId.ROOT) && draft.isAtEase(group))
+        .filter(group -> draft.mayJoin(draft.lineup(group), in))
         .flatMap(group -> draft.lineup(group).disks().stream().map(from -> new Offer(group, from)))
         .filter(offer -> draft.share(offer.from()) >= draft.share(in) + 2)
         .min(
             Comparator.<Offer>comparingInt(offer -> -draft.share(offer.from()))
                 .thenComparingLong(offer -> draft.newPartners(offer.group(), in, offer.from())));
-  }
-
-  private boolean mayJoin(VnodeId group, DiskId disk) {
-    return draft.isFit(disk) && draft.lineup(group).tenureOf(disk).isEmpty();
   }
 }

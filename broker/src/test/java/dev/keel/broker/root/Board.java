@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 final class Board {
   final Set<DiskId> down = new HashSet<>();
   final Set<DiskId> limping = new HashSet<>();
+  final Set<DiskId> full = new HashSet<>();
   ClusterMap map;
   private int brokersEver;
 
@@ -111,7 +112,8 @@ final class Board {
     Map<DiskId, Presence> presence = new HashMap<>();
     for (Broker broker : map.roster()) {
       DiskId disk = broker.disk();
-      Condition condition = Condition.FINE.withLimping(limping.contains(disk));
+      Condition condition =
+          new Condition(false, false, limping.contains(disk), full.contains(disk));
       presence.put(
           disk,
           new Presence(disk, new Boot(1), broker.address(), !down.contains(disk), null, condition));

@@ -105,6 +105,37 @@ class PlannerTest {
   }
 
   @Test
+  void aRepairLeavesALimpingNewcomerOnlyForAFitOne() {
+    Board board = new Board(3, 2);
+    board.lose(board.disk(0));
+    DiskId newcomer = board.add();
+    board.plan();
+
+    board.limping.add(newcomer);
+    assertThat(board.plan()).isNotEmpty().noneMatch(Move::calledOff);
+
+    board.add();
+    assertThat(board.plan()).isNotEmpty().allMatch(Move::calledOff);
+  }
+
+  @Test
+  void aFullDiskTakesOnlyTheReplicasThatNoOtherCan() {
+    Board board = new Board(3, 64);
+    DiskId full = board.add();
+    board.full.add(full);
+    assertThat(board.settle()).isEmpty();
+
+    board.lose(board.disk(0));
+    board.add();
+    board.settle();
+    assertThat(board.vnodesOf(full)).isEmpty();
+
+    board.lose(board.disk(0));
+    board.settle();
+    assertThat(board.vnodesOf(full)).hasSize(64);
+  }
+
+  @Test
   void aBrokerThatIsOnlyDownOrLimpingKeepsItsShareAndIsGivenNoMore() {
     Board board = new Board(6, 64);
     board.settle();
