@@ -6,10 +6,8 @@ import dev.keel.client.session.Session;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
@@ -28,7 +26,6 @@ import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.GroupRequest.DeleteGroup;
 import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
-import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.TopicRequest.AlterTopic;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
@@ -38,13 +35,9 @@ import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.TopicRequest.Merge;
 import dev.keel.protocol.wire.TopicRequest.Split;
 import dev.keel.protocol.wire.VnodeRequest;
-import dev.keel.protocol.wire.VnodeRequest.Inspect;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;
 import dev.keel.protocol.wire.VnodeRequest.Listing;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +47,6 @@ import java.util.function.UnaryOperator;
 
 /** Forms the cluster, and makes, changes, describes and deletes its topics and groups. */
 public final class Admin {
-  private static final Duration INSPECT_LIMIT = Duration.ofSeconds(2);
 
   private static final int ALTER_ATTEMPTS = 32;
 
@@ -82,7 +74,10 @@ public final class Admin {
   }
 
   public CompletableFuture<ClusterStatus> clusterStatus() {
-    return session.submit(done -> session.freshView(done.after(view -> inspect(view, done))));
+    return session.submit(
+        done ->
+            session.freshView(
+                done.after(view -> new Inspection(view, done).begin(session.router()))));
   }
 
   /** Succeeds too if the topic exists with these very settings. */
@@ -260,35 +255,5 @@ public final class Admin {
             failure ->
                 done.complete(
                     failure.isTransient() ? Result.failed(failure) : Result.ok(Lag.NONE))));
-  }
-
-  /**
-   * The root and the vnodes are asked side by side, so those with no leader cost one wait in all.
-   */
-  private void inspect(ClusterView view, Callback<ClusterStatus> done) {
-    List<RootStatus> root = new ArrayList<>();
-    List<VnodeStatus> vnodes = new ArrayList<>();
-    Gather.<VnodeId, Boolean>each(
-        List.copyOf(view.map().lineups().keySet()),
-        (group, asked) -> {
-          if (group.equals(VnodeId.ROOT)) {
-            session
-                .router()
-                .call(
-                    group,
-                    new Request.InspectRoot(),
-                    INSPECT_LIMIT,
-                    result -> asked.complete(result.map(root::add)));
-          } else {
-            session.call(
-                new Inspect(group),
-                INSPECT_LIMIT,
-                result -> asked.complete(result.map(vnodes::add)));
-          }
-        },
-        asked -> {
-          vnodes.sort(Comparator.comparingInt(vnode -> vnode.leader().vnode().value()));
-          done.ok(new ClusterStatus(view, root.isEmpty() ? null : root.getFirst(), vnodes));
-        });
   }
 }
