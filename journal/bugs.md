@@ -57,3 +57,6 @@
 | A new leader began to find out that the last one was gone only when a client asked for its segment, and the last one had held that client for 0.75 s first: over 2 s in all. | `simulate`, seed 2270 | `CutOffLeaderTest.theNewLeaderFindsOutThatTheWriterIsGoneBeforeAnyoneAsks` |
 | A member that was sent to a cut-off replica just after an election waited 1.5 s at its gate, and so over 2 s in all. | `simulate`, seed 2877 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
 | The lab's Kafka members rested whenever records came late, even with cores to spare, which only added to Kafka's waits. | Review of the driver | `PaceTest.noRestIsTakenWhileThereAreCoresToSpare` |
+| After a failed flush, a restart without a reboot trusted journal pages that had never reached the disk. | Review | `JournalTest.whatARestartShowsAfterAFailedFlushOutlivesAPowerCut` |
+| An acknowledgment that arrived after its sender's restored disk had been cleared was never held against it. | Review | `OldDiskTest.anAcknowledgmentThatArrivesAfterTheQuestionIsStillHeldAgainstIt` |
+| A broker with a new disk was told that another was running with its id, until gossip had buried the old one. | The log of `RestoredDirectoryIT` | `JoiningTest.aNewDiskAtTheOldOnesAddressHasItsNameAtOnce` |

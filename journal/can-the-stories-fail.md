@@ -52,3 +52,23 @@ The other seven, marked *, have a story now, which fails without the rule.
 | a group that found no room is written again in the same place, and in the same file | `CrashTest` |
 | the journal, the spares, a sort and a merge each wait only for room, and stop at any other error | `FailedWriteTest` |
 | an idle broker lets its old journal files go* | `SortingTest` |
+
+## The minority, and old disks
+
+Each rule was taken out in turn, at d29aba6. Those marked * had no story, or one that passed without them, and have one now.
+
+| Rule removed | Caught in |
+|---|---|
+| a writer in a minority refuses; a leader refuses; a coordinator neither writes nor expires | `MinorityTest`, each |
+| a client says why it found no leader | `MinorityTest` |
+| a broker's own probes give cause for a count; brokers are counted by name | `HeadcountTest`, each |
+| nothing answers before the disk is cleared; it takes a majority; a majority waits briefly for the rest | `OldDiskTest`, each |
+| asking goes on after the start; each witness is asked twice | `OldDiskTest`, each |
+| a mark goes ahead of an answer; ahead of a call or a notice * | `OldDiskTest`, each |
+| marks are saved; earlier boots' marks are kept; a run that is not cleared tells none | `OldDiskTest`, each |
+| a mark is held against the end of its own run | `OldDiskTest`, `DataDirectoryTest` |
+| gossip carries the data loop's last flush * | `StartingTest` |
+| a disk that is not cleared does not register * | `JoiningTest` |
+| the note outlasts the moving of the files | `DataDirectoryTest` |
+| an unknown version is no damage; nor is a failed read * | `StartingTest`, each |
+| recovery writes the last group again | `JournalTest` |

@@ -20,6 +20,7 @@ each of two-way cuts and of the two one-way cuts. No broker of the larger side e
 | 100 | 49 | 4.0 s | 7.2 s | 0.4 s |
 
 That was a draft of 4683f0f, which doubted only when fewer than half were rumored alive. Near an even split that means finding every last broker
-of the other side by probing at random, hence the two slow rows. So now any fall near half is cause for a count.
+of the other side by probing at random, hence the two slow rows. So now any fall near half is cause for a count. The table has not been
+taken again since; `HeadcountTest` holds twelve brokers to 5 s.
 
 A broker in a minority gossips that it limps. If it is only partly cut off, that is what moves its work to brokers that can do it.

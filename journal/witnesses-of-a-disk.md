@@ -9,7 +9,7 @@ then held to the stories in `OldDiskTest` and `StartingTest`.
 - **Marks travel under the messages.** On gossip alone, the last acknowledgment before a crash would have no witness. A mark that has moved
   goes ahead of the next frame on every connection between brokers, so no kind of answer can forget it. The cost under load, one small frame
   for each flush and connection, has not been measured.
-- **Each witness is asked twice.** A story showed an acknowledgment from the dead run arriving after the new run's question.
+- **Each witness is asked twice.** An acknowledgment from the dead run can arrive after the new run's question.
 - **Marks have files of their own.** In the journal they would move the mark, and an idle cluster would write for ever. The first version
   replaced one file, at two flushes a save. Two files overwritten in turn need one, and no new room.
 - **One road.** Whatever finds the disk unsound writes a note and has the broker begun again, within the process. The start that finds the

@@ -128,6 +128,17 @@ class StartingTest {
   }
 
   @Test
+  void gossipMakesEveryBrokerAWitnessOfAWritersLastFlush() {
+    var before = first.machine().drive().copy();
+    cluster.await(new Probe(cluster).produce(segment, 0, 1, "a2"));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    first.machine().drive().restore(before);
+
+    assertThat(cluster.othersThan(first)).allMatch(first::isFoundOutBy);
+  }
+
+  @Test
   void anIdleClusterStopsWritingMarks() {
     cluster.runFor(Duration.ofMinutes(3));
     Disk disk = first.machine().disk();
