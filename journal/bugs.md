@@ -60,3 +60,4 @@
 | After a failed flush, a restart without a reboot trusted journal pages that had never reached the disk. | Review | `JournalTest.whatARestartShowsAfterAFailedFlushOutlivesAPowerCut` |
 | An acknowledgment that arrived after its sender's restored disk had been cleared was never held against it. | Review | `OldDiskTest.anAcknowledgmentThatArrivesAfterTheQuestionIsStillHeldAgainstIt` |
 | A broker with a new disk was told that another was running with its id, until gossip had buried the old one. | The log of `RestoredDirectoryIT` | `JoiningTest.aNewDiskAtTheOldOnesAddressHasItsNameAtOnce` |
+| Probes recorded their fetches under a name of their own, and their descriptions without the coordinator. An ok for a member that had left, or from a second coordinator, would have gone unseen. | A false "unknown member" alarm in `simulate`, then reading the workload | `LEFT_MEMBER_REFUSED` now counts them |
