@@ -51,6 +51,17 @@ record DiskFaults(
     health.awaitRebuilt(name(), old);
   }
 
+  /** Three brokers cannot make up for one, so there it returns once it has been taken for lost. */
+  void abandon(DiskId old, Runnable meanwhile) {
+    whileDead(
+        () -> {
+          health.awaitLost(old);
+          meanwhile.run();
+          health.awaitWholeWithoutOne();
+        });
+    health.awaitWhole();
+  }
+
   /**
    * Damages a spot, either under the running broker or while it is down. Either way the broker then
    * starts again, which shows up any damage to what it reads only at a start. A file of records

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 
 /** What the cluster says of itself, to an operator who reaches every broker. */
 final class Health {
+  private static final int REPLICAS = 3;
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(200);
 
   private final Admin admin;
@@ -28,7 +29,17 @@ final class Health {
 
   /** Waits until every broker is up, every vnode has a leader, and nothing is under-replicated. */
   void awaitWhole() {
-    await("the cluster was whole", this::isWhole);
+    await("the cluster was whole", status -> isWhole(status, brokers));
+  }
+
+  void awaitLost(DiskId disk) {
+    await(disk + " was taken for lost", status -> !status.view().map().isServing(disk));
+  }
+
+  void awaitWholeWithoutOne() {
+    if (brokers > REPLICAS) {
+      await("the rest had made up for a lost broker", status -> isWhole(status, brokers - 1));
+    }
   }
 
   /** A cluster that has not yet missed a broker says that all is well. */
@@ -49,7 +60,7 @@ final class Health {
   void awaitRebuilt(String broker, DiskId old) {
     await(
         "the old disk of " + broker + " was rebuilt",
-        status -> hasNewDisk(broker, old, status) && isWhole(status));
+        status -> hasNewDisk(broker, old, status) && isWhole(status, brokers));
   }
 
   Optional<String> coordinatorOf(String group) {
@@ -97,8 +108,8 @@ final class Health {
             status.underReplicated());
   }
 
-  private boolean isWhole(ClusterStatus status) {
-    return up(status).count() == brokers && status.isServing() && status.underReplicated() == 0;
+  private static boolean isWhole(ClusterStatus status, int size) {
+    return up(status).count() == size && status.isServing() && status.underReplicated() == 0;
   }
 
   private static boolean hasNewDisk(String broker, DiskId old, ClusterStatus status) {

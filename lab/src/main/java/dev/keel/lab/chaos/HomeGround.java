@@ -21,8 +21,10 @@ import java.util.stream.IntStream;
 
 /** Brokers that are started on this machine, and harmed by a {@link Nemesis}. */
 final class HomeGround implements Ground {
-  /** A pass then takes about ten seconds, and damage that nobody reads is soon found. */
-  private static final String SCRUB_RATE = "64";
+  /**
+   * So that damage that nobody reads, and a broker that stays away, are dealt with within a round.
+   */
+  private static final String[] HASTE = {"--scrub-rate", "64", "--lost-after", "10s"};
 
   private static final long LONGEST_LOG_BYTES = 64 << 20;
 
@@ -44,7 +46,7 @@ final class HomeGround implements Ground {
     if (mishaps.isEmpty()) {
       throw new IllegalStateException("None of those faults can be done on this machine.");
     }
-    KeelContender keel = new KeelContender(plan.home(), "--scrub-rate", SCRUB_RATE);
+    KeelContender keel = new KeelContender(plan.home(), HASTE);
     Fleet fleet = Fleet.start(keel, plan.brokers(), needsCuts(mishaps), directory);
     try (Operator operator = keel.operate(fleet.addresses())) {
       operator.awaitCluster();

@@ -26,6 +26,10 @@ public enum Mishap {
   WIPE(Part.DISK),
   /** A disk is restored from an earlier copy. */
   ROLL_BACK(Part.DISK),
+  /**
+   * A broker is dead until the others have made up for it, if they are enough to, and then returns.
+   */
+  ABANDON(Part.DISK),
   FLIP_BIT(Part.DISK),
   TRUNCATE(Part.DISK);
 
@@ -53,7 +57,8 @@ public enum Mishap {
   /** For how long it is in force, at least. */
   Duration length(Dice dice) {
     return switch (this) {
-      case KILL, KILL_SEVERAL, KILL_ALL, RESTART, WIPE, ROLL_BACK -> dice.millis(50, 6_000);
+      case KILL, KILL_SEVERAL, KILL_ALL, RESTART, WIPE, ROLL_BACK, ABANDON ->
+          dice.millis(50, 6_000);
       case PAUSE, STUTTER, ONE_WAY, BROKEN_LINKS -> dice.millis(1_500, 9_000);
       case ISOLATE, PARTITION -> dice.millis(3_000, 14_000);
       case MAROON -> Member.TIMEOUT.plus(dice.millis(100, 3_000));

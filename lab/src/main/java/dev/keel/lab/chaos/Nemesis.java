@@ -100,7 +100,7 @@ final class Nemesis {
       case ONE_WAY -> cuts.get().oneWay(victims, meanwhile);
       case BROKEN_LINKS -> cuts.get().breakLinks(victims.getFirst(), meanwhile);
       case MAROON -> cuts.get().maroon(meanwhile);
-      case WIPE, ROLL_BACK, FLIP_BIT, TRUNCATE ->
+      case WIPE, ROLL_BACK, ABANDON, FLIP_BIT, TRUNCATE ->
           harmDisk(
               mishap,
               new DiskFaults(victims.getFirst(), signals, scene.health(), dice, narrator),
@@ -118,6 +118,7 @@ final class Nemesis {
     switch (mishap) {
       case WIPE -> disk.wipe(old, meanwhile);
       case ROLL_BACK -> disk.rollBack(old, meanwhile);
+      case ABANDON -> disk.abandon(old, meanwhile);
       case FLIP_BIT -> disk.rot(spot -> spot.flipBit(dice.from(0, 7)));
       default -> disk.rot(Spot::truncate);
     }
@@ -132,7 +133,7 @@ final class Nemesis {
       case PARTITION -> dice.some(dice.from(Math.max(1, minority - 1), minority), running);
       case ONE_WAY -> dice.some(dice.from(1, minority), running);
       case PAUSE, ISOLATE -> List.of(coordinator(running, scene));
-      case KILL, RESTART, STUTTER, BROKEN_LINKS, WIPE, ROLL_BACK, FLIP_BIT, TRUNCATE ->
+      case KILL, RESTART, STUTTER, BROKEN_LINKS, WIPE, ROLL_BACK, ABANDON, FLIP_BIT, TRUNCATE ->
           dice.some(1, running);
       case MAROON -> List.of();
     };

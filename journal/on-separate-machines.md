@@ -1,0 +1,25 @@
+# Power cuts, lost machines and partitions, on separate machines
+
+**Why.** On one machine `kill -9` keeps what the system has cached, so only the simulator had shown that Keel flushes what it
+acknowledges.
+
+**The set-up.** Commit 3f44aad. Five brokers with default settings, each on a virtual machine of 2 cores with ext4, and
+`keel-lab chaos --server` on one of 4 cores. The faults came from outside, and the only thing done afterwards was to start the
+broker's process again, by the same command. The three runs were made once each, one after another on one cluster. The network
+is tunnelled and the processors vary, so the times are rough; they are from `cluster status`, asked four times a second.
+
+| Run | Faults | Calls | Acknowledged, and found by the audit | Unknown: stored, dropped | Violations |
+|---|---|---|---|---|---|
+| 75 s | the power of all five cut at once, three times, for 4 s | 167,253 | 34,973 | 47, 308 | 0 |
+| 160 s | a machine destroyed and replaced by an empty one; after the repair, another | 497,760 | 102,953 | 33, 88 | 0 |
+| 95 s | two cut from three for 20 s; again for 15 s, with the clients among the two; one cut one way for 12 s | 216,080 | 45,304 | 54, 156 | 0 |
+
+- The cuts did drop unflushed writes. On each machine a loop appended to a file for 20 s or more and never flushed, and after the
+  first cut all five files were empty. Nothing was under-replicated 5.0, 4.8 and 4.5 s after the processes were started again.
+- Nothing was under-replicated 35 s after each machine was destroyed, of which 30 s is the wait before a broker is taken for
+  lost. The other four had rebuilt everything before the empty machine came, and it then joined by itself.
+- A produce at one of the two that were cut off got `MINORITY`. Nothing was under-replicated within 2 s of each healing.
+
+**Not shown.** The history does not know of faults from outside, so it was held to no deadline, and the minority's refusals were
+not judged; `chaos` on one machine does both. The counts of acknowledged records leave out those that retention or the deletion
+of a topic had taken by the time of the audit. No 4 KiB block was ever half written.
