@@ -62,3 +62,5 @@
 | A broker with a new disk was told that another was running with its id, until gossip had buried the old one. | The log of `RestoredDirectoryIT` | `JoiningTest.aNewDiskAtTheOldOnesAddressHasItsNameAtOnce` |
 | Probes recorded their fetches under a name of their own, and their descriptions without the coordinator. An ok for a member that had left, or from a second coordinator, would have gone unseen. | A false "unknown member" alarm in `simulate`, then reading the workload | `LEFT_MEMBER_REFUSED` now counts them |
 | A fleet waited at its close for processes long dead, by numbers that others had since been given, and threw after 30 s. | A `chaos` run of 19 minutes | none |
+| A fleet waited at its close for processes long dead, by numbers that others had since been given, and threw after 30 s. | Two `chaos` runs, of 14 and 19 minutes | none |
+| After an outage, a producer whose timeout was shorter than its backoff could be refused for ever: each record expired before the next look-up, or left it no time. | `chaos`, twice, as a missed deadline | `ProducerTest.aProducerWhoseTimeoutIsShorterThanItsBackoffRecoversFromAnOutage` |

@@ -68,6 +68,9 @@ final class Outbox {
     record.sequence = ++lastSequence;
     Lane lane = laneOf(record);
     if (lane == null) {
+      // If nothing waits, those that failed have given up. Their backoff might outlast this one
+      // too.
+      failures = locating ? failures : 0;
       unrouted.add(record);
       locateSoon();
     } else if (record.size > maxRecordBytes) {
@@ -164,9 +167,9 @@ final class Outbox {
     }
     var request = new Locate(topic, null, laneless.at(Leg.TAIL), List.copyOf(suspects));
     suspects.clear();
-    Duration limit =
-        Duration.ofNanos(
-            Math.min(unrouted.element().deadlineNanos - now, Session.REQUEST_LIMIT.toNanos()));
+    long wanted =
+        unrouted.stream().mapToLong(record -> record.deadlineNanos - now).max().orElseThrow();
+    Duration limit = Duration.ofNanos(Math.min(wanted, Session.REQUEST_LIMIT.toNanos()));
     long askedAfter = lastSequence;
     Callback<Locate.Legs> located =
         Callback.of(this::located, failure -> notLocated(askedAfter, failure));

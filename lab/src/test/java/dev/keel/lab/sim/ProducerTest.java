@@ -114,6 +114,22 @@ class ProducerTest {
   }
 
   @Test
+  void aProducerWhoseTimeoutIsShorterThanItsBackoffRecoversFromAnOutage() {
+    var producer = underWay(ProducerOptions.DEFAULT.withTimeout(A_MOMENT));
+    cluster.brokers().forEach(broker -> broker.machine().kill());
+    for (int i = 0; i < 100; i++) {
+      cluster.awaitFailure(producer.send("arrivals", "a", "lost" + i));
+    }
+    cluster.brokers().forEach(SimBroker::start);
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.await(feed.keel().producer().send("arrivals", "a", "a1"));
+
+    cluster.await(producer.send("arrivals", "a", "a2"));
+
+    assertThat(stored()).containsExactly("a0", "a1", "a2");
+  }
+
+  @Test
   void anOversizedRecordIsRefusedAndItsNeighboursAreStored() {
     var sent =
         send(feed.keel().producer(), "a1", "a".repeat(ClusterMap.DEFAULT_MAX_RECORD_BYTES), "a3");

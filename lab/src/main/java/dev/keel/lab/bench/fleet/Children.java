@@ -32,8 +32,8 @@ public final class Children implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
     Process child = CompletableFuture.supplyAsync(() -> Shell.start(builder), parent).join();
-    
-started.add(child);
+
+    started.add(child);
     return child;
   }
 
@@ -50,7 +50,7 @@ started.add(child);
     descendants.forEach(ProcessHandle::destroyForcibly);
     parent.shutdown();
     // The JDK awaits an exit by number, and that of a process long dead may be another's by now.
-started.stream().filter(Process::isAlive).forEach(Children::awaitExit);
+    started.stream().filter(Process::isAlive).forEach(Children::awaitExit);
   }
 
   /** It waits even on an interrupted thread, which is just the kind that cleans up. */
