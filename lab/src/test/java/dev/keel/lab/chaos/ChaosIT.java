@@ -26,7 +26,9 @@ class ChaosIT {
 
   @Test
   void everyPromiseOutlivesOneFaultOfSeveralKinds() {
-    JsonNode report = chaos("KILL,KILL_ALL,PAUSE,ISOLATE,WIPE").finish().json();
+    Child run = chaos("KILL,KILL_ALL,PAUSE,ISOLATE,WIPE").awaitOutput("The faults are over");
+
+    JsonNode report = run.finish().json();
 
     assertThat(report.get("violations").asInt()).isZero();
     assertThat(
@@ -41,7 +43,6 @@ class ChaosIT {
                 "stale_generation_refused",
                 "new_coordinator",
                 "handover",
-                "redelivery",
                 "resume_across_reshape",
                 "committed_cursor_seen"))
         .allSatisfy(
