@@ -24,3 +24,7 @@ disappear before the run goes on.
 - With gaps of at most 4 s between faults, the cluster never counted as settled, so the 2 s deadline was never applied. Now about
   one fault in eight is preceded by 16 s of calm and the loss of one broker.
 - The first run with retention stuck for three minutes. It was the test's own member, which never asked to skip what had expired.
+
+**What it found** in its first hour, on a machine that was shared, at loads of 30 to 115 on 32 cores: no lost record, wrong answer
+or exit; one bug in the producer (see `bugs.md`), which ended three runs; and two missed deadlines that are not explained. In each
+of those, one broker was paused and a few calls took 2.0 to 2.6 s, with the load over 100. They need a quiet machine to be judged.

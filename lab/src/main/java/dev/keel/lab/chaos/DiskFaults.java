@@ -4,12 +4,16 @@ import dev.keel.lab.bench.fleet.Folders;
 import dev.keel.lab.bench.keel.KeelContender;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.protocol.cluster.DiskId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Faults of one broker's disk, kept within what is promised. Each begins in a cluster that is whole
@@ -74,7 +78,7 @@ record DiskFaults(
     boolean live = dice.oneIn(2);
     whilePaused(
         () -> {
-          spots.addAll(Spot.several(disk().resolve("data"), dice));
+          spots.addAll(Spot.several(data(), dice));
           if (live) {
             strike.run();
           }
@@ -95,6 +99,23 @@ record DiskFaults(
         .filter(Spot::holdsRecords)
         .forEach(spot -> patience().until(spot + " was replaced", spot::isGone));
     health.awaitWhole();
+  }
+
+  /**
+   * As an operator would, once the repair is complete. Otherwise a long run would fill the disk.
+   */
+  void discardWhatWasSetAside() {
+    try (Stream<Path> files = Files.list(data())) {
+      files
+          .filter(file -> file.getFileName().toString().startsWith("aside-"))
+          .forEach(Folders::delete);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Path data() {
+    return disk().resolve("data");
   }
 
   private Patience patience() {

@@ -123,6 +123,7 @@ final class Nemesis {
       default -> disk.rot(Spot::truncate);
     }
     fault.end();
+    disk.discardWhatWasSetAside();
   }
 
   private List<Integer> aim(Mishap mishap, List<Integer> running, Scene scene) {

@@ -83,13 +83,10 @@ record Spot(Path file, long offset, Bytes contents) {
     }
   }
 
-  /** What a broker has set aside is no longer part of its disk. */
   private static List<Path> filesIn(Path directory) {
     try (Stream<Path> all = Files.list(directory)) {
-      return all.filter(Files::isRegularFile)
-          .filter(file -> !file.getFileName().toString().startsWith("aside-"))
-          .sorted()
-          .toList();
+      return all.filter(Files::isRegularFile).sorted().toList();
+
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
