@@ -1,6 +1,6 @@
 # Can the stories fail?
 
-`StormTest` runs traffic, members and readers under random kills, power cuts, pauses, partitions, splits and merges. It passed its first
+`StormTest` ran traffic, members and readers under random kills, power cuts, pauses, partitions, splits and merges. It passed its first
 2,000 seeds, at 719a81c, with no fix. That could mean that the broker was right, or that the test was blunt. So each of fourteen safety
 rules was taken out of the code in turn, at a6f364a.
 
@@ -27,6 +27,7 @@ fenced follower tells the writer, for one, which then stops before the fence is 
 It now picks a topic whose leader has no copy, and looks at the metadata instead of at the request.
 
 The storm needs clients that keep old tokens, faults aimed at the steps of a seal, and slow disks, before its passing says much.
+[`simulate`](aiming-faults.md) has those, and has replaced it.
 
 ## Damaged and full disks
 

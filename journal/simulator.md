@@ -29,4 +29,4 @@ The cost in realism is that one loop's flush delays another's read. The trap is 
 **Speed.** With 100-byte frames echoed round a ring, three runs on a shared machine gave 1.6 to 5.9 million frames a second
 for 3 machines, and 1.4 to 2.2 million for 1,000.
 
-**Not modelled.** Disk errors and full disks, the cost of computing, bandwidth, and clocks that drift or jump.
+**Not modelled.** Reads that fail, threads that race within one task, and the cost of computing, except as a fault.

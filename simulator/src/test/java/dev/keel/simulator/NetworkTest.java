@@ -177,4 +177,52 @@ class NetworkTest {
     pair.settle();
     return pair.world.traceHash();
   }
+
+  @Test
+  void aHeldFrameHoldsUpItsOwnConnectionAndNoOther() {
+    var pair = new Pair(1);
+    List<String> arrived = new ArrayList<>();
+    pair.world.tap(
+        sent -> {
+          String text = sent.frame().toUtf8();
+          sent.onArrival(() -> arrived.add(text));
+          sent.hold(text.equals("held") ? Duration.ofMillis(500) : Duration.ZERO);
+        });
+
+    pair.send("held");
+    pair.send("behind");
+    pair.connect(ADDRESS, Plane.DATA, new Ear()).send(Bytes.utf8("beside"));
+    pair.settle();
+
+    assertThat(pair.serverEar.heard).containsExactly("beside", "held", "behind").isEqualTo(arrived);
+  }
+
+  @Test
+  void aRepeatedFrameComesOnAConnectionThatBeginsAsItsOwnDid() {
+    var pair = new Pair(1);
+    List<Transmission> sent = new ArrayList<>();
+    pair.world.tap(sent::add);
+    List.of("hello", "one", "two").forEach(pair::send);
+    pair.settle();
+    pair.serverEar.heard.clear();
+
+    sent.getLast().repeat();
+    pair.settle();
+
+    assertThat(pair.serverEar.heard).containsExactly("hello", "two", Ear.CLOSED);
+    assertThat(pair.accepted).hasSize(2);
+  }
+
+  @Test
+  void framesWhosePacketsAreLostComeLateAndInOrder() {
+    var pair = new Pair(1);
+    pair.world.losePackets(pair.client, pair.server, 1);
+
+    List.of("one", "two").forEach(pair::send);
+    pair.settle();
+    assertThat(pair.serverEar.heard).isEmpty();
+
+    pair.world.runFor(World.LONGEST_RESENDING);
+    assertThat(pair.serverEar.heard).containsExactly("one", "two");
+  }
 }

@@ -41,7 +41,7 @@ record Scenario(
         mix,
         drawSites(dice, mix.groups().size()),
         Malice.draw(dice),
-        Duration.ofSeconds(dice.from(12, 45)));
+        Duration.ofSeconds(dice.from(14, 48)));
   }
 
   private static Mix drawMix(Dice dice) {

@@ -26,7 +26,7 @@ final class Arsenal {
     this.truce = truce;
     this.casualty = casualty;
     this.disks = new DiskFaults(arena, outages, truce, casualty);
-    this.plots = new Plots(arena, outages, network);
+    this.plots = new Plots(arena, outages, network, disks, truce);
   }
 
   /** Whether a fault would now stay within what Keel promises to survive. */
@@ -57,6 +57,7 @@ final class Arsenal {
       case GRACEFUL_STOP -> outages.stopGracefully(victim);
       case FULL_DISK -> disks.fill(victim);
       case WIPED_DISK -> disks.wipe(victim);
+      case WIPED_SOLE_COPY -> plots.wipeSoleCopy();
       case ROLLED_BACK_DISK -> disks.rollBack(victim);
       case FLIPPED_BIT -> disks.flipBit(victim);
       case TRUNCATED_FILE -> disks.truncate(victim);

@@ -53,11 +53,15 @@ final class DiskFaults {
     if (dice.oneIn(2)) {
       wipeNow(victim);
     } else {
-      arena.ambush(
-          seen -> seen.asks(DataRequest.Copy.class),
-          Duration.ofSeconds(10),
-          seen -> arena.world().after(Duration.ZERO, () -> wipeSource(seen.sent().to())));
+      wipeNextSource();
     }
+  }
+
+  void wipeNextSource() {
+    arena.ambush(
+        seen -> seen.asks(DataRequest.Copy.class),
+        Duration.ofSeconds(10),
+        seen -> arena.world().after(Duration.ZERO, () -> wipeSource(seen.sent().to())));
   }
 
   private void wipeSource(String name) {

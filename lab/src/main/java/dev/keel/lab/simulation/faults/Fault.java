@@ -13,6 +13,8 @@ public enum Fault {
   FAILED_FLUSH,
   FULL_DISK,
   WIPED_DISK,
+  /** A writer is left with records that nobody else has, and is wiped as they are being copied. */
+  WIPED_SOLE_COPY,
   ROLLED_BACK_DISK,
   FLIPPED_BIT,
   TRUNCATED_FILE,
@@ -50,7 +52,13 @@ public enum Fault {
 
   boolean damagesDisk() {
     return switch (this) {
-      case WIPED_DISK, ROLLED_BACK_DISK, FLIPPED_BIT, TRUNCATED_FILE, LOST_BROKER -> true;
+      case WIPED_DISK,
+          WIPED_SOLE_COPY,
+          ROLLED_BACK_DISK,
+          FLIPPED_BIT,
+          TRUNCATED_FILE,
+          LOST_BROKER ->
+          true;
       default -> false;
     };
   }

@@ -5,13 +5,12 @@ import dev.keel.lab.sim.SimBroker;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.GroupRequest;
-import dev.keel.simulator.Drive;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
 import java.util.List;
 
 /** Faults in several steps, which chance alone would seldom put in the right order. */
-record Plots(Arena arena, Outages outages, NetworkFaults network) {
+record Plots(Arena arena, Outages outages, NetworkFaults network, DiskFaults disks, Truce truce) {
   private static final Duration LONGEST = Duration.ofSeconds(2);
 
   /**
@@ -22,15 +21,7 @@ record Plots(Arena arena, Outages outages, NetworkFaults network) {
   void forgetOnMajority() {
     Dice dice = arena.dice();
     List<SimBroker> laggards = dice.some(arena.brokers().size() / 2 + 1, arena.brokers());
-    List<Drive> drives = laggards.stream().map(broker -> broker.machine().drive()).toList();
-    Episodes.Episode slow =
-        arena
-            .episodes()
-            .begin(
-                Harm.HINDERED, laggards.stream().map(SimBroker::machine).toList(), "slow flushes")
-            .undoneBy(() -> drives.forEach(drive -> drive.slowFlushesBy(Duration.ZERO)));
-    slow.endAfter(LONGEST);
-    drives.forEach(drive -> drive.slowFlushesBy(dice.millis(100, 500)));
+    Episodes.Episode slow = slowDown(laggards);
     arena.sites().burst();
     if (dice.oneIn(2)) {
       arena.world().after(dice.millis(5, 50), this::makeClientsResend);
@@ -47,6 +38,49 @@ record Plots(Arena arena, Outages outages, NetworkFaults network) {
                     seen -> seen.answers(promise),
                     LONGEST,
                     seen -> seen.sent().onArrival(blackOut)));
+  }
+
+  /**
+   * Lets a writer alone flush some records, so that its copy is the longest, and wipes it when the
+   * others come for them. An end that was committed before then lies beyond every copy.
+   */
+  void wipeSoleCopy() {
+    arena.ambush(
+        seen -> seen.asks(DataRequest.Produce.class), LONGEST, seen -> strand(seen.sent().to()));
+    arena.sites().burst();
+  }
+
+  private void strand(String writer) {
+    if (truce.isCalled()) {
+      return;
+    }
+    List<SimBroker> others =
+        arena.brokers().stream().filter(broker -> !broker.toString().equals(writer)).toList();
+    Episodes.Episode slow = slowDown(others);
+    arena
+        .world()
+        .after(
+            arena.dice().millis(20, 80),
+            () -> {
+              if (slow.isInForce() && !arena.episodes().areOver()) {
+                slow.end();
+                others.forEach(broker -> outages.cutPower(broker, arena.dice().millis(5, 300)));
+                disks.wipeNextSource();
+              }
+            });
+  }
+
+  private Episodes.Episode slowDown(List<SimBroker> brokers) {
+    List<Machine> machines = brokers.stream().map(SimBroker::machine).toList();
+    Episodes.Episode slow =
+        arena
+            .episodes()
+            .begin(Harm.HINDERED, machines, "slow flushes")
+            .undoneBy(
+                () -> machines.forEach(machine -> machine.drive().slowFlushesBy(Duration.ZERO)));
+    slow.endAfter(LONGEST);
+    machines.forEach(machine -> machine.drive().slowFlushesBy(arena.dice().millis(100, 500)));
+    return slow;
   }
 
   private void makeClientsResend() {
