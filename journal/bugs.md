@@ -65,3 +65,5 @@
 | A fleet waited at its close for processes long dead, by numbers that others had since been given, and threw after 30 s. | Two `chaos` runs, of 14 and 19 minutes | none |
 | After an outage, a producer whose timeout was shorter than its backoff could be refused for ever: each record expired before the next look-up, or left it no time. | `chaos`, twice, as a missed deadline | `ProducerTest.aProducerWhoseTimeoutIsShorterThanItsBackoffRecoversFromAnOutage` |
 | A MicroRaft follower rejected a late heartbeat of an old term as if the logs differed. A leader that had won the new term too logged `Cannot decrement next index` as an error, though nothing was lost. The first guess, a rejection overtaken by a success, was wrong: mending that left all 18 such lines in 1,500 seeds. | The log of `simulate`; seed 700107 at f7ddada, with `--frames` | Patch 21 |
+| When a broker died, a vnode that its third replica had won was handed to its second six seconds later, so its groups moved twice. | `StampedeTest` at 15,000 groups | `StampedeTest`, with 64 vnodes |
+| A link that had once been wrong about a death stayed more patient for 20 s, which took the next real failover past 2 s. | The checker, in about one seed in 1,100 | `BusyServerTest.aPeerThatKeepsBeingWronglyGivenUpIsWaitedForLongerUntilItHasBeenCalm` |

@@ -30,7 +30,9 @@ takes all that is in flight; so one small batch now goes ahead after each.
 It has a price. A lone producer that hammers a slow disk keeps it a little busier: in `OverloadTest`'s setting it stored about 820 records a
 second before, and 670 after. With storage that is overloaded by a single batch, it was more than twice as many.
 
-**Links learn from wrong suspicions.** One that is answered within 3 s of giving up doubles its patience, twice at most.
+**Links learn from wrong suspicions.** At first, one that was answered within 3 s of giving up doubled its patience for 20 s, and that is what the
+real runs above had. But a broker that froze for 2 s, and lost power soon after, then held producers up for 2.3 s. So it now takes two mistakes in
+a row, and patience is back to normal after 14 s of prompt answers.
 
 **Streams that are behind take turns**, apart from those at the tail, so that neither a crowd that is catching up nor one that is stuck delays
 the others. Shares that shrink with the number of connections do not bound their sum, as the first were given more. So there is also a hard limit,

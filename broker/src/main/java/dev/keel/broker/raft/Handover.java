@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Passes a group to a better leader. New proposals are held, the log drains, and the heir is told
  * to take over. If either step takes too long, the proposals go ahead under the present leader.
  *
- * <p>A leader that is unfit, or is about to be removed, does so at once. Any other waits until the
- * first fit replica has kept up for a while, so that one that comes and goes costs few elections.
+ * <p>A leader that is unfit, or is about to be removed, does so at once. Any other yields only to
+ * the lineup's first replica, once that has kept up for a while. So one that comes and goes costs
+ * few elections, and its loss moves each group once.
  */
 final class Handover {
   private static final int STEADY_REVIEWS = 12;
@@ -46,11 +47,7 @@ final class Handover {
 
   /** Notes how the replica that should lead is doing, and says whether a handover has now begun. */
   boolean review(boolean mayBegin) {
-    Tenure best =
-        heirs()
-            .filter(voter -> roster.isFit(voter) && !roster.ranksAbove(voter))
-            .findFirst()
-            .orElse(null);
+    Tenure best = heirs().filter(roster::isFirstChoice).findFirst().orElse(null);
     boolean steady = best != null && best.equals(favourite) && followers.keepsUp(best);
     steadyReviews = steady && !holdsProposals() ? steadyReviews + 1 : 0;
     favourite = best;

@@ -45,6 +45,10 @@ final class Roster {
     return isFit.test(replica.disk());
   }
 
+  boolean isFirstChoice(Tenure replica) {
+    return replica.equals(lineup.hosts().getFirst()) && isFit(replica);
+  }
+
   /** Who should lead, best first: the fit in the map's order, and then the others. */
   List<Tenure> succession() {
     return lineup.hosts().stream().sorted(Comparator.comparing(host -> !isFit(host))).toList();

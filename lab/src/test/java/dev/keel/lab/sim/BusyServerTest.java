@@ -119,12 +119,15 @@ class BusyServerTest {
   }
 
   @Test
-  void aPeerThatWasWronglyGivenUpIsWaitedForLongerUntilItHasBeenCalm() {
+  void aPeerThatKeepsBeingWronglyGivenUpIsWaitedForLongerUntilItHasBeenCalm() {
     Client client = new Client();
 
     assertThat(isAnsweredAfterAStall(client)).isFalse();
-    assertThat(isAnsweredAfterAStall(client)).isTrue();
-    world.runFor(Duration.ofSeconds(20));
+    assertThat(isAnsweredAfterAStall(client)).isFalse();
+    for (int stalls = 0; stalls < 10; stalls++) {
+      assertThat(isAnsweredAfterAStall(client)).isTrue();
+    }
+    world.runFor(Duration.ofSeconds(14));
     assertThat(isAnsweredAfterAStall(client)).isFalse();
   }
 

@@ -35,7 +35,7 @@ class StampedeTest {
     assertThat(moved).noneMatch(this::wasLastAnsweredByTheLost);
     // Segments that lost a follower are still being rolled, at a rate that no fault can raise.
     assertThat(fussOfTheNextSecond().keySet()).isSubsetOf("Locate", "MOVED");
-    cluster.awaitStatus(status -> fussOfTheNextSecond().isEmpty());
+    cluster.runFor(SimBroker.LOST_AFTER.minus(SETTLING).minusSeconds(2)); // Back just in time.
 
     settleAfter(lost::start, moved);
     assertThat(moved).allMatch(this::wasLastAnsweredByTheLost);

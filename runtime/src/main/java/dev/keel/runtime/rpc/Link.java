@@ -164,6 +164,7 @@ final class Link implements Connection.Handler {
       fail();
       return;
     }
+    suspicion.heard(now, silence);
     silence = 0;
     expecting = false;
     partSince = NEVER;
@@ -218,7 +219,7 @@ final class Link implements Connection.Handler {
   private void welcomed() {
     state = State.UP;
     failures = 0;
-    suspicion.allayed(now);
+
     unsent.forEach(this::send);
     unsent.clear();
     report(Links.Listener::up);
