@@ -67,3 +67,6 @@
 | A MicroRaft follower rejected a late heartbeat of an old term as if the logs differed. A leader that had won the new term too logged `Cannot decrement next index` as an error, though nothing was lost. The first guess, a rejection overtaken by a success, was wrong: mending that left all 18 such lines in 1,500 seeds. | The log of `simulate`; seed 700107 at f7ddada, with `--frames` | Patch 21 |
 | When a broker died, a vnode that its third replica had won was handed to its second six seconds later, so its groups moved twice. | `StampedeTest` at 15,000 groups | `StampedeTest`, with 64 vnodes |
 | A link that had once been wrong about a death stayed more patient for 20 s, which took the next real failover past 2 s. | The checker, in about one seed in 1,100 | `BusyServerTest.aPeerThatKeepsBeingWronglyGivenUpIsWaitedForLongerUntilItHasBeenCalm` |
+| A replacement disk that died before it held anything was dropped from a roster of three. New segments then named two disks, counted as whole, and could never be sealed once either was lost. | Review | `HealingTest.aReplacementThatDiesUnusedStaysOnTheRosterSoThatSegmentsStillNameThreeDisks` |
+| A full disk that was replaced within a round by another full one looked like no change, so its sealed segments were not rebuilt until their vnodes changed leaders. | Review | `RebuildingTest.aFullDiskThatIsReplacedAtOnceByAnotherFullOneIsStillRebuilt` |
+| If the only broker that could take a lost Raft replica was limping, the group stayed at two of three for as long as it limped. | Review | `HealingTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** Lays out a new cluster: equal arcs, with replicas and leaders spread evenly over its brokers. */
 public final class FoundingMap {
-  static final int REPLICAS = 3;
+  public static final int REPLICAS = 3;
 
   private FoundingMap() {}
 

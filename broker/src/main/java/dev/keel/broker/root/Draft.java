@@ -68,6 +68,13 @@ final class Draft {
     return isFit(disk) && lineup.tenureOf(disk).isEmpty();
   }
 
+  /** A limping disk is better for a group than a missing replica. One that is stopping is not. */
+  boolean mayStandIn(Lineup lineup, DiskId disk) {
+    Presence seen = view.presence().get(disk);
+    boolean staying = seen != null && seen.up() && !seen.condition().stopping();
+    return staying && isServing(disk) && lineup.tenureOf(disk).isEmpty();
+  }
+
   boolean isFull(DiskId disk) {
     Presence seen = view.presence().get(disk);
     return seen != null && seen.condition().full();

@@ -1,5 +1,6 @@
 package dev.keel.broker.root;
 
+import dev.keel.broker.cluster.FoundingMap;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Lineup;
@@ -88,14 +89,18 @@ final class Inquiries {
                     group, ending.stage() == Move.Stage.MADE ? lineup.moved() : lineup.unmoved());
               }
             });
-    List<DiskId> dropped = unneeded.epoch() == map.epoch() ? unneeded.disks() : List.of();
+    List<DiskId> dropped = unneeded.epoch() == map.epoch() ? droppedFrom(map) : List.of();
     return map.withLineups(ended)
         .withRoster(
-            map.roster().stream()
-                .filter(
-                    broker ->
-                        !dropped.contains(broker.disk()) || !map.lost().contains(broker.disk()))
-                .toList());
+            map.roster().stream().filter(broker -> !dropped.contains(broker.disk())).toList());
+  }
+
+  /** Enough must stay for a new segment to name all its replicas, even if some are lost. */
+  private List<DiskId> droppedFrom(ClusterMap map) {
+    return unneeded.disks().stream()
+        .filter(map.lost()::contains)
+        .limit(map.roster().size() - FoundingMap.REPLICAS)
+        .toList();
   }
 
   private void order(VnodeId group, Move move) {

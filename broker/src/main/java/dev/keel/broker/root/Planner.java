@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.VnodeId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>Once nothing moves, so are leaderships.
  * </ol>
  *
- * <p>A replica goes to a full disk only as a last resort. It goes to the broker with the smallest
- * share, and among equals to one that has the group's other replicas as partners already. It leaves
- * a healthy broker only for one that has at least two fewer, so every such move is a gain and the
- * planning comes to rest.
+ * <p>A replica goes to a full disk, and a repair to a limping one, only as a last resort. It goes
+ * to the broker with the smallest share, and among equals to one that has the group's other
+ * replicas as partners already. It leaves a healthy broker only for one that has at least two
+ * fewer, so every such move is a gain and the planning comes to rest.
  */
 final class Planner {
   /** How many replicas may be on their way to one broker. It bounds the rate of copying. */
@@ -77,7 +78,9 @@ final class Planner {
       draft.move(group, null, gone);
       return true;
     }
-    Optional<DiskId> best = bestNewcomer(group, gone);
+    Optional<DiskId> best =
+        bestNewcomer(group, gone, draft::mayJoin)
+            .or(() -> bestNewcomer(group, gone, draft::mayStandIn));
     best.filter(in -> draft.arrivals(in) < REPAIRS_AT_ONCE)
         .ifPresent(in -> draft.move(group, in, gone));
     return best.isPresent();
@@ -89,7 +92,8 @@ final class Planner {
       if (root.size() > rootSize()) {
         draft.move(VnodeId.ROOT, null, root.getLast());
       } else if (root.size() < rootSize()) {
-        bestNewcomer(VnodeId.ROOT, null).ifPresent(in -> draft.move(VnodeId.ROOT, in, null));
+        bestNewcomer(VnodeId.ROOT, null, draft::mayJoin)
+            .ifPresent(in -> draft.move(VnodeId.ROOT, in, null));
       }
     }
   }
@@ -98,9 +102,10 @@ final class Planner {
     return ClusterMap.rootReplicasAmong(draft.serving().size());
   }
 
-  private Optional<DiskId> bestNewcomer(VnodeId group, @Nullable DiskId out) {
+  private Optional<DiskId> bestNewcomer(
+      VnodeId group, @Nullable DiskId out, BiPredicate<Lineup, DiskId> eligible) {
     return draft.serving().stream()
-        .filter(disk -> draft.mayJoin(draft.lineup(group), disk))
+        .filter(disk -> eligible.test(draft.lineup(group), disk))
         .min(
             Comparator.comparing(draft::isFull)
                 .thenComparingInt(draft::share)

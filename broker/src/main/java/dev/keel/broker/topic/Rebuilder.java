@@ -32,7 +32,11 @@ final class Rebuilder {
   /** Those that may need a replica, the most endangered first. */
   private final SequencedSet<SegmentId> doubtful = new LinkedHashSet<>();
 
-  private List<DiskId> lastHopeful = List.of();
+  /**
+   * What {@link #doubtful} was drawn up by: for each disk that is not lost, whether it has room.
+   */
+  private Map<DiskId, Boolean> reviewedBy = Map.of();
+
   private boolean proposing;
 
   Rebuilder(TopicContext context, Housekeeper housekeeper) {
@@ -41,12 +45,19 @@ final class Rebuilder {
     this.proceeding = new Deferred(context.loop(), this::proceed);
   }
 
-  /** Looks at every segment only when the brokers have changed. */
   void runRound(Standings standings) {
-    List<DiskId> hopeful =
-        standings.disks().stream().filter(disk -> mayTakeRecords(standings.of(disk))).toList();
-    if (!hopeful.equals(lastHopeful)) {
-      lastHopeful = hopeful;
+    review(standings);
+    wake();
+  }
+
+  /** Looks at every segment, but only if something has changed that their prospects rest on. */
+  private void review(Standings standings) {
+    Map<DiskId, Boolean> withRoom = new HashMap<>();
+    standings.disks().stream()
+        .filter(disk -> standings.of(disk) != Standing.LOST)
+        .forEach(disk -> withRoom.put(disk, mayTakeRecords(standings.of(disk))));
+    if (!withRoom.equals(reviewedBy)) {
+      reviewedBy = withRoom;
       doubtful.clear();
       context.topics().all().stream()
           .flatMap(topic -> topic.history().all().stream())
@@ -54,7 +65,6 @@ final class Rebuilder {
           .sorted(Comparator.comparingLong(segment -> prospects(segment, standings)))
           .forEach(segment -> doubtful.add(segment.id()));
     }
-    wake();
   }
 
   void noteSealed(SegmentId segment) {
@@ -71,7 +81,10 @@ final class Rebuilder {
     if (proposing || context.view().get().inMinority()) {
       return;
     }
-    List<TopicCommand.AddReplicas.Addition> additions = choose(new Standings(context));
+    Standings standings = new Standings(context);
+    // Or a change that is over by the next round could clear a doubt for good.
+    review(standings);
+    List<TopicCommand.AddReplicas.Addition> additions = choose(standings);
     if (!additions.isEmpty()) {
       proposing = true;
       context

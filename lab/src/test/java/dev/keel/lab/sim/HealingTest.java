@@ -12,6 +12,7 @@ import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.cursor.Start;
+import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Collections;
@@ -214,6 +215,43 @@ class HealingTest {
       assertThat(hosts(map(cluster))).doesNotContain(old);
       assertThat(map(cluster).isServing(old)).isFalse();
     }
+  }
+
+  @Test
+  void aReplacementThatDiesUnusedStaysOnTheRosterSoThatSegmentsStillNameThreeDisks() {
+    SimCluster cluster = new SimCluster(1);
+    SimBroker unlucky = cluster.brokers().getLast();
+    DiskId old = diskOf(cluster, unlucky);
+    unlucky.machine().wipe();
+    unlucky.start();
+    cluster.awaitAnswer(
+        () -> cluster.newClient().keel().admin().view(), view -> !view.map().isServing(old));
+    unlucky.machine().kill();
+    cluster.runFor(SimBroker.LOST_AFTER.multipliedBy(2));
+
+    assertThat(cluster.createTopic(TOPIC).ranges().getFirst().placement().replicas()).hasSize(3);
+    cluster.publish(TOPIC, "a1");
+    unlucky.start();
+    awaitRepair(cluster);
+    cluster.writerOf(TOPIC).machine().wipe();
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1");
+  }
+
+  @Test
+  void replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther() {
+    SimCluster cluster = new SimCluster(new World(1), 3, 16, StorageSettings.TINY);
+    Trade trade = new Trade(cluster);
+    SimBroker slow = cluster.brokers().getLast();
+    DiskId old = diskOf(cluster, slow);
+
+    slow.machine().wipe();
+    slow.machine().drive().setUsualFlush(Duration.ofMillis(120), Duration.ofMillis(130));
+    slow.start();
+    awaitRepair(cluster);
+
+    assertThat(hosts(map(cluster))).doesNotContain(old).hasSize(3);
+    trade.audit();
   }
 
   private static ClusterStatus awaitRepair(SimCluster cluster) {

@@ -95,6 +95,24 @@ class RebuildingTest {
     assertThat(away.machine().disk().list()).anyMatch(file -> file.startsWith("sorted"));
   }
 
+  @Test
+  void aFullDiskThatIsReplacedAtOnceByAnotherFullOneIsStillRebuilt() {
+    SimCluster cluster = new SimCluster(1, 4, StorageSettings.TINY);
+    for (int i = 0; i < 8; i++) {
+      cluster.createTopic("arrivals-" + i, SMALL_SEGMENTS);
+      cluster.publish("arrivals-" + i, "a".repeat(3_000));
+    }
+    SimBroker cramped = cluster.brokers().getLast();
+    cramped.machine().drive().limitTo(400 << 10);
+    awaitRepair(cluster);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    cramped.machine().wipe();
+    cramped.start();
+
+    awaitRepair(cluster);
+  }
+
   private static SimBroker leaveWithRecordsThatAreThenDeleted(SimCluster cluster) {
     cluster.createTopic("arrivals");
     IntStream.range(0, 10).forEach(i -> cluster.publish("arrivals", "a".repeat(100_000)));
