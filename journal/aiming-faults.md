@@ -51,8 +51,9 @@ memory did help, as a refused batch is the only way for one to be overtaken.
 So it finds 12 of the first 14. The zeros rest on stories alone. The old disk was caught only at the end, by a missing copy or a repair that never
 ended: no client could tell, as the next loss never came.
 
-**Cost.** Before disk faults, 1,200 seeds took 0.29 core-seconds each, on a shared machine. A third of that was encoding and
-decoding messages, and a tenth the simulator's queue. Small clusters and few vnodes are what keep it so low.
+**Cost.** Before healing and disk faults, 1,200 seeds took 0.29 core-seconds each. A third of that was encoding and decoding
+messages, and a tenth the simulator's queue. With everything, about 4,500 seeds of 37 simulated seconds took 0.5 each. Both are from a
+shared machine, the second with two or three times as much to run as it had cores. The aim of 0.2 was not reached.
 
 **Still open.** A link doubles its patience with a peer that comes back soon after it was given up, even from a real cut. If that
 peer is then lost while it both leads and writes, a failover takes just over 2 s. One seed in about 4,000 shows it.
