@@ -46,7 +46,7 @@ memory did help, as a refused batch is the only way for one to be overtaken.
 | a disk that is behind a mark is set aside | 23 of 300 |
 | checksums are verified | 22 of 300 |
 | a damaged copy gives no length | 1 of 300 |
-| a writer in a minority refuses records | 0 of 300 |
+| a minority refuses | 0 of 300; 4 once a plot cut off a writer with its follower |
 
 So it finds 12 of the first 14. The zeros rest on stories alone. The old disk was caught only at the end, by a missing copy or a repair that never
 ended: no client could tell, as the next loss never came.

@@ -73,6 +73,7 @@ final class Arsenal {
       case CLOCK_STANDSTILL -> machines.stopClock(dice.oneIn(5) ? site : machine);
       case ISOLATION -> network.partition(machine, 1);
       case PARTITION -> network.partition(machine, dice.from(1, brokers.size() / 2));
+      case MAJORITY_OF_REPLICAS_IN_MINORITY -> plots.maroonReplicas();
       case ONE_WAY_PARTITION -> network.partitionOneWay(machine);
       case CUT_PAIR -> network.cutPair(machine, other);
       case TANGLE -> network.tangle();

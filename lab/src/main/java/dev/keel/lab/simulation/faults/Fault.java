@@ -32,6 +32,10 @@ public enum Fault {
   /** One broker against all the others. */
   ISOLATION,
   PARTITION,
+  /**
+   * A writer and its follower are cut off with the clients, for longer than they take to notice.
+   */
+  MAJORITY_OF_REPLICAS_IN_MINORITY,
   ONE_WAY_PARTITION,
   /** Two machines lose each other, and nobody else. */
   CUT_PAIR,

@@ -38,14 +38,22 @@ final class NetworkFaults {
     this.dice = arena.dice();
   }
 
-  /** Cuts off {@code size} brokers. Each client is kept to one side, or reaches both. */
+  /** Cuts off {@code size} brokers. */
   void partition(Machine victim, int size) {
-    List<Machine> near = new ArrayList<>(dice.some(size - 1, arena.brokersOtherThan(victim)));
-    near.add(victim);
+    List<Machine> brokers =
+        concat(dice.some(size - 1, arena.brokersOtherThan(victim)), List.of(victim));
+    cutOff(brokers, false).endSometime();
+  }
+
+  /** Unless all clients stay with these brokers, each is kept to one side or reaches both. */
+  Episodes.Episode cutOff(List<Machine> brokers, boolean withAllClients) {
+    List<Machine> near = new ArrayList<>(brokers);
     List<Machine> far = new ArrayList<>(arena.brokerMachines());
     far.removeAll(near);
     for (Machine site : arena.sites().machines()) {
-      if (dice.oneIn(2)) {
+      if (withAllClients) {
+        near.add(site);
+      } else if (dice.oneIn(2)) {
         (dice.oneIn(2) ? near : far).add(site);
       }
     }
@@ -56,11 +64,10 @@ final class NetworkFaults {
     FaultLog.Entry complete =
         arena.log().partition(List.of(Episodes.hostsOf(near), Episodes.hostsOf(far)));
     partitions++;
-    episode
+    return episode
         .undoneBy(complete::end)
         .undoneBy(() -> partitions--)
-        .undoneBy(() -> mend(routes))
-        .endSometime();
+        .undoneBy(() -> mend(routes));
   }
 
   /** A broker that was added now would be on neither side. */

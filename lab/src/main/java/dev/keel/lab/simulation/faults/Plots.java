@@ -8,6 +8,7 @@ import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Faults in several steps, which chance alone would seldom put in the right order. */
 record Plots(Arena arena, Outages outages, NetworkFaults network, DiskFaults disks, Truce truce) {
@@ -48,6 +49,30 @@ record Plots(Arena arena, Outages outages, NetworkFaults network, DiskFaults dis
     arena.ambush(
         seen -> seen.asks(DataRequest.Produce.class), LONGEST, seen -> strand(seen.sent().to()));
     arena.sites().burst();
+  }
+
+  /** The two could go on acknowledging records, were it not for the rule of the minority. */
+  void maroonReplicas() {
+    arena.ambush(
+        seen -> seen.asks(DataRequest.Replicate.class),
+        LONGEST,
+        seen ->
+            arena.world().after(Duration.ZERO, () -> maroon(seen.sent().from(), seen.sent().to())));
+    arena.sites().burst();
+  }
+
+  private void maroon(String writer, String follower) {
+    List<Machine> pair =
+        Stream.of(writer, follower)
+            .flatMap(name -> arena.brokerNamed(name).stream())
+            .map(SimBroker::machine)
+            .toList();
+    if (pair.size() == 2
+        && arena.brokers().size() > 4
+        && !truce.isCalled()
+        && !arena.episodes().areOver()) {
+      network.cutOff(pair, true).endAfter(arena.dice().millis(6_000, 10_000));
+    }
   }
 
   private void strand(String writer) {
