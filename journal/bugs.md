@@ -70,3 +70,4 @@
 | A replacement disk that died before it held anything was dropped from a roster of three. New segments then named two disks, counted as whole, and could never be sealed once either was lost. | Review | `HealingTest.aReplacementThatDiesUnusedStaysOnTheRosterSoThatSegmentsStillNameThreeDisks` |
 | A full disk that was replaced within a round by another full one looked like no change, so its sealed segments were not rebuilt until their vnodes changed leaders. | Review | `RebuildingTest.aFullDiskThatIsReplacedAtOnceByAnotherFullOneIsStillRebuilt` |
 | If the only broker that could take a lost Raft replica was limping, the group stayed at two of three for as long as it limped. | Review | `HealingTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
+| Ranges that split at once were each placed without knowing of the others' halves, so 24 ranges fell 5, 10 and 9 on three brokers, and a broker could be left with none. | `ReshapingTest.aHundredfoldLoadSpreadsOverTheBrokersAndThenMergesBack`, once other changes had reshuffled its run | `ReshapingTest.rangesThatSplitAtOnceAreSharedEvenly` |

@@ -31,11 +31,12 @@ final class Placer {
   }
 
   /** Places {@code count} segments, with writers that have as few as possible of {@code beside}. */
-  List<Placement> place(int count, Collection<Range> beside) {
+  List<Placement> place(int count, Collection<Placement> beside) {
     Standings standings = new Standings(context);
     List<DiskId> writers = new ArrayList<>(standings.best());
     Collections.shuffle(writers, context.loop().random());
-    Map<DiskId, Integer> inTopic = writersOf(beside.stream());
+    Map<DiskId, Integer> inTopic = new HashMap<>();
+    beside.forEach(placement -> inTopic.merge(placement.writer(), 1, Integer::sum));
     Comparator<DiskId> leastUsed =
         Comparator.<DiskId, Integer>comparing(disk -> inTopic.getOrDefault(disk, 0))
             .thenComparingInt(this::writtenBy);

@@ -19,11 +19,14 @@ import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.runtime.Waiters;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Seals segments and makes their successors: every roll, split, merge, failover and deletion.
@@ -49,6 +52,10 @@ final class Sealer {
   private final Consumer<SegmentId> onSealed;
   private final Waiters<SegmentId> waiters;
   private final Set<SegmentId> beginning = new HashSet<>();
+
+  /** The successors that have been proposed, and are not yet in their topics. */
+  private final Map<Job, List<Placement>> finishing = new LinkedHashMap<>();
+
   private boolean resigned;
 
   Sealer(TopicContext context, Placer placer, Consumer<SegmentId> onSealed) {
@@ -154,11 +161,8 @@ final class Sealer {
   }
 
   private void commit(Job job, List<Tally> ends, Callback<Done> done) {
-    List<Range> beside =
-        job.topic.ranges().stream()
-            .filter(range -> !job.plan.keys().contains(range.keys()))
-            .toList();
-    List<Placement> placements = placer.place(job.plan.successors().size(), beside);
+    List<Placement> placements = placer.place(job.plan.successors().size(), lasting(job.topic));
+    finishing.put(job, placements);
     // Nothing follows a deletion, and the tallies of all a topic's ranges may not fit in an entry.
     List<Tally> kept = job.plan.equals(Plan.DELETE) ? List.of() : ends;
     context
@@ -171,7 +175,22 @@ final class Sealer {
                 job.plan,
                 placements,
                 context.loop().wallMillis()),
-            done);
+            result -> {
+              finishing.remove(job);
+              done.complete(result);
+            });
+  }
+
+  /** Where a topic will be written after the seals under way, as far as that has been decided. */
+  private List<Placement> lasting(Topic topic) {
+    return Stream.concat(
+            topic.ranges().stream()
+                .filter(range -> range.sealing() == null)
+                .map(range -> range.segment().placement()),
+            finishing.entrySet().stream()
+                .filter(entry -> entry.getKey().topic.id().equals(topic.id()))
+                .flatMap(entry -> entry.getValue().stream()))
+        .toList();
   }
 
   private void sealed(Job job) {

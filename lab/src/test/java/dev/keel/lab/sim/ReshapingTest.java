@@ -1,5 +1,7 @@
 package dev.keel.lab.sim;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
@@ -54,6 +56,18 @@ class ReshapingTest {
     var after = cluster.await(cluster.admin().split("arrivals", KEY)).ranges();
 
     assertThat(after).hasSize(3).containsAnyElementsOf(before);
+  }
+
+  @Test
+  void rangesThatSplitAtOnceAreSharedEvenly() {
+    cluster.await(cluster.admin().alterTopic("arrivals", settings -> settings.withMinRanges(24)));
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(
+            cluster.describe("arrivals").ranges().stream()
+                .collect(groupingBy(segment -> segment.placement().writer(), counting()))
+                .values())
+        .containsExactly(8L, 8L, 8L);
   }
 
   @Test
