@@ -13,6 +13,7 @@ import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.simulator.Drive;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Arrays;
@@ -105,9 +106,7 @@ class ProducerTest {
     assertThat(cluster.world().now().minus(start))
         .isBetween(HASTY.timeout(), HASTY.timeout().plusMillis(200));
     assertThat(failure.outcome()).isEqualTo(UNKNOWN);
-    cluster.brokers().forEach(broker -> broker.machine().drive().slowFlushesBy(Duration.ZERO));
-    cluster.runUntil(
-        () -> cluster.brokers().stream().noneMatch(broker -> broker.machine().drive().isBusy()));
+    endSlowFlushes();
     cluster.runFor(Duration.ofSeconds(10));
     cluster.await(producer.send("arrivals", "a", "a2"));
     assertThat(stored()).containsExactly("a0", "a1", "a2");
@@ -262,6 +261,13 @@ class ProducerTest {
   /** The brokers hear the feed, but their answers are held up. */
   private void deafen() {
     cluster.brokers().forEach(broker -> cluster.world().cut(broker.machine(), feed.machine()));
+  }
+
+  /** Each flush that a drive has already taken still lasts up to a minute, whatever Keel does. */
+  private void endSlowFlushes() {
+    var drives = cluster.brokers().stream().map(broker -> broker.machine().drive()).toList();
+    drives.forEach(drive -> drive.slowFlushesBy(Duration.ZERO));
+    cluster.world().runUntil(() -> drives.stream().noneMatch(Drive::isBusy), Duration.ofMinutes(5));
   }
 
   private WeakReference<String> sendToMissingTopic(Producer producer) {
