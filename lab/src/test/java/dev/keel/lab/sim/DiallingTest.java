@@ -80,7 +80,24 @@ class DiallingTest {
     assertThat(news).containsExactly("up");
   }
 
-  /** Starts a server that says one thing on each connection, and no more. */
+  @Test
+  void aPeerThatWasOncePausedIsGivenUpAsQuicklyAsEverAFewSecondsLater() {
+    greetWith(new Frame.Welcome());
+    links.watch(DISK);
+    world.runFor(Duration.ofSeconds(1));
+    server.pause();
+    world.runFor(Duration.ofSeconds(2));
+    server.resume();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(news).containsExactly("up", "down", "up");
+
+    server.cutPower();
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(news).containsExactly("up", "down", "up", "down");
+  }
+
+  /** Starts a server that says one thing on each connection, and then only echoes pings. */
   private void greetWith(Frame frame) {
     Host host = server.start();
     Function<Connection, Connection.Handler> greet =
@@ -88,7 +105,8 @@ class DiallingTest {
           connection.send(Frame.CODEC.encode(frame));
           return new Connection.Handler() {
             @Override
-            public void onFrame(Bytes ignored) {}
+            public void onFrame(Bytes heard) {
+ if (Frame.CODEC.decode(heard) instanceof Frame.Ping) { connection.send(heard); } }
 
             @Override
             public void onClosed() {}
