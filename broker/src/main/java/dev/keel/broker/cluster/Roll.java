@@ -33,11 +33,15 @@ final class Roll {
     return roster().stream().anyMatch(this::isSelf) ? half - 1 : half;
   }
 
-  /** Whether these and this broker are more than half of a roster. */
+  /**
+   * Whether these and this broker are more than half of the roster, or of those on it that serve.
+   * The lost must not hold up a start: once they are rebuilt another may go, and then the root that
+   * would drop them may need this very broker.
+   */
   boolean isMajority(Set<BrokerId> others) {
-    long present =
-        roster().stream().filter(entry -> isSelf(entry) || others.contains(entry.id())).count();
-    return 2 * present > roster().size();
+    ClusterMap map = saved.current();
+    return map != null
+        && (isMajorityOf(map.serving(), others) || isMajorityOf(map.roster(), others));
   }
 
   @Nullable ClusterId cluster() {
@@ -51,6 +55,12 @@ final class Roll {
     }
     Rumor namesake = beliefs.lastAliveAs(entry.id());
     return namesake == null ? entry : namesake.broker();
+  }
+
+  private boolean isMajorityOf(List<Broker> brokers, Set<BrokerId> others) {
+    long present =
+        brokers.stream().filter(entry -> isSelf(entry) || others.contains(entry.id())).count();
+    return 2 * present > brokers.size();
   }
 
   private boolean isSelf(Broker entry) {

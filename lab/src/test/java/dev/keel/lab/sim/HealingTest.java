@@ -87,6 +87,21 @@ class HealingTest {
   }
 
   @Test
+  void aBrokerThatIsRebuiltButNotYetDroppedHoldsUpNoStartAfterTheNextLoss() {
+    SimCluster cluster = new SimCluster(1, 4, StorageSettings.TINY);
+    List<SimBroker> brokers = cluster.brokers();
+    brokers.get(0).machine().cutPower();
+    cluster.runFor(SimBroker.LOST_AFTER);
+    assertThat(awaitRepair(cluster).view().map().roster()).hasSize(4);
+
+    brokers.get(1).machine().cutPower();
+    brokers.get(2).restart();
+
+    cluster.createTopic(TOPIC);
+    cluster.publish(TOPIC, "a1");
+  }
+
+  @Test
   void withNowhereToRebuildALostBrokerStaysAndServesAgainOnItsReturn() {
     SimCluster cluster = new SimCluster(1);
     Trade trade = new Trade(cluster);
