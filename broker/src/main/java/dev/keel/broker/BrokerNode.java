@@ -15,6 +15,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
@@ -23,6 +24,7 @@ import dev.keel.runtime.rpc.Caller;
 import dev.keel.storage.Storage;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.space.ReservedDisk;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a broker together, on a real host or a simulated one. */
 public final class BrokerNode {
+  public static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
+
   /** Something that belongs to one loop, and is made there when it is first needed. */
   private static final class OnLoop<T> {
     private final Supplier<T> maker;
@@ -113,6 +117,8 @@ public final class BrokerNode {
    * Recovers the disk and begins to listen. The broker then runs for as long as its host does.
    *
    * @throws DisownedException if the disk is damaged; end the host, and start again on another
+   * @throws DiskFullException if there is no room to start; do the same after {@link
+   *     #WAIT_FOR_ROOM}
    */
   public static BrokerNode start(
       Host host, Disk disk, BrokerSettings settings, Supervisor supervisor) {

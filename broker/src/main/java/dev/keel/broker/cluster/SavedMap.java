@@ -4,6 +4,7 @@ import dev.keel.broker.identity.Identity;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SavedMap {
   private static final Duration SCRUB_PERIOD = Duration.ofSeconds(10);
+  private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(250);
+
   private final Disk disk;
   private final Loop loop;
   private final Loop diskLoop;
@@ -23,8 +26,10 @@ final class SavedMap {
   private @Nullable ClusterMap current;
   private @Nullable ClusterMap newest;
 
-  /** What the file should hold. It belongs to the disk's loop. */
+  // These belong to the disk's loop.
+  private final List<Runnable> awaitingSave = new ArrayList<>();
   private Identity identity;
+  private boolean awaitingRoom;
 
   SavedMap(Identity identity, Disk disk, Loop loop, Loop diskLoop) {
     this.identity = identity;
@@ -33,7 +38,7 @@ final class SavedMap {
     this.diskLoop = diskLoop;
     this.current = identity.map();
     this.newest = identity.map();
-    diskLoop.execute(() -> diskLoop.every(SCRUB_PERIOD, () -> this.identity.mendOn(disk)));
+    diskLoop.execute(() -> diskLoop.every(SCRUB_PERIOD, this::mend));
   }
 
   @Nullable ClusterMap current() {
@@ -62,27 +67,57 @@ final class SavedMap {
     listeners.add(listener);
   }
 
+  /** Adopts {@code map} if it is wanted. */
   void offer(ClusterMap map) {
-    offer(map, () -> {});
-  }
-
-  /** Adopts {@code map} if it is wanted. {@code then} runs once no earlier save is outstanding. */
-  void offer(ClusterMap map, Runnable then) {
     if (wants(map.id(), map.epoch())) {
       newest = map;
-      diskLoop.execute(() -> save(map));
+      diskLoop.execute(() -> take(map));
     }
-    diskLoop.execute(() -> loop.execute(then));
   }
 
-  /** Runs on the disk's loop. */
-  private void save(ClusterMap map) {
+  /** The same, and {@code then} runs once no earlier save is outstanding. */
+  void offer(ClusterMap map, Runnable then) {
+    offer(map);
+    diskLoop.execute(
+        () -> {
+          if (awaitingRoom) {
+            awaitingSave.add(then);
+          } else {
+            loop.execute(then);
+          }
+        });
+  }
+
+  private void take(ClusterMap map) {
     identity = identity.with(map);
-    identity.saveTo(disk);
+    if (!awaitingRoom) {
+      save();
+    }
+  }
+
+  private void save() {
+    try {
+      identity.saveTo(disk);
+    } catch (DiskFullException full) {
+      awaitingRoom = true;
+      diskLoop.schedule(WAIT_FOR_ROOM, this::save);
+      return;
+    }
+    awaitingRoom = false;
+    ClusterMap map = identity.map();
     loop.execute(
         () -> {
           current = map;
           listeners.forEach(Runnable::run);
         });
+    awaitingSave.forEach(loop::execute);
+    awaitingSave.clear();
+  }
+
+  /** A file that has rotted would cost the next start the whole disk. */
+  private void mend() {
+    if (!awaitingRoom && !Identity.isWholeOn(disk)) {
+      save();
+    }
   }
 }

@@ -2,6 +2,8 @@ package dev.keel.broker.identity;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -29,8 +31,18 @@ final class Attic {
     return file.startsWith(PREFIX);
   }
 
+  /** It is the name that counts, so a full disk may cut the reason short. */
   void leaveNote(String reason) {
-    disk.replace(NOTE, Bytes.utf8(reason));
+    try (DiskFile note = disk.open(NOTE)) {
+      note.truncate(0);
+      try {
+        note.write(0, Bytes.utf8(reason).buffer());
+      } catch (DiskFullException full) {
+        LOG.warn("{} There is no room to note this down.", reason);
+      }
+      note.flush();
+    }
+    disk.flushDirectory();
   }
 
   boolean hasNote() {

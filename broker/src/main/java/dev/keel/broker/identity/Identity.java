@@ -61,13 +61,8 @@ public record Identity(
     FILE.replace(directory, this);
   }
 
-  /**
-   * Writes the file again if it has rotted, which the next start would pay for with the whole disk.
-   */
-  public void mendOn(Disk directory) {
-    if (FILE.readIfWhole(directory).isEmpty()) {
-      saveTo(directory);
-    }
+  public static boolean isWholeOn(Disk directory) {
+    return FILE.readIfWhole(directory).isPresent();
   }
 
   /** The identity of the next run, which has found {@code units} in the journal. */

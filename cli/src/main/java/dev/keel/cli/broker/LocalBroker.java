@@ -8,10 +8,12 @@ import dev.keel.broker.Supervisor;
 import dev.keel.broker.identity.DisownedException;
 import dev.keel.cli.terminal.Problem;
 import dev.keel.protocol.result.Done;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +43,21 @@ final class LocalBroker implements Supervisor {
     this.stop = stop;
   }
 
+  /** It waits for room, if the disk has none even for the first small files. */
   synchronized void start() {
-    try {
-      beginALife();
-    } catch (DisownedException damaged) {
-      beginALife();
+    for (boolean warned = false; ; warned = true) {
+      try {
+        startOnASoundDisk();
+        return;
+      } catch (DiskFullException full) {
+        if (stop.isDone()) {
+          throw full;
+        }
+        if (!warned) {
+          LOG.warn("The broker will start once there is room in {}.", data);
+        }
+        LockSupport.parkNanos(BrokerNode.WAIT_FOR_ROOM.toNanos());
+      }
     }
   }
 
@@ -65,6 +77,14 @@ final class LocalBroker implements Supervisor {
         .name("keel-restart")
         .uncaughtExceptionHandler((thread, fatal) -> halt(fatal))
         .start(this::start);
+  }
+
+  private void startOnASoundDisk() {
+    try {
+      beginALife();
+    } catch (DisownedException damaged) {
+      beginALife();
+    }
   }
 
   private void beginALife() {

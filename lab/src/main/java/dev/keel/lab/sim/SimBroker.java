@@ -1,13 +1,12 @@
 package dev.keel.lab.sim;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
 import dev.keel.broker.Supervisor;
 import dev.keel.broker.identity.DisownedException;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.runtime.DiskFullException;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
@@ -84,12 +83,20 @@ public final class SimBroker {
       node = BrokerNode.start(machine.start(), machine.disk(), settings, life);
     } catch (DisownedException damaged) {
       restart();
+    } catch (DiskFullException full) {
+      node = null;
+      machine.kill();
+      machine.start().newLoop("waiting").schedule(BrokerNode.WAIT_FOR_ROOM, life::restart);
     }
   }
 
   /** Does as SIGTERM does: the process ends by itself, once it has handed its work over. */
   public void stop() {
-    requireNonNull(node).handOver(machine::kill);
+    if (node == null) {
+      machine.kill();
+    } else {
+      node.handOver(machine::kill);
+    }
   }
 
   /**

@@ -17,6 +17,8 @@ import dev.keel.simulator.Drive;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskTest {
   private static final String VALUE = "x".repeat(2_000);
@@ -143,6 +145,21 @@ class FullDiskTest {
     cluster.brokers().forEach(broker -> broker.machine().drive().removeLimit());
     cluster.runFor(Duration.ofSeconds(5));
     feeds.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome(int roomBytes) {
+    var cluster = new SimCluster(1);
+    SimBroker wiped = cluster.brokers().getFirst();
+    wiped.machine().wipe();
+    wiped.machine().drive().limitTo(roomBytes);
+
+    wiped.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    wiped.machine().drive().removeLimit();
+
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
   }
 
   private static void fillToTheLastByte(SimBroker broker) {
