@@ -34,7 +34,7 @@ public final class Copies {
     this.context = context;
     this.store = context.store();
     this.writers = writers;
-    this.filler = new Filler(context);
+    this.filler = new Filler(context, writers.admission());
     this.backfill = new Backfill(context.loop(), filler);
     this.lender = new Lender(context);
   }
@@ -44,7 +44,7 @@ public final class Copies {
       done.fail(Filler.NO_ROOM);
       return;
     }
-    if (store.isOverloaded()) {
+    if (!writers.admission().admitCopy()) {
       done.refuse(ErrorCode.OVERLOADED, "The follower's disk is behind.");
       return;
     }

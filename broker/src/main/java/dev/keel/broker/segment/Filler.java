@@ -33,8 +33,10 @@ final class Filler {
 
   private final DataContext context;
   private final SegmentStore store;
+  private final Admission admission;
 
-  Filler(DataContext context) {
+  Filler(DataContext context, Admission admission) {
+    this.admission = admission;
     this.context = context;
     this.store = context.store();
   }
@@ -81,7 +83,7 @@ final class Filler {
         (source, fetched) -> fetch(source, request, fetched),
         done.after(
             chunk -> {
-              if (store.isOverloaded()) {
+              if (!admission.admitCopy()) {
                 done.refuse(ErrorCode.OVERLOADED, "The replica's disk is behind.");
                 return;
               }

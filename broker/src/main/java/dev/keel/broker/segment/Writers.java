@@ -26,11 +26,13 @@ public final class Writers implements Links.Listener {
   private final Map<SegmentId, Writer> writing = new LinkedHashMap<>();
   private final Map<DiskId, Replicator> replicators = new HashMap<>();
   private final LoadReporter loads;
+  private final Admission admission;
   private long uncommittedBytes;
 
   public Writers(DataContext context) {
     this.context = context;
     this.loads = new LoadReporter(context);
+    this.admission = new Admission(context.store()::isOverloaded);
     context.peers().listen(this);
   }
 
@@ -52,7 +54,7 @@ public final class Writers implements Links.Listener {
     Writer writer = writing.get(request.segment());
     if (writer == null) {
       done.fail(Writer.GONE);
-    } else if (uncommittedBytes > MAX_UNCOMMITTED_BYTES || context.store().isOverloaded()) {
+    } else if (uncommittedBytes > MAX_UNCOMMITTED_BYTES || !admission.admitProduce()) {
       done.refuse(
           ErrorCode.OVERLOADED,
           "The broker is taking records faster than it can store them: slow down.");
@@ -109,6 +111,10 @@ public final class Writers implements Links.Listener {
   @Override
   public void down(DiskId peer) {
     abandonAll(this::isCutOff);
+  }
+
+  Admission admission() {
+    return admission;
   }
 
   Replicator replicatorTo(DiskId disk) {
