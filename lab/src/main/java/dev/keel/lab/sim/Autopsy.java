@@ -3,6 +3,9 @@ package dev.keel.lab.sim;
 import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.Identity;
 import dev.keel.broker.identity.MarkFiles;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.simulator.Machine;
@@ -10,6 +13,7 @@ import dev.keel.simulator.World;
 import dev.keel.storage.Storage;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.DamageException;
+import java.util.List;
 
 /** Looks at a copy of a broker's disk as its next start would, and changes nothing. */
 final class Autopsy {
@@ -43,5 +47,14 @@ final class Autopsy {
             .marks().stream()
                 .filter(mark -> mark.disk().equals(identity.disk()))
                 .anyMatch(identity::isBehind);
+  }
+
+  static List<BrokerId> rosterOf(SimBroker broker) {
+    World world = new World(0);
+    Machine table = world.addMachine("table");
+    table.drive().restore(broker.machine().drive().copy());
+    ClusterMap map =
+        DataDirectory.claim(table.disk(), broker.id(), world.random()).identity().map();
+    return map == null ? List.of() : map.roster().stream().map(Broker::id).toList();
   }
 }

@@ -107,6 +107,11 @@ public final class SimBroker {
     return Autopsy.isFoundOut(this, witness, settings.storage());
   }
 
+  /** Whether the map on another broker's disk names this one. */
+  public boolean isOnTheRosterOf(SimBroker other) {
+    return Autopsy.rosterOf(other).contains(id());
+  }
+
   /** How often it has set its files aside, on the disk that it has now. */
   public long timesSetAside() {
     return machine.disk().list().stream().filter(file -> file.endsWith(".disowned")).count();

@@ -91,6 +91,10 @@ public final class SimCluster {
     return broker;
   }
 
+  public boolean isNewcomer(SimBroker broker) {
+    return !seeds.contains(broker.address());
+  }
+
   private SimBroker addMachine(String name) {
     brokers.add(new SimBroker(world, name, seeds, storage));
     return brokers.getLast();

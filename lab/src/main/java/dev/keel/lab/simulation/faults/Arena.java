@@ -39,6 +39,10 @@ record Arena(
     return brokerMachines().stream().filter(machine -> !machine.equals(one)).toList();
   }
 
+  List<SimBroker> brokersOn(List<Machine> machines) {
+    return brokers.stream().filter(broker -> machines.contains(broker.machine())).toList();
+  }
+
   Optional<SimBroker> brokerNamed(String name) {
     return brokers.stream().filter(broker -> broker.machine().name().equals(name)).findFirst();
   }

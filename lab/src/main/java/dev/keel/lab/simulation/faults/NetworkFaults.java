@@ -2,6 +2,7 @@ package dev.keel.lab.simulation.faults;
 
 import dev.keel.lab.history.Harm;
 import dev.keel.lab.recording.FaultLog;
+import dev.keel.lab.sim.SimBroker;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.protocol.wire.BetweenBrokers;
 import dev.keel.protocol.wire.DataRequest;
@@ -62,7 +63,7 @@ final class NetworkFaults {
     List<Route> routes = concat(between(near, far), between(far, near));
     routes.forEach(this::cut);
     FaultLog.Entry complete =
-        arena.log().partition(List.of(Episodes.hostsOf(near), Episodes.hostsOf(far)));
+        arena.log().partition(List.of(countedAgainst(far, near), countedAgainst(near, far)));
     partitions++;
     return episode
         .undoneBy(complete::end)
@@ -181,6 +182,23 @@ final class NetworkFaults {
               }
             });
     lingering(victim, "repeats requests", Duration.ofSeconds(5), stop);
+  }
+
+  /**
+   * A side's hosts, but for newcomers that the other side has not heard of, and so cannot count.
+   * They are left out only down to a tie, and never against a lone broker, which must refuse
+   * whoever is missing.
+   */
+  private List<String> countedAgainst(List<Machine> other, List<Machine> side) {
+    List<SimBroker> counters = arena.brokersOn(other);
+    List<SimBroker> counted = arena.brokersOn(side);
+    List<String> hosts = new ArrayList<>(Episodes.hostsOf(side));
+    counted.stream()
+        .filter(broker -> counters.size() > 1 && arena.cluster().isNewcomer(broker))
+        .filter(newcomer -> !counters.stream().allMatch(newcomer::isOnTheRosterOf))
+        .limit(Math.max(0, counted.size() - counters.size()))
+        .forEach(stranger -> hosts.remove(stranger.toString()));
+    return hosts;
   }
 
   private void lingering(Machine victim, String what, Duration aftermath, Runnable stop) {
