@@ -71,3 +71,7 @@
 | A full disk that was replaced within a round by another full one looked like no change, so its sealed segments were not rebuilt until their vnodes changed leaders. | Review | `RebuildingTest.aFullDiskThatIsReplacedAtOnceByAnotherFullOneIsStillRebuilt` |
 | If the only broker that could take a lost Raft replica was limping, the group stayed at two of three for as long as it limped. | Review | `HealingTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
 | Ranges that split at once were each placed without knowing of the others' halves, so 24 ranges fell 5, 10 and 9 on three brokers, and a broker could be left with none. | `ReshapingTest.aHundredfoldLoadSpreadsOverTheBrokersAndThenMergesBack`, once other changes had reshuffled its run | `ReshapingTest.rangesThatSplitAtOnceAreSharedEvenly` |
+| A start waited for a majority of the whole roster. If a second broker of four went after the first was rebuilt but before it was dropped, one that restarted never served again, nor did the root. | `simulate`, seeds 6189 and 16293 | `HealingTest.aBrokerThatIsRebuiltButNotYetDroppedHoldsUpNoStartAfterTheNextLoss` |
+| A wiped broker, which has no reserve yet, crashed if there was no room for its identity or the map. | `simulate`, seeds 1008515, 1009236 and 1012039 | `FullDiskTest.aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome` |
+| Peers ask an overloaded broker again sooner than clients do, so they took each bit of room, and its own producers waited for seconds. | `simulate`, seed 1008627 | `AdmissionTest` |
+| The check of minorities counted a newcomer that had not yet joined, and so took three brokers of six for three of seven. | `simulate`, seed 1006544 | `FailedSeedsTest` |

@@ -106,7 +106,10 @@ class DiallingTest {
           return new Connection.Handler() {
             @Override
             public void onFrame(Bytes heard) {
- if (Frame.CODEC.decode(heard) instanceof Frame.Ping) { connection.send(heard); } }
+              if (Frame.CODEC.decode(heard) instanceof Frame.Ping) {
+                connection.send(heard);
+              }
+            }
 
             @Override
             public void onClosed() {}

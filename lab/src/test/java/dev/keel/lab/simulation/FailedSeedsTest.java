@@ -19,6 +19,24 @@ class FailedSeedsTest {
           2270, a new leader found out that the last one was gone only when a client asked
           2395, as 72
           2877, a broker that was cut off held a member's batch at its gate for too long
+          1161, a link stayed patient long after a peer that was paused or cut off had come back
+          2109, as 1161
+          6189, a lost broker that was still on the roster kept another from starting
+          6391, as 1161
+          16179, as 1161
+          16293, as 6189
+          1003280, as 1161
+          1003376, as 1161
+          1004161, as 1161
+          1005618, as 1161
+          1006290, as 1161
+          1006544, the check counted against a side a newcomer that it had never heard of
+          1008515, a wiped broker crashed when it had no room for the map
+          1008627, copies took all the room in an overloaded store from the broker's own producers
+          1009236, as 1008515
+          1012039, a wiped broker crashed when it had no room for its identity
+          1014049, as 1161
+          8000455, as 1161
           """)
   void passesNow(long seed, String bug) {
     assertThat(new Simulation(seed, line -> {}).run().breaches()).as(bug).isEmpty();
