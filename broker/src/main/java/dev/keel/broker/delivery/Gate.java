@@ -97,10 +97,19 @@ final class Gate {
           for (int i = 0; i < askers.size(); i++) {
             askers.get(i).done().complete(verdictOn(i, result));
           }
-          if (!line.waiting.isEmpty()) {
+          if (result instanceof Result.Failed<Confirm.Verdicts>) {
+            turnAway(line, verdictOn(0, result));
+          } else if (!line.waiting.isEmpty()) {
             askSoon(vnode);
           }
         });
+  }
+
+  /** Those behind a question that failed would wait out the limit a second time. */
+  private static void turnAway(Line line, Result<Done> refusal) {
+    List<Asker> askers = List.copyOf(line.waiting);
+    line.waiting.clear();
+    askers.forEach(asker -> asker.done().complete(refusal));
   }
 
   private static Result<Done> verdictOn(int index, Result<Confirm.Verdicts> result) {

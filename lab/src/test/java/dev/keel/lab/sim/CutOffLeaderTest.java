@@ -13,7 +13,9 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +64,12 @@ class CutOffLeaderTest {
     Duration cut = cluster.world().now();
 
     cluster.isolate(leader);
-    cluster.awaitFailure(probe.fetch(leader, segment, 1, pass));
+    var fetches = new ArrayList<CompletableFuture<?>>();
+    for (int i = 0; i < 3; i++) {
+      fetches.add(probe.fetch(leader, segment, 1, pass));
+      cluster.runFor(Duration.ofMillis(10));
+    }
+    fetches.forEach(cluster::awaitFailure);
 
     assertThat(cluster.world().now().minus(cut)).isLessThan(Duration.ofMillis(1_200));
   }
