@@ -75,3 +75,5 @@
 | A wiped broker, which has no reserve yet, crashed if there was no room for its identity or the map. | `simulate`, seeds 1008515, 1009236 and 1012039 | `FullDiskTest.aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome` |
 | Peers ask an overloaded broker again sooner than clients do, so they took each bit of room, and its own producers waited for seconds. | `simulate`, seed 1008627 | `AdmissionTest` |
 | The check of minorities counted a newcomer that had not yet joined, and so took three brokers of six for three of seven. | `simulate`, seed 1006544 | `FailedSeedsTest` |
+| At a cut-off broker, a batch that waited behind two questions at the gate then waited out the limit again, 2 s in all. | `simulate`, seed 39594 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
+| When a connection to a sound leader broke, calls waited for a look-up that was stuck at a dead replica, though the leader had been dialled again at once. | `simulate`, seed 56577 | `BrokenConnectionTest` |

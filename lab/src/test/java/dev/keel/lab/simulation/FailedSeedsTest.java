@@ -25,6 +25,8 @@ class FailedSeedsTest {
           6391, as 1161
           16179, as 1161
           16293, as 6189
+          39594, a batch waited out the gate's limit behind other questions, and then its own
+          56577, a look-up at a dead replica held calls whose leader had been dialled again
           1003280, as 1161
           1003376, as 1161
           1004161, as 1161

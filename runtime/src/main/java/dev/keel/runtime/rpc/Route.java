@@ -97,15 +97,23 @@ final class Route {
     }
   }
 
+  /**
+   * Sends what waits, if there is a leader to send it to. A look-up may be stuck at a dead replica.
+   */
+  void release() {
+    LeaderHint leader = waiting.isEmpty() ? null : leader();
+    if (leader != null) {
+      List<RoutedCall<?>> released = List.copyOf(waiting);
+      waiting.clear();
+      released.forEach(call -> call.sendTo(leader));
+    }
+  }
+
   private void trust(LeaderHint news, @Nullable DiskId through) {
     hint = news;
     relay = through;
     trusted = true;
-    if (leader() != null) {
-      List<RoutedCall<?>> released = List.copyOf(waiting);
-      waiting.clear();
-      released.forEach(call -> call.sendTo(news));
-    }
+    release();
   }
 
   private void search(int failures) {

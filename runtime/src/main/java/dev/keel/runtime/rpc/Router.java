@@ -14,7 +14,7 @@ import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public final class Router {
   private final Loop loop;
   private final Links links;
   private final Retries retries;
-  private final Map<VnodeId, Route> routes = new HashMap<>();
+  private final Map<VnodeId, Route> routes = new LinkedHashMap<>();
   private @Nullable ClusterMap map;
   private Runnable onLost = () -> {};
 
@@ -31,6 +31,13 @@ public final class Router {
     this.loop = loop;
     this.links = links;
     this.retries = retries;
+    links.listen(
+        new Links.Listener() {
+          @Override
+          public void up(DiskId peer) {
+            routes.values().forEach(Route::release);
+          }
+        });
   }
 
   /** Takes in a newer picture of the cluster. There must be one before the first call. */

@@ -1,0 +1,26 @@
+package dev.keel.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BrokenConnectionTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCallGoesOnOnceItsLeaderIsDialledAgainThoughTheLookUpWentToADeadReplica(int dead) {
+    SimCluster cluster = new SimCluster(1);
+    cluster.createTopic("arrivals");
+    SimClient client = cluster.newClient();
+    SimBroker leader = cluster.coordinatorOf("arrivals");
+    cluster.await(client.keel().admin().describeTopic("arrivals"));
+    Duration cut = cluster.world().now();
+
+    cluster.othersThan(leader).get(dead).machine().cutPower();
+    cluster.world().breakConnections(client.machine(), leader.machine());
+    cluster.await(client.keel().admin().describeTopic("arrivals"));
+
+    assertThat(cluster.world().now().minus(cut)).isLessThan(Duration.ofMillis(200));
+  }
+}
