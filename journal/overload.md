@@ -31,8 +31,9 @@ It has a price. A lone producer that hammers a slow disk keeps it a little busie
 second before, and 670 after. With storage that is overloaded by a single batch, it was more than twice as many.
 
 **Links learn from wrong suspicions.** At first, one that was answered within 3 s of giving up doubled its patience for 20 s, and that is what the
-real runs above had. But a broker that froze for 2 s, and lost power soon after, then held producers up for 2.3 s. So it now takes two mistakes in
-a row, and patience is back to normal after 14 s of prompt answers.
+real runs above had. But a broker that froze for 2 s, and lost power soon after, then held producers up for 2.3 s. Waiting for two mistakes in
+a row (6fb3c67) mended that, but `OverloadTest`'s twentyfold load then passed with only one of five other seeds. So one mistake doubles it again, but
+it lasts only while answers go on being slow, and ends 4 s after the last. That passed with all five.
 
 **Streams that are behind take turns**, apart from those at the tail, so that neither a crowd that is catching up nor one that is stuck delays
 the others. Shares that shrink with the number of connections do not bound their sum, as the first were given more. So there is also a hard limit,

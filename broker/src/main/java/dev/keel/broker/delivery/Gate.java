@@ -41,7 +41,7 @@ final class Gate {
   /** For each vnode. So a coordinator that is slow gets larger questions, and not more of them. */
   private static final int MAX_UNANSWERED = 2;
 
-  private record Asker(Claim claim, Callback<Done> done) {}
+  private record Asker(Claim claim, long sinceNanos, Callback<Done> done) {}
 
   /** A stream has one claim at most, which bounds these. */
   private static final class Line {
@@ -49,19 +49,24 @@ final class Gate {
     int unanswered;
   }
 
+  private final Loop loop;
   private final Router router;
   private final Deferred asking;
   private final Map<VnodeId, Line> lines = new HashMap<>();
   private final SequencedSet<VnodeId> due = new LinkedHashSet<>();
 
   Gate(Loop loop, Router router) {
+    this.loop = loop;
     this.router = router;
     this.asking = new Deferred(loop, this::askAll);
   }
 
   void confirm(Claim claim, Callback<Done> done) {
     VnodeId vnode = router.ring().ownerOf(claim.seat().group().value());
-    lines.computeIfAbsent(vnode, unused -> new Line()).waiting.add(new Asker(claim, done));
+    lines
+        .computeIfAbsent(vnode, unused -> new Line())
+        .waiting
+        .add(new Asker(claim, loop.nanoTime(), done));
     askSoon(vnode);
   }
 
@@ -99,17 +104,19 @@ final class Gate {
           }
           if (result instanceof Result.Failed<Confirm.Verdicts>) {
             turnAway(line, verdictOn(0, result));
-          } else if (!line.waiting.isEmpty()) {
+          }
+          if (!line.waiting.isEmpty()) {
             askSoon(vnode);
           }
         });
   }
 
-  /** Those behind a question that failed would wait out the limit a second time. */
-  private static void turnAway(Line line, Result<Done> refusal) {
-    List<Asker> askers = List.copyOf(line.waiting);
-    line.waiting.clear();
-    askers.forEach(asker -> asker.done().complete(refusal));
+  /** Those who have waited long behind a question that failed are not made to wait out another. */
+  private void turnAway(Line line, Result<Done> refusal) {
+    long longAgo = loop.nanoTime() - LIMIT.toNanos() / 2;
+    while (!line.waiting.isEmpty() && line.waiting.element().sinceNanos() - longAgo < 0) {
+      line.waiting.remove().done().complete(refusal);
+    }
   }
 
   private static Result<Done> verdictOn(int index, Result<Confirm.Verdicts> result) {

@@ -123,11 +123,10 @@ class BusyServerTest {
     Client client = new Client();
 
     assertThat(isAnsweredAfterAStall(client)).isFalse();
-    assertThat(isAnsweredAfterAStall(client)).isFalse();
     for (int stalls = 0; stalls < 10; stalls++) {
       assertThat(isAnsweredAfterAStall(client)).isTrue();
     }
-    world.runFor(Duration.ofSeconds(14));
+    world.runFor(Duration.ofSeconds(4));
     assertThat(isAnsweredAfterAStall(client)).isFalse();
   }
 

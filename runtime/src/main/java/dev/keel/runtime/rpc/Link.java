@@ -80,6 +80,8 @@ final class Link implements Connection.Handler {
   /** Whether something was sent since the peer was last heard. */
   private boolean expecting;
 
+  private boolean wentSilent;
+
   Link(Shared shared, @Nullable DiskId peer, Supplier<Optional<Address>> address) {
     this.shared = shared;
     this.peer = peer;
@@ -114,6 +116,11 @@ final class Link implements Connection.Handler {
     return state == State.DOWN || state == State.CLOSED;
   }
 
+  /** Whether it was last lost through silence, and not because its connection closed. */
+  boolean wentSilent() {
+    return wentSilent;
+  }
+
   boolean isClosed() {
     return state == State.CLOSED;
   }
@@ -140,6 +147,7 @@ final class Link implements Connection.Handler {
       if (silence >= suspicion.ticksToGiveUp(now)) {
         if (state == State.UP) {
           suspicion.raised(now);
+          wentSilent = true;
         }
         fail();
       } else if (connection == null) {
@@ -164,7 +172,7 @@ final class Link implements Connection.Handler {
       fail();
       return;
     }
-    suspicion.heard(now, silence);
+    suspicion.heardAfter(silence, now);
     silence = 0;
     expecting = false;
     partSince = NEVER;
@@ -192,6 +200,7 @@ final class Link implements Connection.Handler {
 
   @Override
   public void onClosed() {
+    wentSilent &= state != State.UP;
     fail();
   }
 
@@ -219,7 +228,7 @@ final class Link implements Connection.Handler {
   private void welcomed() {
     state = State.UP;
     failures = 0;
-
+    suspicion.allayed(now);
     unsent.forEach(this::send);
     unsent.clear();
     report(Links.Listener::up);

@@ -122,6 +122,10 @@ public final class Links {
     all().forEach(Link::close);
   }
 
+  boolean wentSilent(DiskId peer) {
+    return link(peer).wentSilent();
+  }
+
   /** Only a broker may have another pass its requests on. */
   boolean mayRelayThrough(DiskId peer) {
     return shared.self() != null && !shared.self().equals(peer);

@@ -35,7 +35,10 @@ public final class Router {
         new Links.Listener() {
           @Override
           public void up(DiskId peer) {
-            routes.values().forEach(Route::release);
+            // One that went silent may be overloaded, and is spared all that waits for it at once.
+            if (!links.wentSilent(peer)) {
+              routes.values().forEach(Route::release);
+            }
           }
         });
   }
