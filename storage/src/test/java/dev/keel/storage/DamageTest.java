@@ -8,6 +8,7 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
+import dev.keel.simulator.Drive;
 import dev.keel.storage.format.FileKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,24 @@ class DamageTest {
         .isEqualTo(
             Result.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged."));
     assertThat(rig.readOn(FIRST, 6)).isEqualTo(batches.subList(6, 100));
+  }
+
+  /** No scrub has been there first, so each read has only its own checks. */
+  @Test
+  void noFlippedBitInASortedFileIsEverServed() {
+    List<Batch> batches = rig.fill(List.of(FIRST), 12, 200);
+    rig.idle();
+    String file = rig.files(FileKind.SORTED).getFirst();
+    Drive drive = rig.machine.drive();
+    Drive.Copy sound = drive.copy();
+
+    for (long offset = 0; offset < drive.sizeOf(file); offset += 7) {
+      drive.flipBit(file, offset);
+      rig.cutPowerAndRestart();
+      List<Batch> served = rig.readOn(FIRST, 0);
+      assertThat(served).hasSizeLessThan(12).isEqualTo(batches.subList(0, served.size()));
+      drive.restore(sound);
+    }
   }
 
   @Test

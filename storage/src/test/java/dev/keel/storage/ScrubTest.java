@@ -53,7 +53,7 @@ class ScrubTest {
     Drive.Copy sound = rig.machine.drive().copy();
     long size = harm == Harm.DELETE ? 1 : rig.machine.drive().sizeOf(file);
 
-    for (long offset = 0; offset < size; offset += 19) {
+    for (long offset = 0; offset < size; offset += 7) {
       rig.machine.drive().restore(sound);
       harm.befall(rig, file, offset);
       rig.start().idle();

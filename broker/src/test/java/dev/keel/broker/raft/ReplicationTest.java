@@ -111,6 +111,21 @@ class ReplicationTest {
   }
 
   @Test
+  void whatAnOldTermProposesIsRefusedEvenIfItsLeaderLeadsAgain() {
+    var timer = seat.proposeLater();
+    cluster.wires.isolate(leader);
+    world.runUntil(() -> cluster.allAreLedWithout(leader) && !seat.isLeading());
+    cluster.wires.heal();
+    world.runUntil(seat::isLeading);
+
+    var late = cluster.await(timer.get());
+    world.runFor(ofMillis(200));
+
+    assertThat(late.failure().outcome()).isEqualTo(Outcome.REFUSED);
+    assertThat(seat.notebook().ids()).isEmpty();
+  }
+
+  @Test
   void aBrokenStateMachineStopsTheProcess() {
     seat.propose(Notebook.POISON, 0);
 

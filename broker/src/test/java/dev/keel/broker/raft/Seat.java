@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.runtime.Loop;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One process's replica of one group, as its user sees it. */
@@ -71,7 +72,16 @@ final class Seat implements RoleListener<Note, Integer> {
 
   /** Proposes through the latest leadership, even if that is over. */
   Answer<Integer> propose(long id, int bytes) {
+    return propose(requireNonNull(latest), id, bytes);
+  }
+
+  /** Like a timer that is set in this term, and fires whenever it is asked to. */
+  Supplier<Answer<Integer>> proposeLater() {
     Leadership<Note, Integer> leadership = requireNonNull(latest);
+    return () -> propose(leadership, history.nextId(), 0);
+  }
+
+  private Answer<Integer> propose(Leadership<Note, Integer> leadership, long id, int bytes) {
     Note note = new Note(id, leadership.term(), Bytes.wrap(new byte[bytes]));
     return ask(
         leadership, done -> leadership.propose(note, done), result -> history.answered(id, result));

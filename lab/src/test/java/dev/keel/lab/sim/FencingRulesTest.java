@@ -8,15 +8,23 @@ import dev.keel.protocol.group.Claim;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.Tally;
 import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.Fence;
+import dev.keel.protocol.wire.DataRequest.Fill;
+import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.protocol.wire.VnodeRequest.Confirm;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -26,6 +34,8 @@ import org.junit.jupiter.api.Test;
 
 /** One story for each rule of sealing and serving that random faults proved too blunt to test. */
 class FencingRulesTest {
+  private static final TopicName ARRIVALS = new TopicName("arrivals");
+
   private final SimCluster cluster = new SimCluster(12, 5, StorageSettings.DEFAULT);
   private final Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
   private final SimBroker writer = cluster.writerOf("arrivals");
@@ -36,7 +46,7 @@ class FencingRulesTest {
   @Test
   void aFenceThatWasAnsweredOutlivesAPowerCutAndRefusesTheWriter() {
     var follower = followers.getFirst();
-    var batch = new Batch(0, 1, 0, new ProducerId(1), 1, Bytes.wrap(new byte[3]));
+    var batch = batchAt(0);
     // A power cut may spare a write that was not flushed, so this is tried on many segments.
     for (long number = 100; number < 120; number++) {
       var each =
@@ -51,6 +61,37 @@ class FencingRulesTest {
       var answer = cluster.awaitAnswer(() -> peer.send(follower, append), any -> true);
       assertThat(answer.byIndex()).containsEntry(0, new Replicate.Shortfall(true, 0));
     }
+  }
+
+  @Test
+  void aWriterThatHasReportedAnEndNeverOpensEvenIfItHadNotBegun() {
+    var open = new Open(ARRIVALS, TopicSettings.DEFAULT, segment, ProducerTable.EMPTY, 0);
+
+    assertThat(cluster.await(peer.send(writer, new Stop(segment)))).isEqualTo(Tally.EMPTY);
+
+    assertThat(cluster.awaitFailure(peer.send(writer, open)).code()).isEqualTo(ErrorCode.MOVED);
+  }
+
+  @Test
+  void aWriterThatHasAnsweredAFenceTakesNoMore() {
+    cluster.publish("arrivals", "a1");
+
+    assertThat(cluster.await(peer.send(writer, new Fence(segment))).end()).isOne();
+
+    assertThat(cluster.awaitFailure(peer.produce(segment, 0, 1, "a2")).code())
+        .isEqualTo(ErrorCode.MOVED);
+  }
+
+  @Test
+  void aReplicaThatASealHasFilledRefusesTheWriter() {
+    cluster.publish("arrivals", "a1");
+    var follower = followers.getFirst();
+    var late = new Replicate.Append(segment.id(), 0, List.of(batchAt(1)));
+
+    cluster.await(peer.send(follower, new Fill(segment, 1, segment.placement().writer())));
+
+    assertThat(cluster.await(peer.send(follower, new Replicate(List.of(late)))).byIndex())
+        .containsEntry(0, new Replicate.Shortfall(true, 1));
   }
 
   @Test
@@ -91,7 +132,7 @@ class FencingRulesTest {
   }
 
   @Test
-  void anActiveRangeIsNotServedToAMemberThatHoldsOnlyAPartOfIt() {
+  void aMemberIsServedNeitherAnothersKeysNorAnActiveRangeThatItHoldsOnlyAPartOf() {
     var calls = cluster.client().groupCalls();
     cluster.await(cluster.admin().split("arrivals", Bytes.EMPTY));
     var first =
@@ -101,22 +142,26 @@ class FencingRulesTest {
     cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST));
     cluster.await(calls.commit(first, cluster.await(calls.heartbeat(first)).token(), null, true));
     var half = cluster.await(calls.heartbeat(first));
-    var claim =
-        new Claim(
-            first,
-            half.token(),
-            segment.id().topic(),
-            half.shares().getFirst().holding().keys(),
-            KeyRange.ALL);
+    var topic = segment.id().topic();
+    var own = half.shares().getFirst().holding().keys();
+    var claims =
+        List.of(
+            new Claim(first, half.token(), topic, own, null),
+            new Claim(first, half.token(), topic, own, KeyRange.ALL),
+            new Claim(first, half.token(), topic, KeySet.ALL, null));
     var vnode = cluster.await(cluster.admin().view()).map().ring().ownerOf("billing");
 
     var verdicts =
-        cluster.await(
-            peer.send(cluster.coordinatorOf("billing"), new Confirm(vnode, List.of(claim))));
+        cluster.await(peer.send(cluster.coordinatorOf("billing"), new Confirm(vnode, claims)));
 
+    assertThat(verdicts.refusals()).containsOnlyKeys(1, 2);
     assertThat(verdicts.refusals().values())
         .extracting(Failure::code)
-        .containsExactly(ErrorCode.NOT_OWNER);
+        .containsOnly(ErrorCode.NOT_OWNER);
+  }
+
+  private static Batch batchAt(long position) {
+    return new Batch(position, 1, 0, new ProducerId(1), 1, Bytes.wrap(new byte[3]));
   }
 
   private String topicWhoseLeaderHoldsNoCopy() {

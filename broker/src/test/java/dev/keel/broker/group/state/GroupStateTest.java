@@ -95,6 +95,33 @@ class GroupStateTest {
     assertThat(group().member(gone)).isInstanceOf(Result.Failed.class);
   }
 
+  @Test
+  void ofTwoJoinsThatEachResolvedAStartOnlyTheFirstSetsIt() {
+    join();
+
+    var later = new GroupCommand.Admit.Subscription(layout, KeySet.ALL.at(9));
+    groups.apply(new GroupCommand.Admit(BILLING, nonces++, List.of(later)), TERM);
+
+    assertThat(group().members()).hasSize(2);
+    assertThat(group().readings().getFirst().committed()).isEqualTo(Steps.ZERO);
+  }
+
+  @Test
+  void aLateDeletionSparesAGroupThatHasBeenUsedSince() {
+    joinAndLeave();
+    var deletion = new GroupCommand.Dissolve(BILLING, group().generation());
+
+    joinAndLeave();
+
+    assertThat(groups.apply(deletion, TERM)).isInstanceOf(Result.Failed.class);
+    assertThat(groups.all()).hasSize(1);
+  }
+
+  private void joinAndLeave() {
+    join();
+    groups.apply(new GroupCommand.Remove(BILLING, group().members().getFirst().id()), TERM);
+  }
+
   private void changeAtRandom(int choice) {
     Group before = group();
     Member member = before.members().get(choice / 4 % before.members().size());

@@ -1,0 +1,103 @@
+package dev.keel.broker.topic.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.Boot;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Each command here was sound when it was proposed, and has been overtaken by the time it applies.
+ */
+class TopicStateTest {
+  private static final TopicName ARRIVALS = new TopicName("arrivals");
+  private static final TopicId ID = new TopicId(1);
+  private static final TopicSettings BRIEF = TopicSettings.DEFAULT.withRetention(1000, 0);
+  private static final Placement PLACEMENT =
+      new Placement(new DiskId(1), new Boot(1), List.of(new DiskId(2), new DiskId(3)));
+  private static final Plan ROLL = Plan.roll(KeyRange.ALL);
+
+  private final Topics topics = new Topics();
+  private final Topic topic = create();
+  private final List<SegmentId> first = List.of(active().id());
+
+  @Test
+  void aSealThatHasBegunKeepsItsPlan() {
+    apply(begin(first, ROLL));
+
+    assertOvertaken(begin(first, Plan.split(KeyRange.ALL)));
+
+    assertThat(active().sealing()).isEqualTo(ROLL);
+  }
+
+  @Test
+  void aLateSealLeavesTheSuccessorAlone() {
+    rollFirstAt(5);
+
+    assertOvertaken(begin(first, ROLL));
+
+    assertThat(active().sealing()).isNull();
+  }
+
+  @Test
+  void theFirstEndToBeCommittedWins() {
+    rollFirstAt(5);
+    apply(begin(List.of(active().id()), ROLL));
+
+    assertOvertaken(finishFirstAt(7));
+
+    assertThat(topic.history().all()).extracting(SealedSegment::end).containsExactly(5L);
+    assertThat(active().segment().start()).isEqualTo(5);
+  }
+
+  @Test
+  void nothingExpiresByARetentionThatHasSinceBeenLifted() {
+    rollFirstAt(5);
+    apply(new TopicCommand.Alter(ARRIVALS, ID, BRIEF, TopicSettings.DEFAULT));
+
+    assertOvertaken(new TopicCommand.Expire(ARRIVALS, BRIEF, first));
+
+    assertThat(topic.history().all()).hasSize(1);
+  }
+
+  private Topic create() {
+    apply(new TopicCommand.Create(ARRIVALS, ID, BRIEF, List.of(PLACEMENT)));
+    return topics.all().iterator().next();
+  }
+
+  private Range active() {
+    return topic.rangeAt(0);
+  }
+
+  private void rollFirstAt(long end) {
+    apply(begin(first, ROLL));
+    apply(finishFirstAt(end));
+  }
+
+  private static TopicCommand begin(List<SegmentId> segments, Plan plan) {
+    return new TopicCommand.BeginSeal(ARRIVALS, segments, plan);
+  }
+
+  private TopicCommand finishFirstAt(long end) {
+    return new TopicCommand.FinishSeal(
+        ARRIVALS, first, List.of(new Tally(end, 100, 0, Map.of())), ROLL, List.of(PLACEMENT), 0);
+  }
+
+  private void apply(TopicCommand command) {
+    assertThat(topics.apply(command)).isInstanceOf(Result.Ok.class);
+  }
+
+  private void assertOvertaken(TopicCommand command) {
+    assertThat(topics.apply(command)).isInstanceOf(Result.Failed.class);
+  }
+}
