@@ -1,33 +1,73 @@
 # Can the stories fail?
 
-`StormTest` ran traffic, members and readers under random kills, power cuts, pauses, partitions, splits and merges. It passed its first
-2,000 seeds, at 719a81c, with no fix. That could mean that the broker was right, or that the test was blunt. So each of fourteen safety
-rules was taken out of the code in turn, at a6f364a.
+A test that passes may only be blunt. The first random test passed 2,000 seeds, at 719a81c, and then caught 4 of 14 rules that were taken
+out of the code, at a6f364a. [`simulate`](aiming-faults.md) has replaced it.
 
-| Rule removed | Storm seeds of 100 that failed | Caught by a story in |
+So each safety rule was removed in turn, by the smallest edit: 71 removals, on the code of 97c5262. **Each now fails a story.** The middle
+column is how many of `SimulationTest`'s 300 seeds failed; with nothing removed, none did. The last names the first story to fail. Only the
+likely classes were run. A star marks a story that was written because those had passed, or had failed only by the way.
+
+| Rule removed | Seeds of 300 | Story |
 |---|---|---|
-| a seal takes the longest reply | 66 | `SealingTest` |
-| a successor inherits the producer table | 71 | `SealingTest`, `ReshapingTest` |
-| only one boot writes a segment | 66 | `SealingTest`, `GroupsTest` |
-| a merged range starts at the higher end | 8 | `CursorPropertiesTest`, `ReshapingTest` |
-| a follower flushes before it answers | 0 | `SealingTest` |
-| no batch overtakes another | 0 | `SealingTest` |
-| a batch waits at the gate | 0 | `GroupsTest`, `ReshapingTest` |
-| the coordinator's confirming round | 0 | `GroupsTest` |
-| a cursor speaks only for keys held since | 0 | `GroupsTest` |
-| a majority holds a segment before its end is committed | 0 | nothing |
-| a fence is flushed before it is answered | 0 | nothing |
-| a follower heeds its fence | 0 | nothing |
-| readers see only what is committed | 0 | nothing |
-| an active range goes only to the holder of all of it | 0 | nothing |
+| **Control plane** | | |
+| a precondition is checked at apply time: a commit's token | 1 | `GroupStateTest` |
+| … a seal's beginning; the first end wins; an expiry's settings | 0; 0; 0 | `TopicStateTest` \* |
+| … a group's deletion | 0 | `GroupStateTest` \* |
+| … a change of settings; a revision of the map | 0; 0 | `AlteringTest`; `RootStateTest` |
+| a read waits for a round: of a topic; of a list | 0; 0 | `DeposedLeaderTest` \* |
+| … of a group; the gate's question | 34; 2 | `GroupsTest` |
+| the round began after the request | 7 | `ConfirmTest` |
+| what an old term proposes is refused | 6 | `ReplicationTest` \* |
+| a flush holds back all that a replica sends; its votes alone; its followers' answers | 8; 1†; 11 | `ReplicationTest` |
+| **Cursors** | | |
+| a child starts at its parent's end; a merged range at the higher end | 297; 184 | `CursorPropertiesTest` |
+| a commit is a maximum | 2 | `CursorPropertiesTest` |
+| a commit speaks only for keys held since | 9 | `GroupsTest` |
+| a group's start is set once | 0 | `GroupStateTest` \* |
+| … from acknowledged positions | 0 | `FlushingRulesTest` \* |
+| a topic made again is read from its beginning; a cursor below the floor expires | 0; 34 | `RetentionTest` |
+| **Segments** | | |
+| only one boot writes; a majority acknowledges | 174; 107 | `SealingTest` |
+| a writer never reopens; nor begins after it has reported an end | 53; 0 | `FencingRulesTest` \* |
+| a copy counts once flushed: the writer's; a follower's; one that a seal fills | 53; 65; 0 | `FlushingRulesTest` \* |
+| readers see only what is committed | 87 | `FencingRulesTest` |
+| a later leader finishes a seal | 158 | `CutShortTest` |
+| a fence is flushed; heeded; kept for a segment never seen | 0; 3; 0 | `FencingRulesTest` |
+| a fence stops the writer too; a fill fences | 0; 0 | `FencingRulesTest` \* |
+| a seal takes the longest reply; of a majority | 133; 97 | `SealingTest` |
+| a damaged copy gives no length | 0 | `DamagedDiskTest` |
+| a majority holds all of it before the end is committed | 6 | `FencingRulesTest` |
+| **Stored once** | | |
+| a writer drops duplicates; a successor inherits the table; no batch overtakes | 71; 179; 5 | `SealingTest` |
+| a duplicate waits for its original | 2 | `FlushingRulesTest` \* |
+| a producer resends in order: after a break; after an overload | 27; 0 | `ProducerTest`; `OverloadTest` |
+| **Groups and fetches** | | |
+| the term is checked; the generation is | 170; 262 | `GroupsTest` |
+| a failover keeps the members; a group made again counts on | 173; 0 | `GroupsTest` |
+| a change of holder is a new generation; it waits for the release | 299; 291 | `GroupStateTest` |
+| a batch waits at the gate; every later one too | 236; 111 | `GroupsTest` |
+| … and an empty answer | 193 | `GroupsTest` \* |
+| a member is served only its own keys | 0 | `FencingRulesTest` \* |
+| an active range goes only to the holder of all of it | 0 | `FencingRulesTest` |
+| **Disks and healing** | | |
+| a failed flush stops the process | 4 | `FailedWriteTest` |
+| a read verifies its checksum | 37 | `DamageTest` |
+| an empty disk has a new identity; an old one is found out | 80; 26 | `DataDirectoryTest` |
+| a sealed segment gets a new replica | 67 of 199 | `RebuildingTest` |
+| … which counts once flushed | 6 | `FlushingRulesTest` \* |
+| `underReplicated` counts a copy being filled; a sealed one that is down; an active one; a silent broker | 1; 0; 0; 0 | `CensusTest` \* |
+| a learner catches up before it votes | 0 | `MovingTest` |
+| a tenure is never reused | 0 | `LineupTest` \* |
 
-So the storm was blunt: it found four. Its clients are well behaved, its traffic is light, and other rules cover for a missing one. A
-fenced follower tells the writer, for one, which then stops before the fence is ever tested. The last five now have a story each in
-`FencingRulesTest`, which fails without the rule. The first story for "a majority holds" did not: its seal was held up by the cut itself.
-It now picks a topic whose leader has no copy, and looks at the metadata instead of at the request.
+† By a write that failed, which was not looked into.
 
-The storm needs clients that keep old tokens, faults aimed at the steps of a seal, and slow disks, before its passing says much.
-[`simulate`](aiming-faults.md) has those, and has replaced it.
+**The seeds missed 27 of the 71**, and a count below about five is luck: on the seeds of 6663648, four of these zeros were 1, 1, 1 and 3.
+They miss a rule when another covers for it, when its window is one flush wide, or when no client asks the question. None asks an old leader
+about a topic on purpose, deletes a group, or asks for another member's keys.
+
+**Wrong guesses.** Four removals seemed to be caught by one story of reshaping, and three by one of the producer. Both were failing with
+nothing removed, so a trial needs that control. And the first story for an old term's proposal passed without the rule: an invariant in
+the ledger did break, but MicroRaft caught it and ended that one replica, leaving the process to run.
 
 ## Damaged and full disks
 

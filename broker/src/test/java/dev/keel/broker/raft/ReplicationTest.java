@@ -119,10 +119,9 @@ class ReplicationTest {
     world.runUntil(seat::isLeading);
 
     var late = cluster.await(timer.get());
-    world.runFor(ofMillis(200));
 
     assertThat(late.failure().outcome()).isEqualTo(Outcome.REFUSED);
-    assertThat(seat.notebook().ids()).isEmpty();
+    assertThat(cluster.await(seat.propose()).value()).as("notes in the log").isOne();
   }
 
   @Test

@@ -89,6 +89,19 @@ class GroupsTest {
   }
 
   @Test
+  void aStaleTokenIsNotEvenToldThatThereAreNoRecords() {
+    var seat = join(Start.EARLIEST);
+    fetch(seat, null);
+    var stale = heartbeat(seat).token();
+    join(Start.EARLIEST);
+
+    var stream =
+        new Probe(cluster).fetch(cluster.describe("arrivals").ranges().getFirst(), seat, stale);
+
+    assertThat(cluster.awaitFailure(stream).code()).isEqualTo(ErrorCode.STALE_GENERATION);
+  }
+
+  @Test
   void aCutOffCoordinatorThatHasTheRecordsReleasesNone() {
     var seat = join(Start.EARLIEST);
     var token = heartbeat(seat).token();
