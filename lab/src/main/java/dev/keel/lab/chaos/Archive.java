@@ -12,9 +12,12 @@ import dev.keel.lab.traffic.Mix;
 import dev.keel.protocol.cursor.Start;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What earlier rounds left in the cluster. It must read the same after every later round's faults
@@ -24,7 +27,13 @@ final class Archive {
   private static final int ROUNDS_KEPT = 3;
   private static final Duration WAIT = Duration.ofMillis(200);
 
-  private record Shelf(Mix mix, List<Event> events) {}
+  /**
+   * One round's records.
+   *
+   * @param undecided those of unknown outcome that nobody has seen. The network may yet deliver
+   *     one, and it must then come after all that was seen, once, and stay.
+   */
+  private record Shelf(Mix mix, List<Event> events, Set<Event> undecided) {}
 
   private final KeelClient client;
   private final Patience patience;
@@ -36,10 +45,19 @@ final class Archive {
   }
 
   void add(Mix mix, History history) {
-    shelves.add(
-        new Shelf(
-            mix,
-            history.all(Operation.Audit.class).flatMap(audit -> audit.events().stream()).toList()));
+    List<Event> audited =
+        history
+            .all(Operation.Audit.class)
+            .flatMap(audit -> audit.events().stream())
+            .collect(Collectors.toCollection(ArrayList::new));
+    Set<Event> undecided =
+        history
+            .all(Operation.Produce.class)
+            .filter(produce -> !produce.call().isOk() && !produce.call().isRefused())
+            .map(Operation.Produce::event)
+            .collect(Collectors.toCollection(HashSet::new));
+    audited.forEach(undecided::remove);
+    shelves.add(new Shelf(mix, audited, undecided));
     if (shelves.size() > ROUNDS_KEPT) {
       Mix gone = shelves.remove(1).mix();
       gone.groups()
@@ -57,18 +75,15 @@ final class Archive {
     long records = 0;
     for (Shelf shelf : shelves) {
       for (String topic : shelf.mix().topics().keySet()) {
-        records +=
-            verify(
-                topic,
-                shelf.events().stream()
-                    .filter(event -> event.key().topic().equals(topic))
-                    .toList());
+        records += verify(topic, shelf);
       }
     }
     return records;
   }
 
-  private int verify(String topic, List<Event> audited) {
+  private int verify(String topic, Shelf shelf) {
+    List<Event> audited =
+        shelf.events().stream().filter(event -> event.key().topic().equals(topic)).toList();
     Recorder namer = new Recorder(System::nanoTime);
     List<Event> found = new ArrayList<>();
     try (Reader reader =
@@ -81,10 +96,21 @@ final class Archive {
             return page.records().isEmpty() && found.size() >= audited.size();
           });
     }
-    if (!byKey(found).equals(byKey(audited))) {
+    shelf.events().addAll(latecomers(topic, audited, found, shelf.undecided()));
+    return found.size();
+  }
+
+  /**
+   * Compares two readings of a topic, and gives the undecided records that the second has gained.
+   */
+  static List<Event> latecomers(
+      String topic, List<Event> audited, List<Event> found, Set<Event> undecided) {
+    List<Event> late = found.stream().filter(undecided::contains).distinct().toList();
+    if (!byKey(found).equals(byKey(Stream.concat(audited.stream(), late.stream()).toList()))) {
       throw new Breach(topic + " no longer holds what its audit found.");
     }
-    return found.size();
+    late.forEach(undecided::remove);
+    return late;
   }
 
   private static Map<Key, List<Event>> byKey(List<Event> events) {
