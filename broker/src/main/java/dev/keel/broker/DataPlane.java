@@ -17,6 +17,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.Copy;
 import dev.keel.protocol.wire.DataRequest.Discard;
+import dev.keel.protocol.wire.DataRequest.DropPermits;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.Fill;
 import dev.keel.protocol.wire.DataRequest.Open;
@@ -151,6 +152,7 @@ final class DataPlane implements Service {
       case Settle settle -> copies.settle(settle, settle.replyTo(done));
       case Discard discard -> copies.discard(discard, discard.replyTo(done));
       case Copy copy -> copies.copy(copy, copy.replyTo(done));
+      case DropPermits drop -> subscriptions.dropPermits(drop.group(), drop.replyTo(done));
       case Seek seek -> copies.seek(seek, seek.replyTo(done));
     }
   }

@@ -1,9 +1,7 @@
 package dev.keel.broker.delivery;
 
 import dev.keel.broker.segment.Tail;
-import dev.keel.protocol.group.Claim;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.record.Run;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
@@ -25,11 +23,11 @@ final class Subscription implements Tail.Listener {
       Failure.refused(ErrorCode.MOVED, "The segment's writer has stopped.");
 
   private final SegmentStore store;
-  private final Gate gate;
+  private final @Nullable Escort escort;
   private final Subscriber subscriber;
   private final Notice.Subscribe request;
   private final @Nullable Tail tail;
-  private final KeySet keys;
+
   private final Sieve sieve;
   private long next;
   private long credit;
@@ -38,19 +36,22 @@ final class Subscription implements Tail.Listener {
   private boolean keepingUp;
   private boolean ended;
 
-  /** {@code tail} is the segment's writer, or null if the segment is sealed. */
+  /**
+   * {@code tail} is the segment's writer, or null if the segment is sealed. Only a group's member
+   * has an {@code escort}.
+   */
   Subscription(
       SegmentStore store,
-      Gate gate,
+      @Nullable Escort escort,
       Subscriber subscriber,
       Notice.Subscribe request,
       @Nullable Tail tail) {
     this.store = store;
-    this.gate = gate;
+    this.escort = escort;
     this.subscriber = subscriber;
     this.request = request;
     this.tail = tail;
-    this.keys = new KeySet(request.from());
+
     this.sieve = new Sieve(request.from(), tail == null ? KeyRange.ALL : tail.keys());
     this.next = request.from().lowest();
     this.credit = request.windowBytes();
@@ -81,6 +82,9 @@ final class Subscription implements Tail.Listener {
     subscriber.remove(this);
     if (tail != null) {
       tail.forget(this);
+    }
+    if (escort != null) {
+      escort.close();
     }
   }
 
@@ -154,13 +158,10 @@ final class Subscription implements Tail.Listener {
           subscriber.hold(-weight, keepingUp);
           Callback.<Done>of(allowed -> send(delivery, weight), this::end).complete(result);
         };
-    Notice.Subscribe.Pass pass = request.pass();
-    if (pass == null) {
+    if (escort == null) {
       verdict.ok(Done.DONE);
     } else {
-      KeyRange active = tail != null && isGrowing() ? tail.keys() : null;
-      gate.confirm(
-          new Claim(pass.seat(), pass.token(), request.segment().topic(), keys, active), verdict);
+      escort.release(tail != null && isGrowing() ? tail.keys() : null, verdict);
     }
   }
 

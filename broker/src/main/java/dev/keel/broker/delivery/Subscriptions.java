@@ -4,7 +4,11 @@ import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.Tail;
 import dev.keel.broker.segment.Writers;
 import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -14,6 +18,7 @@ import dev.keel.runtime.rpc.Caller;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** All the streams that this broker serves. */
 public final class Subscriptions {
@@ -21,6 +26,7 @@ public final class Subscriptions {
   private final DataContext context;
   private final Writers writers;
   private final Gate gate;
+  private final Permits permits = new Permits();
   private final Commons commons;
   private final Map<Caller, Subscriber> subscribers = new HashMap<>();
 
@@ -54,7 +60,8 @@ public final class Subscriptions {
     } else if (active && tail == null) {
       refuse(caller, request, ErrorCode.MOVED, "This broker is not writing that segment.");
     } else {
-      subscriber.add(new Subscription(context.store(), gate, subscriber, request, tail));
+      subscriber.add(
+          new Subscription(context.store(), escortOf(request), subscriber, request, tail));
     }
   }
 
@@ -66,11 +73,23 @@ public final class Subscriptions {
     find(caller, cancel.stream()).ifPresent(Subscription::cancel);
   }
 
+  public void dropPermits(GroupName group, Callback<Done> done) {
+    permits.drop(group);
+    done.ok(Done.DONE);
+  }
+
   public void closed(Caller caller) {
     Subscriber subscriber = subscribers.remove(caller);
     if (subscriber != null) {
       subscriber.close();
     }
+  }
+
+  private @Nullable Escort escortOf(Notice.Subscribe request) {
+    Notice.Subscribe.Pass pass = request.pass();
+    return pass == null
+        ? null
+        : new Escort(gate, permits, pass, request.segment().topic(), new KeySet(request.from()));
   }
 
   private Optional<Subscription> find(Caller caller, long stream) {

@@ -20,6 +20,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest;
@@ -55,6 +56,7 @@ public final class Coordinator {
   private final Attendance attendance = new Attendance();
   private final GroupWriter writer;
   private final Layouts layouts;
+  private final Revocations revocations;
   private final List<Timer> timers;
 
   public Coordinator(
@@ -70,6 +72,7 @@ public final class Coordinator {
     this.groups = groups;
     this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
     this.layouts = new Layouts(router, groups, writer);
+    this.revocations = new Revocations(leadership, router, groups);
     this.timers =
         List.of(
             loop.every(Attendance.TICK, writer::expireOverdue),
@@ -89,31 +92,32 @@ public final class Coordinator {
    * @param reply carries later notices to the client
    */
   public void handle(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
-    leadership.confirm(
-        done.after(
-            stands -> {
-              switch (request) {
-                case Join join -> join(join, reply, join.replyTo(done));
-                case Sync sync -> sync(sync, reply, sync.replyTo(done));
-                case Commit commit -> commit(commit, reply, commit.replyTo(done));
-                case Leave leave ->
-                    writer.write(
-                        new GroupCommand.Remove(leave.group(), leave.member()),
-                        leave.replyTo(done));
-                case ReportLag lag ->
-                    lag.replyTo(done)
-                        .complete(
-                            groups.find(lag.group()).map(group -> noteLag(group, lag.topic())));
-                case DescribeGroup describe ->
-                    describe
-                        .replyTo(done)
-                        .complete(groups.find(describe.group()).map(this::describe));
-                case DeleteGroup delete ->
-                    writer.write(
-                        new GroupCommand.Dissolve(delete.group(), delete.generation()),
-                        delete.replyTo(done));
-              }
-            }));
+    if (request
+        instanceof
+        Leave leave) { // It shows no token, and others should not wait on the topics for its keys.
+      leadership.confirm(done.after(stands -> serve(leave, reply, done)));
+    } else {
+      revocations.confirmAndClear(
+          request.group(), done.after(clear -> serve(request, reply, done)));
+    }
+  }
+
+  private void serve(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
+    switch (request) {
+      case Join join -> join(join, reply, join.replyTo(done));
+      case Sync sync -> sync(sync, reply, sync.replyTo(done));
+      case Commit commit -> commit(commit, reply, commit.replyTo(done));
+      case Leave leave ->
+          writer.write(new GroupCommand.Remove(leave.group(), leave.member()), leave.replyTo(done));
+      case ReportLag lag ->
+          lag.replyTo(done)
+              .complete(groups.find(lag.group()).map(group -> noteLag(group, lag.topic())));
+      case DescribeGroup describe ->
+          describe.replyTo(done).complete(groups.find(describe.group()).map(this::describe));
+      case DeleteGroup delete ->
+          writer.write(
+              new GroupCommand.Dissolve(delete.group(), delete.generation()), delete.replyTo(done));
+    }
   }
 
   /** Judges claims by the state as of a quorum round that begins now. */
@@ -145,6 +149,9 @@ public final class Coordinator {
         .member(claim.seat().member(), claim.token(), term)
         .then(
             member -> {
+              if (!revocations.isClear(group)) {
+                return Result.refused(ErrorCode.UNAVAILABLE, "The group is changing hands.");
+              }
               Reading reading = group.reading(claim.topic());
               Holding holding = reading == null ? null : member.holding(reading.topic());
               KeyRange active = claim.active();
@@ -158,6 +165,9 @@ public final class Coordinator {
                   holding != null
                       && holding.holdsAll(claim.keys())
                       && (active == null || holding.holdsAll(KeySet.of(active)));
+              if (allowed && active != null) {
+                revocations.notePermit(group);
+              }
               return allowed
                   ? Result.ok(Done.DONE)
                   : Result.refused(
@@ -166,9 +176,9 @@ public final class Coordinator {
   }
 
   private void join(Join request, Consumer<Notice> reply, Callback<Assignment> done) {
-    Callback<Done> admitted =
-        done.after(
-            applied -> {
+    Callback<Done> cleared =
+        Callback.of(
+            clear -> {
               Optional<Member> member =
                   groups.find(request.group()) instanceof Result.Ok<Group>(var group)
                       ? group.memberWithNonce(request.nonce())
@@ -180,7 +190,9 @@ public final class Coordinator {
                           Failure.unknown(
                               ErrorCode.UNAVAILABLE,
                               "The member was removed as soon as it had joined.")));
-            });
+            },
+            failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
+    Callback<Done> admitted = done.after(applied -> revocations.clear(request.group(), cleared));
     layouts.lookUp(
         request,
         done.after(
@@ -197,7 +209,9 @@ public final class Coordinator {
       layouts.refreshAll(
           group,
           member,
-          () -> leadership.confirm(done.after(stands -> assignment(seat, reply, done))));
+          () ->
+              revocations.confirmAndClear(
+                  seat.group(), done.after(clear -> assignment(seat, reply, done))));
     } else {
       assignment(seat, reply, done);
     }

@@ -28,6 +28,7 @@ import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.TopicRequest.Merge;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.protocol.wire.TopicRequest.RevokePermits;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.protocol.wire.TopicRequest.Split;
 import dev.keel.protocol.wire.TopicRequest.Survey;
@@ -52,6 +53,7 @@ public final class TopicLeader {
   private final Surveyor surveyor;
   private final Reshaper reshaper;
   private final Retention retention;
+  private final Revoker revoker;
   private final Mover mover;
   private final Rebuilder rebuilder;
   private final Forgetter forgetter;
@@ -78,6 +80,7 @@ public final class TopicLeader {
     this.surveyor = new Surveyor(context, opener, locator);
     this.reshaper = new Reshaper(context, sealer);
     this.retention = new Retention(context, opener, sealer);
+    this.revoker = new Revoker(context, sealer);
     this.mover = new Mover(context, placer, sealer);
     this.forgetter = new Forgetter(context);
     this.mender =
@@ -141,6 +144,7 @@ public final class TopicLeader {
               topic ->
                   done.<Steps>after(from -> surveyor.lag(topic, from, lag.replyTo(done)))
                       .complete(Cursor.bounded(lag.from())));
+      case RevokePermits revoke -> revoke(revoke, revoke.replyTo(done));
       case Survey survey ->
           with(
               survey.topic(),
@@ -191,6 +195,12 @@ public final class TopicLeader {
             topic ->
                 sealer.replace(topic, Plan.DELETE, done.after(changed -> delete(request, done))),
             gone -> done.ok(Done.DONE))
+        .complete(context.topics().find(request.topic(), request.id()));
+  }
+
+  private void revoke(RevokePermits request, Callback<Done> done) {
+    Callback.<Topic>of(
+            topic -> revoker.revoke(topic, request.group(), done), gone -> done.ok(Done.DONE))
         .complete(context.topics().find(request.topic(), request.id()));
   }
 

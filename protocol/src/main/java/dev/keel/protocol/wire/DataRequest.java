@@ -2,6 +2,7 @@ package dev.keel.protocol.wire;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
@@ -107,4 +108,7 @@ public sealed interface DataRequest<R> extends Request<R> {
       implements DataRequest<Seek.Found>, BetweenBrokers {
     public record Found(long position) {}
   }
+
+  /** Has a writer ask the coordinator again, before it sends a group's members anything more. */
+  record DropPermits(GroupName group) implements DataRequest<Done>, BetweenBrokers {}
 }

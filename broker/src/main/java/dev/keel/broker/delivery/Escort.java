@@ -1,0 +1,51 @@
+package dev.keel.broker.delivery;
+
+import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.Notice;
+import org.jspecify.annotations.Nullable;
+
+/** Sees one member's stream past the {@link Gate}, or round it while it has a permit. */
+final class Escort {
+  private final Gate gate;
+  private final Permits.Permit permit;
+  private final Notice.Subscribe.Pass pass;
+  private final TopicId topic;
+  private final KeySet keys;
+
+  Escort(Gate gate, Permits permits, Notice.Subscribe.Pass pass, TopicId topic, KeySet keys) {
+    this.gate = gate;
+    this.permit = permits.open(pass.seat().group());
+    this.pass = pass;
+    this.topic = topic;
+    this.keys = keys;
+  }
+
+  /**
+   * Decides whether a batch, whose records are fixed, may go.
+   *
+   * @param active the segment's range, while it is being written. A permit dies with its writer.
+   */
+  void release(@Nullable KeyRange active, Callback<Done> done) {
+    if (active != null && permit.isValid()) {
+      done.ok(Done.DONE);
+      return;
+    }
+    permit.ask();
+    gate.confirm(
+        new Claim(pass.seat(), pass.token(), topic, keys, active),
+        done.after(
+            allowed -> {
+              permit.grant();
+              done.ok(allowed);
+            }));
+  }
+
+  void close() {
+    permit.close();
+  }
+}

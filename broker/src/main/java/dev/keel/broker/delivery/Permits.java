@@ -1,0 +1,67 @@
+package dev.keel.broker.delivery;
+
+import dev.keel.protocol.group.GroupName;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Lets a stream at a segment's tail go on without asking, once it has had one batch confirmed.
+ *
+ * <p>Every later record was either there before that question, or has been through a replication
+ * round since. Such a round is proof enough: a coordinator shows nobody a new token until this
+ * broker has dropped the group's permits, or has been sealed out and can finish no round.
+ */
+final class Permits {
+  /** What the streams of one group share. */
+  private static final class Slate {
+    int streams;
+    long revocations;
+  }
+
+  /** One stream's. It is not valid until it has been granted. */
+  final class Permit {
+    private final GroupName group;
+    private final Slate slate;
+    private long askedAt;
+    private long grantedAt = -1;
+
+    private Permit(GroupName group) {
+      this.group = group;
+      this.slate = slates.computeIfAbsent(group, unused -> new Slate());
+      slate.streams++;
+    }
+
+    boolean isValid() {
+      return grantedAt == slate.revocations;
+    }
+
+    void ask() {
+      askedAt = slate.revocations;
+    }
+
+    /** An answer that a revocation has overtaken grants nothing. */
+    void grant() {
+      grantedAt = askedAt;
+    }
+
+    void close() {
+      if (--slate.streams == 0) {
+        slates.remove(group);
+      }
+    }
+  }
+
+  private final Map<GroupName, Slate> slates = new HashMap<>();
+
+  Permit open(GroupName group) {
+    return new Permit(group);
+  }
+
+  /** The group's streams must ask again. That is harmless however late it comes, or how often. */
+  void drop(GroupName group) {
+    Slate slate = slates.get(group);
+    if (slate != null) {
+      slate.revocations++;
+    }
+  }
+}
