@@ -24,6 +24,8 @@ public final class Codec<T> {
         }
       };
 
+  private static final ThreadLocal<Output> OUTPUT = ThreadLocal.withInitial(Output::new);
+
   private final Class<T> type;
   private final MessageShape shape;
 
@@ -38,11 +40,13 @@ public final class Codec<T> {
   }
 
   public Bytes encode(T value) {
-    Ruler ruler = new Ruler();
-    shape.writeFields(ruler, value);
-    Pen pen = ruler.pen();
-    shape.writeFields(pen, value);
-    return pen.written();
+    Output out = OUTPUT.get();
+    try {
+      shape.writeFields(out, value);
+      return out.written();
+    } finally {
+      out.clear();
+    }
   }
 
   /**
