@@ -1,7 +1,5 @@
 package dev.keel.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
@@ -21,17 +19,23 @@ import java.util.Map;
 final class Tails {
   /** One edition's batches. The slots before {@code first} are empty, and are reclaimed in bulk. */
   private static final class Tail {
+    final EditionId edition;
     final List<Batch> slots = new ArrayList<>(2);
     int first;
-  }
 
-  private record Cached(EditionId edition, long weightBytes) {}
+    Tail(EditionId edition) {
+      this.edition = edition;
+    }
+  }
 
   private static final Batch GONE = new Batch(0, 0, 0, new ProducerId(0), 0, Bytes.EMPTY);
 
   private final long cacheBytes;
   private final Map<EditionId, Tail> tails = new HashMap<>();
-  private final Deque<Cached> byAge = new ArrayDeque<>();
+
+  /** The tail of each batch, from the oldest batch to the newest. */
+  private final Deque<Tail> byAge = new ArrayDeque<>();
+
   private long evictedAppends;
   private long sortedAppends;
   private long weightBytes;
@@ -53,8 +57,9 @@ final class Tails {
   }
 
   void add(EditionId edition, Change.Append append) {
-    tails.computeIfAbsent(edition, absent -> new Tail()).slots.add(append.batch());
-    byAge.add(new Cached(edition, append.weightBytes()));
+    Tail tail = tails.computeIfAbsent(edition, Tail::new);
+    tail.slots.add(append.batch());
+    byAge.add(tail);
     weightBytes += append.weightBytes();
     evict();
   }
@@ -66,12 +71,10 @@ final class Tails {
 
   private void evict() {
     for (; weightBytes > cacheBytes && evictedAppends < sortedAppends; evictedAppends++) {
-      Cached oldest = byAge.remove();
-      weightBytes -= oldest.weightBytes();
-      Tail tail = requireNonNull(tails.get(oldest.edition()));
-      tail.slots.set(tail.first++, GONE);
+      Tail tail = byAge.remove();
+      weightBytes -= Change.Append.weightOf(tail.slots.set(tail.first++, GONE));
       if (tail.first == tail.slots.size()) {
-        tails.remove(oldest.edition());
+        tails.remove(tail.edition);
       } else if (tail.first > tail.slots.size() / 2) {
         tail.slots.subList(0, tail.first).clear();
         tail.first = 0;

@@ -34,6 +34,10 @@ public sealed interface Change extends Entry {
 
     @Override
     public long weightBytes() {
+      return weightOf(batch);
+    }
+
+    public static long weightOf(Batch batch) {
       return (long) OVERHEAD_BYTES + batch.records().length();
     }
   }

@@ -23,7 +23,7 @@ public final class Reading {
    * before damage is good, so it stops there: the next read will begin at the hole, and fail.
    */
   public boolean offer(List<Batch> run) {
-    for (int i = Bisection.first(run, batch -> batch.end() > from); i < run.size(); i++) {
+    for (int i = Bisection.firstNearEnd(run, batch -> batch.end() > from); i < run.size(); i++) {
       Batch batch = run.get(i);
       bytesLeft -= batch.records().length();
       long wanted = batches.isEmpty() ? from : batches.getLast().end();
