@@ -83,6 +83,7 @@ final class RealConnection implements Connection {
     while (!closed && bytes.isReadable()) {
       Bytes frame = reader.next(bytes);
       if (frame != null) {
+        loop.noteFrame();
         loop.run(() -> requireNonNull(handler).onFrame(frame));
       } else if (reader.isBroken()) {
         shut();

@@ -24,6 +24,7 @@ final class RealLoop implements Loop {
   private final RandomGenerator random = new SplittableRandom();
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
+  private final Breather breather = new Breather();
   private boolean lastTurn;
   private boolean stopped;
 
@@ -85,6 +86,10 @@ final class RealLoop implements Loop {
     }
   }
 
+  void noteFrame() {
+    breather.noteFrame();
+  }
+
   void fail(Throwable cause) {
     fuse.blow(cause);
   }
@@ -122,6 +127,8 @@ final class RealLoop implements Loop {
     } else if (!deferred.isEmpty()) {
       // A loop with a task to run does not sleep.
       submit(() -> {});
+    } else {
+      breather.endTurn();
     }
   }
 
