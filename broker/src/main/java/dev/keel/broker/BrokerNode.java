@@ -125,16 +125,14 @@ public final class BrokerNode {
     Disk reserved =
         new ReservedDisk(disk, host.newLoop("reserve"), settings.storage().headroomBytes());
     BrokerNode node = new BrokerNode(host, reserved, settings, supervisor);
+    var control =
+        new Network.Acceptor(node.controlLoop, connection -> node.control.get().accept(connection));
+    var data =
+        new Network.Acceptor(node.dataLoop, connection -> node.data.get().accept(connection));
     host.network()
         .listen(
             settings.listen(),
-            Map.of(
-                Plane.CONTROL,
-                    new Network.Acceptor(
-                        node.controlLoop, connection -> node.control.get().accept(connection)),
-                Plane.DATA,
-                    new Network.Acceptor(
-                        node.dataLoop, connection -> node.data.get().accept(connection))));
+            Map.of(Plane.CONTROL, control, Plane.DATA, data, Plane.CLIENTS, data));
     node.controlLoop.execute(node.control::get);
     node.dataLoop.execute(() -> node.dataLoop.every(DataReport.PERIOD, node::reportOnData));
     return node;

@@ -19,7 +19,7 @@ public interface Connection {
   /** Queues a frame. All of a turn's frames leave together. Does nothing once closed. */
   void send(Bytes frame);
 
-  /** How many bytes are queued and not yet taken by the network. */
+  /** How many bytes are queued and not yet taken by the network. It may fall at any moment. */
   long backlogBytes();
 
   /** Closes, after handing the network what it will take at once. The handler hears no more. */

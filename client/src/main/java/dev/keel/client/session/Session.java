@@ -59,7 +59,7 @@ public final class Session {
     this.seeds = List.copyOf(seeds);
     this.errands = new Errands(loop);
     this.discovery = new Discovery(this, this.seeds);
-    this.links = new Links(loop, network, Plane.DATA, null, discovery::addressOf);
+    this.links = new Links(loop, network, Plane.CLIENTS, null, discovery::addressOf);
     this.retries = new Retries(loop);
     this.router = new Router(loop, links, retries);
     links.listen(discovery);

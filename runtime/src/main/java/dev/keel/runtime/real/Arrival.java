@@ -1,5 +1,7 @@
 package dev.keel.runtime.real;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network.Acceptor;
 import dev.keel.runtime.Plane;
@@ -15,6 +17,7 @@ import java.util.Map;
 /** An incoming socket, until its preamble has said which loop it belongs to. */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails ends up closed.
 final class Arrival extends SimpleChannelInboundHandler<ByteBuf> {
+  private final Porters porters;
   private final Channel channel;
   private final Map<Plane, Acceptor> acceptors;
   private final Timer deadline;
@@ -24,7 +27,13 @@ final class Arrival extends SimpleChannelInboundHandler<ByteBuf> {
 
   private boolean decided;
 
-  Arrival(Loop loop, Channel channel, Map<Plane, Acceptor> acceptors, Duration patience) {
+  Arrival(
+      Loop loop,
+      Porters porters,
+      Channel channel,
+      Map<Plane, Acceptor> acceptors,
+      Duration patience) {
+    this.porters = porters;
     this.channel = channel;
     this.acceptors = acceptors;
     this.deadline = loop.schedule(patience, channel::close);
@@ -47,7 +56,9 @@ final class Arrival extends SimpleChannelInboundHandler<ByteBuf> {
     } else if (!decided) {
       decided = true;
       deadline.cancel();
-      Preamble.read(received).map(acceptors::get).ifPresentOrElse(this::moveTo, channel::close);
+      Preamble.read(received)
+          .filter(acceptors::containsKey)
+          .ifPresentOrElse(this::moveTo, channel::close);
     }
   }
 
@@ -61,26 +72,29 @@ final class Arrival extends SimpleChannelInboundHandler<ByteBuf> {
     channel.close();
   }
 
-  private void moveTo(Acceptor acceptor) {
-    RealLoop owner = (RealLoop) acceptor.loop();
+  private void moveTo(Plane plane) {
+    Acceptor acceptor = requireNonNull(acceptors.get(plane));
+    RealLoop next = plane == Plane.CLIENTS ? porters.next() : (RealLoop) acceptor.loop();
     channel
         .deregister()
         .addListener(
             left -> {
               if (channel.isActive()) {
                 channel.pipeline().remove(this);
-                owner.netty().register(channel).addListener(in -> owner.run(() -> serve(acceptor)));
+                next.netty()
+                    .register(channel)
+                    .addListener(in -> next.run(() -> serve(acceptor, next)));
               } else {
                 // The other end has already closed, but what it sent first still counts.
-                owner.execute(() -> serve(acceptor));
+                next.execute(() -> serve(acceptor, next));
               }
             });
   }
 
-  private void serve(Acceptor acceptor) {
-    RealConnection connection = new RealConnection((RealLoop) acceptor.loop());
+  private void serve(Acceptor acceptor, RealLoop socketLoop) {
+    RealConnection connection = new RealConnection((RealLoop) acceptor.loop(), socketLoop);
     connection.attach(channel);
-    connection.reportTo(acceptor.accept().apply(connection));
+    connection.reportTo(acceptor.accept());
     connection.receive(received);
   }
 }

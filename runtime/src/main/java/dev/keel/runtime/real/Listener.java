@@ -22,11 +22,13 @@ final class Listener extends ChannelInitializer<Channel> {
   static final Duration PREAMBLE_PATIENCE = Duration.ofSeconds(10);
 
   private final RealLoop loop;
+  private final Porters porters;
   private final Map<Plane, Acceptor> acceptors;
   private final Duration patience;
 
-  Listener(RealLoop loop, Map<Plane, Acceptor> acceptors, Duration patience) {
+  Listener(RealLoop loop, Porters porters, Map<Plane, Acceptor> acceptors, Duration patience) {
     this.loop = loop;
+    this.porters = porters;
     this.acceptors = Map.copyOf(acceptors);
     this.patience = patience;
   }
@@ -56,7 +58,7 @@ final class Listener extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    channel.pipeline().addLast(new Arrival(loop, channel, acceptors, patience));
+    channel.pipeline().addLast(new Arrival(loop, porters, channel, acceptors, patience));
   }
 
   private UncheckedIOException cannotListen(Address address, Throwable cause) {

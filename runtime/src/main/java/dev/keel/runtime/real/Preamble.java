@@ -12,7 +12,7 @@ final class Preamble {
 
   private static final int MAGIC = 0x4B45454C;
   private static final int VERSION = 1;
-  private static final List<Plane> PLANES = List.of(Plane.CONTROL, Plane.DATA);
+  private static final List<Plane> PLANES = List.of(Plane.CONTROL, Plane.DATA, Plane.CLIENTS);
 
   private Preamble() {}
 

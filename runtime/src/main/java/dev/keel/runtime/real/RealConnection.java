@@ -11,9 +11,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A connection, which takes frames from the start and sends them once it has a socket. */
+/**
+ * A connection, which takes frames from the start and sends them once it has a socket. That socket
+ * is read and written on the connection's own loop, or by a porter.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails ends up closed.
 final class RealConnection implements Connection {
   /** Senders hold back long before this. It stops a peer that never reads from using all memory. */
@@ -23,15 +27,17 @@ final class RealConnection implements Connection {
   private static final int READS_PER_TURN = 4;
 
   private final RealLoop loop;
+  private final RealLoop socketLoop;
   private final FrameReader reader = new FrameReader();
   private final FrameWriter writer = new FrameWriter();
   private @Nullable Handler handler;
   private @Nullable Channel channel;
-  private boolean closed;
+  private volatile boolean closed;
   private boolean silenced;
 
-  RealConnection(RealLoop loop) {
+  RealConnection(RealLoop loop, RealLoop socketLoop) {
     this.loop = loop;
+    this.socketLoop = socketLoop;
   }
 
   @Override
@@ -61,35 +67,36 @@ final class RealConnection implements Connection {
     shut();
   }
 
-  void reportTo(Handler listener) {
-    handler = listener;
+  /** Makes the handler, on its own loop and before any frame. */
+  void reportTo(Function<Connection, Handler> listener) {
+    socketLoop.post(loop, () -> handler = listener.apply(this));
   }
 
   void attach(Channel socket) {
     channel = socket;
     if (closed || !socket.isActive()) {
       socket.close();
-      abandon();
+      lost();
       return;
     }
     socket.pipeline().addLast(new Events());
     AdaptiveRecvByteBufAllocator reads = socket.config().getRecvByteBufAllocator();
     reads.maxMessagesPerRead(READS_PER_TURN);
     socket.config().setAutoRead(true);
-    loop.writeLater(this::write);
+    socketLoop.post(loop, () -> loop.writeLater(this::write));
   }
 
   void receive(ByteBuf bytes) {
-    while (!closed && bytes.isReadable()) {
+    while (!closed && !reader.isBroken() && bytes.isReadable()) {
       Bytes frame = reader.next(bytes);
       if (frame != null) {
-        loop.noteFrame();
-        loop.run(() -> requireNonNull(handler).onFrame(frame));
+        socketLoop.noteWork();
+        socketLoop.post(loop, () -> hear(frame));
       } else if (reader.isBroken()) {
-        shut();
-        abandon();
+        lost();
       } else {
-        loop.run(() -> requireNonNull(handler).onPartOfFrame(reader.filledBytes()));
+        int soFarBytes = reader.filledBytes();
+        socketLoop.post(loop, () -> hearPart(soFarBytes));
       }
     }
   }
@@ -106,9 +113,26 @@ final class RealConnection implements Connection {
         });
   }
 
+  private void hear(Bytes frame) {
+    if (!closed) {
+      requireNonNull(handler).onFrame(frame);
+    }
+  }
+
+  private void hearPart(int soFarBytes) {
+    if (!closed) {
+      requireNonNull(handler).onPartOfFrame(soFarBytes);
+    }
+  }
+
+  /** The socket's loop says that it is of no more use. The frames that came before still count. */
+  private void lost() {
+    socketLoop.post(loop, this::abandon);
+  }
+
   private void write() {
     if (channel != null && !closed) {
-      writer.writeTo(channel);
+      loop.post(socketLoop, writer.writingTo(channel));
     }
   }
 
@@ -116,7 +140,7 @@ final class RealConnection implements Connection {
     closed = true;
     writer.discard();
     if (channel != null) {
-      channel.close();
+      loop.post(socketLoop, channel::close);
     }
   }
 
@@ -128,13 +152,13 @@ final class RealConnection implements Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      abandon();
+      lost();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (cause instanceof IOException) {
-        shut();
+        context.close();
       } else {
         loop.fail(cause);
       }

@@ -38,9 +38,17 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   @Override
-  public synchronized Loop newLoop(String name) {
+  public Loop newLoop(String name) {
+    return start(name, false);
+  }
+
+  RealLoop newPorter(String name) {
+    return start(name, true);
+  }
+
+  private synchronized RealLoop start(String name, boolean porter) {
     Invariant.check(!closed, "a closed host starts no loops");
-    RealLoop loop = new RealLoop(new Daemons(threadPrefix + "-" + name), fuse);
+    RealLoop loop = new RealLoop(new Daemons(threadPrefix + "-" + name), fuse, porter);
     loops.add(loop);
     return loop;
   }

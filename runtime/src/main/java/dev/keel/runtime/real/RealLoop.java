@@ -6,6 +6,8 @@ import dev.keel.runtime.Timer;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -20,16 +22,20 @@ final class RealLoop implements Loop {
   private static final int DEFERRED_ROUNDS_PER_TURN = 64;
 
   private final Fuse fuse;
+  private final boolean porter;
   private final EventLoop netty;
   private final RandomGenerator random = new SplittableRandom();
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
+  private final Map<RealLoop, Ferry> ferries = new HashMap<>();
   private final Breather breather = new Breather();
   private boolean lastTurn;
   private boolean stopped;
 
-  RealLoop(ThreadFactory threads, Fuse fuse) {
+  /** A {@code porter} only serves the sockets of other loops. */
+  RealLoop(ThreadFactory threads, Fuse fuse, boolean porter) {
     this.fuse = fuse;
+    this.porter = porter;
     this.netty = new TurnTaker(threads, this::endTurn);
   }
 
@@ -86,7 +92,19 @@ final class RealLoop implements Loop {
     }
   }
 
-  void noteFrame() {
+  /**
+   * Runs {@code task} now, if it is for this loop, and otherwise sends it off when this turn ends.
+   */
+  void post(RealLoop destination, Runnable task) {
+    if (destination.equals(this)) {
+      run(task);
+    } else {
+      ferries.computeIfAbsent(destination, Ferry::new).add(task);
+    }
+  }
+
+  /** Counts a frame that was read, or a task that was brought by ferry. */
+  void noteWork() {
     breather.noteFrame();
   }
 
@@ -121,6 +139,7 @@ final class RealLoop implements Loop {
       runWaiting(deferred);
     }
     runWaiting(writes);
+    ferries.values().forEach(ferry -> ferry.cross(porter));
     if (lastTurn) {
       stopped = true;
       netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);

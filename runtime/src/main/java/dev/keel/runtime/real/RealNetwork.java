@@ -2,7 +2,6 @@ package dev.keel.runtime.real;
 
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.Connection;
-import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
@@ -19,11 +18,11 @@ final class RealNetwork implements Network {
   /** Past this, a fresh attempt is likely to get through sooner than TCP's own retries. */
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
-  private final Host host;
+  private final RealHost host;
   private final Resolver resolver;
   private final Duration preamblePatience;
 
-  RealNetwork(Host host, Resolver resolver, Duration preamblePatience) {
+  RealNetwork(RealHost host, Resolver resolver, Duration preamblePatience) {
     this.host = host;
     this.resolver = resolver;
     this.preamblePatience = preamblePatience;
@@ -31,15 +30,17 @@ final class RealNetwork implements Network {
 
   @Override
   public void listen(Address address, Map<Plane, Acceptor> acceptors) {
-    new Listener((RealLoop) host.newLoop("listener"), acceptors, preamblePatience).bind(address);
+    new Listener(
+            (RealLoop) host.newLoop("listener"), new Porters(host), acceptors, preamblePatience)
+        .bind(address);
   }
 
   @Override
   public Connection connect(Loop loop, Address address, Plane plane, Connection.Handler handler) {
     RealLoop owner = (RealLoop) loop;
     owner.checkCurrent();
-    RealConnection connection = new RealConnection(owner);
-    connection.reportTo(handler);
+    RealConnection connection = new RealConnection(owner, owner);
+    connection.reportTo(made -> handler);
     resolver.resolve(address, owner, remote -> dial(owner, remote, plane, connection));
     return connection;
   }

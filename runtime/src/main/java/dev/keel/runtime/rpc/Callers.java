@@ -21,6 +21,9 @@ final class Callers {
   private static final long MAX_BUFFERED_BYTES = 256 << 20;
   private static final long REVIEW_EVERY_BYTES = 16 << 20;
 
+  /** A connection as it was at one moment: its bytes may be leaving on another thread. */
+  private record Stuck(Caller caller, int reviews, long bytes) {}
+
   /** For each connection, how many reviews in a row have found bytes waiting on it. */
   private final Map<Caller, Integer> all = new LinkedHashMap<>();
 
@@ -79,22 +82,23 @@ final class Callers {
     all.replaceAll(
         (caller, reviews) ->
             caller.broker() == null && caller.bufferedBytes() > 0 ? reviews + 1 : 0);
-    List<Caller> stuck =
-        new ArrayList<>(all.keySet().stream().filter(caller -> reviewsOf(caller) > 0).toList());
-    long bufferedBytes = stuck.stream().mapToLong(Caller::bufferedBytes).sum();
-    stuck.sort(Comparator.comparingInt(this::reviewsOf).thenComparingLong(Caller::bufferedBytes));
+    List<Stuck> stuck = new ArrayList<>();
+    all.forEach(
+        (caller, reviews) -> {
+          if (reviews > 0) {
+            stuck.add(new Stuck(caller, reviews, caller.bufferedBytes()));
+          }
+        });
+    long bufferedBytes = stuck.stream().mapToLong(Stuck::bytes).sum();
+    stuck.sort(Comparator.comparingInt(Stuck::reviews).thenComparingLong(Stuck::bytes));
     int closed = 0;
     for (; bufferedBytes > MAX_BUFFERED_BYTES; closed++) {
-      bufferedBytes -= stuck.getLast().bufferedBytes();
-      stuck.removeLast().onClosed();
+      bufferedBytes -= stuck.getLast().bytes();
+      stuck.removeLast().caller().onClosed();
     }
     if (closed > 0) {
       LOG.info(
           "Closed {} connections that were holding memory, by reading or sending slowly.", closed);
     }
-  }
-
-  private int reviewsOf(Caller caller) {
-    return all.getOrDefault(caller, 0);
   }
 }

@@ -41,8 +41,12 @@ final class Loopback implements AutoCloseable {
         .listen(
             address,
             Map.of(
-                Plane.CONTROL, new Acceptor(host.newLoop("control"), accept),
-                Plane.DATA, new Acceptor(host.newLoop("data"), accept)));
+                Plane.CONTROL,
+                new Acceptor(host.newLoop("control"), accept),
+                Plane.DATA,
+                new Acceptor(host.newLoop("data"), accept),
+                Plane.CLIENTS,
+                new Acceptor(host.newLoop("clients"), accept)));
   }
 
   void serveEchoes() {
@@ -61,7 +65,7 @@ final class Loopback implements AutoCloseable {
 
   Inbox send(Bytes... frames) throws Exception {
     Inbox inbox = new Inbox();
-    connect(address, Plane.DATA, inbox, List.of(frames));
+    connect(address, Plane.CLIENTS, inbox, List.of(frames));
     return inbox;
   }
 
