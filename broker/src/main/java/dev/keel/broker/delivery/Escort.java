@@ -39,9 +39,11 @@ final class Escort {
     gate.confirm(
         new Claim(pass.seat(), pass.token(), topic, keys, active),
         done.after(
-            allowed -> {
-              permit.grant();
-              done.ok(allowed);
+            permitted -> {
+              if (permitted) {
+                permit.grant();
+              }
+              done.ok(Done.DONE);
             }));
   }
 

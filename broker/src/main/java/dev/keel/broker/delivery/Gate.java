@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.Claim;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
@@ -41,7 +40,7 @@ final class Gate {
   /** For each vnode. So a coordinator that is slow gets larger questions, and not more of them. */
   private static final int MAX_UNANSWERED = 2;
 
-  private record Asker(Claim claim, long sinceNanos, Callback<Done> done) {}
+  private record Asker(Claim claim, long sinceNanos, Callback<Boolean> done) {}
 
   /** A stream has one claim at most, which bounds these. */
   private static final class Line {
@@ -61,7 +60,8 @@ final class Gate {
     this.asking = new Deferred(loop, this::askAll);
   }
 
-  void confirm(Claim claim, Callback<Done> done) {
+  /** If the batch may go, {@code done} hears whether a permit comes with it. */
+  void confirm(Claim claim, Callback<Boolean> done) {
     VnodeId vnode = router.ring().ownerOf(claim.seat().group().value());
     lines
         .computeIfAbsent(vnode, unused -> new Line())
@@ -112,19 +112,23 @@ final class Gate {
   }
 
   /** Those who have waited long behind a question that failed are not made to wait out another. */
-  private void turnAway(Line line, Result<Done> refusal) {
+  private void turnAway(Line line, Result<Boolean> refusal) {
     long longAgo = loop.nanoTime() - LIMIT.toNanos() / 2;
     while (!line.waiting.isEmpty() && line.waiting.element().sinceNanos() - longAgo < 0) {
       line.waiting.remove().done().complete(refusal);
     }
   }
 
-  private static Result<Done> verdictOn(int index, Result<Confirm.Verdicts> result) {
-    Failure refusal =
-        switch (result) {
-          case Result.Ok<Confirm.Verdicts>(var verdicts) -> verdicts.refusals().get(index);
-          case Result.Failed<Confirm.Verdicts>(var failure) -> failure.withOutcome(Outcome.REFUSED);
-        };
-    return refusal == null ? Result.ok(Done.DONE) : Result.failed(refusal);
+  private static Result<Boolean> verdictOn(int index, Result<Confirm.Verdicts> result) {
+    return switch (result) {
+      case Result.Ok<Confirm.Verdicts>(var verdicts) -> {
+        Failure refusal = verdicts.refusals().get(index);
+        yield refusal == null
+            ? Result.ok(!verdicts.withoutPermit().contains(index))
+            : Result.failed(refusal);
+      }
+      case Result.Failed<Confirm.Verdicts>(var failure) ->
+          Result.failed(failure.withOutcome(Outcome.REFUSED));
+    };
   }
 }

@@ -27,7 +27,6 @@ final class Subscription implements Tail.Listener {
   private final Subscriber subscriber;
   private final Notice.Subscribe request;
   private final @Nullable Tail tail;
-
   private final Sieve sieve;
   private long next;
   private long credit;
@@ -51,7 +50,6 @@ final class Subscription implements Tail.Listener {
     this.subscriber = subscriber;
     this.request = request;
     this.tail = tail;
-
     this.sieve = new Sieve(request.from(), tail == null ? KeyRange.ALL : tail.keys());
     this.next = request.from().lowest();
     this.credit = request.windowBytes();

@@ -38,6 +38,7 @@ import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.Router;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,9 +93,8 @@ public final class Coordinator {
    * @param reply carries later notices to the client
    */
   public void handle(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
-    if (request
-        instanceof
-        Leave leave) { // It shows no token, and others should not wait on the topics for its keys.
+    // A leave shows no token, and others should not wait on the topics for its keys.
+    if (request instanceof Leave leave) {
       leadership.confirm(done.after(stands -> serve(leave, reply, done)));
     } else {
       revocations.confirmAndClear(
@@ -114,9 +114,7 @@ public final class Coordinator {
               .complete(groups.find(lag.group()).map(group -> noteLag(group, lag.topic())));
       case DescribeGroup describe ->
           describe.replyTo(done).complete(groups.find(describe.group()).map(this::describe));
-      case DeleteGroup delete ->
-          writer.write(
-              new GroupCommand.Dissolve(delete.group(), delete.generation()), delete.replyTo(done));
+      case DeleteGroup delete -> delete(delete, delete.replyTo(done));
     }
   }
 
@@ -126,14 +124,18 @@ public final class Coordinator {
         done.after(
             stands -> {
               Map<Integer, Failure> refusals = new LinkedHashMap<>();
+              List<Integer> withoutPermit = new ArrayList<>();
               for (int i = 0; i < claims.size(); i++) {
                 Claim claim = claims.get(i);
-                if (groups.findAsMember(claim.seat().group()).then(group -> judge(group, claim))
-                    instanceof Result.Failed<Done>(var refusal)) {
-                  refusals.put(i, refusal);
+                switch (groups
+                    .findAsMember(claim.seat().group())
+                    .then(group -> judge(group, claim))) {
+                  case Result.Failed<Boolean>(var refusal) -> refusals.put(i, refusal);
+                  case Result.Ok<Boolean>(var permitted) when !permitted -> withoutPermit.add(i);
+                  case Result.Ok<Boolean> permitted -> {}
                 }
               }
-              done.ok(new Confirm.Verdicts(refusals));
+              done.ok(new Confirm.Verdicts(refusals, withoutPermit));
             }));
   }
 
@@ -144,7 +146,11 @@ public final class Coordinator {
         && group.generation().equals(beat.generation());
   }
 
-  private Result<Done> judge(Group group, Claim claim) {
+  /**
+   * Refuses a claim, or says whether it earns a permit. One for a range that the group has not
+   * heard of does not, since it is by such claims that a split comes to be noticed.
+   */
+  private Result<Boolean> judge(Group group, Claim claim) {
     return group
         .member(claim.seat().member(), claim.token(), term)
         .then(
@@ -155,9 +161,9 @@ public final class Coordinator {
               Reading reading = group.reading(claim.topic());
               Holding holding = reading == null ? null : member.holding(reading.topic());
               KeyRange active = claim.active();
-              if (reading != null
-                  && active != null
-                  && !reading.layout().ranges().contains(active)) {
+              boolean known =
+                  reading != null && active != null && reading.layout().ranges().contains(active);
+              if (reading != null && active != null && !known) {
                 layouts.refresh(group, reading.topic(), false);
               }
               // An active range is served only to a member that holds all of it.
@@ -165,11 +171,11 @@ public final class Coordinator {
                   holding != null
                       && holding.holdsAll(claim.keys())
                       && (active == null || holding.holdsAll(KeySet.of(active)));
-              if (allowed && active != null) {
+              if (allowed && known) {
                 revocations.notePermit(group);
               }
               return allowed
-                  ? Result.ok(Done.DONE)
+                  ? Result.ok(known)
                   : Result.refused(
                       ErrorCode.NOT_OWNER, "The member does not hold all of those keys.");
             });
@@ -253,6 +259,21 @@ public final class Coordinator {
         groups
             .findAsMember(request.group())
             .then(group -> group.advance(command, term).map(next -> !next.equals(group))));
+  }
+
+  /**
+   * The group must be idle now, while it is clear. If its last member's leave were still on its way
+   * into the log, the group would go with its permits unrevoked, and the list of its topics with
+   * it.
+   */
+  private void delete(DeleteGroup request, Callback<Done> done) {
+    if (groups.find(request.group()) instanceof Result.Ok<Group>(var group)) {
+      var command = new GroupCommand.Dissolve(request.group(), request.generation());
+      done.<Done>after(idle -> writer.write(command, done))
+          .complete(group.idleSince(request.generation()));
+    } else {
+      done.ok(Done.DONE);
+    }
   }
 
   private Done noteLag(Group group, TopicName topic) {

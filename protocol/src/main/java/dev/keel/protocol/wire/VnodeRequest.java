@@ -45,8 +45,8 @@ public sealed interface VnodeRequest<R> extends Request<R>
   /** Asks the coordinator about the batches that a broker has ready for members. */
   record Confirm(VnodeId vnode, List<Claim> claims)
       implements Whole<Confirm.Verdicts>, BetweenBrokers {
-    /** The claims that are refused, by their index. All others stand. */
-    public record Verdicts(Map<Integer, Failure> refusals) {}
+    /** Claims by their index. All that are not refused stand, and earn a permit unless listed. */
+    public record Verdicts(Map<Integer, Failure> refusals, List<Integer> withoutPermit) {}
   }
 
   /** Tells of the segments that are not quiet. */

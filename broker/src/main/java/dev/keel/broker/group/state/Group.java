@@ -11,6 +11,7 @@ import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -81,6 +82,14 @@ public record Group(
               reading.layout().id(), holding, holding.keys().select(reading.committed())));
     }
     return new Assignment(member.id(), new Token(term, generation), shares);
+  }
+
+  /** Refuses unless the group has no member, and has had none since that generation. */
+  public Result<Done> idleSince(Generation seen) {
+    return members.isEmpty() && generation.equals(seen)
+        ? Result.ok(Done.DONE)
+        : Result.refused(
+            ErrorCode.CONFLICT, "Group '" + name + "' is in use: stop its members first.");
   }
 
   Result<Group> admit(GroupCommand.Admit admit) {

@@ -71,9 +71,8 @@ public final class Groups {
   private Result<Done> dissolve(GroupName name, Generation seen) {
     Group group = byName.get(name);
     if (group != null) {
-      if (!group.members().isEmpty() || !group.generation().equals(seen)) {
-        return Result.refused(
-            ErrorCode.CONFLICT, "Group '" + name + "' is in use: stop its members first.");
+      if (group.idleSince(seen) instanceof Result.Failed<Done> inUse) {
+        return inUse;
       }
       byName.remove(name);
       highestDissolved = seen.next().isAfter(highestDissolved) ? seen.next() : highestDissolved;
