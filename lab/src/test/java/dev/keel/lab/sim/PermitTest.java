@@ -1,0 +1,345 @@
+package dev.keel.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.group.GroupCalls;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.VnodeStatus;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.protocol.wire.VnodeRequest.Confirm;
+import dev.keel.simulator.Transmission;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * One story for each rule that lets a writer deliver without asking. The writer, its followers, the
+ * topic's leader and the coordinator are five brokers, so that a fault can be aimed at one of them.
+ */
+class PermitTest {
+  private static final int WIDE = 1 << 20;
+
+  /** Too short for a link to be suspected. */
+  private static final Duration A_WHILE = Duration.ofMillis(400);
+
+  /** The ways in which a client can come to know of a token. */
+  enum Sight {
+    JOIN,
+    SYNC,
+    DESCRIBE,
+    GUESSED_COMMIT
+  }
+
+  private final SimCluster cluster = new SimCluster(new World(3), 7, 8, StorageSettings.DEFAULT);
+  private final String topic = firstName("arrivals", this::isLedFromElsewhere);
+  private final Segment segment = cluster.describe(topic).ranges().getFirst();
+  private final SimBroker writer = cluster.writerOf(topic);
+  private final String group = firstName("billing", this::isCoordinatedFromElsewhere);
+  private final GroupCalls calls = cluster.client().groupCalls();
+  private final Probe probe = new Probe(cluster);
+  private final Seat holder = seatOf(join());
+  private final Seat idler = seatOf(join());
+  private final Token token = cluster.await(calls.heartbeat(holder)).token();
+
+  @BeforeEach
+  void haveTheWriterOpenItsSegment() {
+    cluster.read(topic, Start.EARLIEST);
+  }
+
+  @Test
+  void aDeliveryAtTheTailAsksNobody() {
+    List<Transmission> answers = new ArrayList<>();
+    onAnswerTo(Confirm.class, answers::add);
+    var stream = streamWithPermit();
+
+    for (String value : List.of("a1", "a2", "a3")) {
+      cluster.publish(topic, value);
+      assertThat(stream.awaitValue(value)).endsWith(value);
+    }
+
+    assertThat(answers).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNewGenerationEndsPermitsBeforeItIsShown(Sight sight) {
+    var stream = streamWithPermit();
+
+    see(sight, newGeneration());
+
+    assertIsFenced(stream);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNewTermEndsPermitsBeforeItIsShown(Sight sight) {
+    var stream = streamWithPermit();
+
+    see(sight, newTerm());
+
+    assertIsFenced(stream);
+  }
+
+  @Test
+  void aGuessedGenerationFetchesNothingWhileOldPermitsStand() {
+    streamWithPermit();
+
+    assertThat(new OpenStream(cluster, segment, holder, newGeneration(), WIDE).awaitServed())
+        .isFalse();
+  }
+
+  @Test
+  void aGuessedTermFetchesNothingWhileOldPermitsStand() {
+    streamWithPermit();
+
+    assertThat(new OpenStream(cluster, segment, holder, newTerm(), WIDE).awaitServed()).isFalse();
+  }
+
+  @Test
+  void aWriterThatCannotBeToldIsSealedOutFirst() {
+    var stream = streamWithPermit();
+    cluster
+        .world()
+        .partition(
+            List.of(writer.machine()),
+            List.of(cluster.leaderFor(topic).machine(), cluster.coordinatorOf(group).machine()));
+    cluster.await(probe.produce(segment, 0, 1, "a1"));
+    assertThat(stream.awaitValue("a1")).containsExactly("a1");
+
+    join();
+
+    var late = probe.produce(segment, 1, 2, "a2");
+    assertThat(stream.awaitValue("a2")).containsExactly("a1");
+    assertThat(cluster.awaitFailure(late).code()).isEqualTo(ErrorCode.MOVED);
+  }
+
+  @Test
+  void aRevocationOvertakesAGrantInFlight() {
+    var held = holdNextAnswerTo(Confirm.class);
+    var stream = new OpenStream(cluster, segment, holder, token, WIDE);
+    var arrival = cluster.await(held);
+
+    join();
+
+    assertThat(arrival).isNotDone();
+    assertThat(stream.awaitServed()).isTrue();
+    assertIsFenced(stream);
+  }
+
+  @Test
+  void aWriterThatHasStoppedReleasesNothingByPermit() {
+    var stream = new OpenStream(cluster, segment, holder, token, 1);
+    assertThat(stream.awaitServed()).isTrue();
+    cluster.publish(topic, "a1");
+    cluster.await(
+        Probe.posingAsBroker(cluster)
+            .send(
+                cluster.leaderFor(topic),
+                new TopicRequest.Roll(new TopicName(topic), segment.id())));
+    assertThat(cluster.writerOf(topic)).as("the writer that will be told").isNotEqualTo(writer);
+
+    join();
+    stream.grant(WIDE);
+
+    assertThat(stream.awaitValue("a1")).isEmpty();
+  }
+
+  @Test
+  void aGroupThatIsMadeAgainInheritsNoPermits() {
+    var stream = streamWithPermit();
+    cluster.await(calls.leave(idler));
+    cluster.await(calls.leave(holder));
+
+    cluster.await(
+        probe.send(
+            cluster.coordinatorOf(group),
+            new GroupRequest.DeleteGroup(holder.group(), token.generation().next().next())));
+    joinForAnotherTopic();
+
+    assertIsFenced(stream);
+  }
+
+  @Test
+  void norDoesOneWhoseDeletionCameOnTheHeelsOfTheLastLeave() {
+    cluster.await(calls.leave(idler));
+    var last = cluster.await(calls.heartbeat(holder)).token();
+    var stream = new OpenStream(cluster, segment, holder, last, WIDE);
+    assertThat(stream.awaitServed()).isTrue();
+    var coordinator = cluster.coordinatorOf(group);
+    var delete = new GroupRequest.DeleteGroup(holder.group(), last.generation().next());
+
+    var unused = probe.send(coordinator, new GroupRequest.Leave(holder.group(), holder.member()));
+    cluster.awaitAnswer(() -> probe.send(coordinator, delete), deleted -> true);
+    joinForAnotherTopic();
+
+    assertIsFenced(stream);
+  }
+
+  @Test
+  void aSplitIsNoticedThoughTheFirstWordOfItComesToNothing() {
+    var held = holdNextAnswerTo(TopicRequest.Survey.class);
+    cluster.await(
+        probe.send(
+            cluster.coordinatorOf(group),
+            new GroupRequest.ReportLag(holder.group(), new TopicName(topic))));
+    var oldLayout = cluster.await(held);
+    cluster.await(cluster.admin().split(topic, Bytes.EMPTY));
+    cluster.publish(topic, "a1");
+    long hash = KeyRange.hash(Bytes.utf8("a"));
+    var half =
+        cluster.describe(topic).ranges().stream()
+            .filter(range -> range.keys().contains(hash))
+            .findFirst()
+            .orElseThrow();
+    var stream = new OpenStream(cluster, half, holder, token, WIDE);
+    assertThat(stream.awaitServed()).isTrue();
+    assertThat(oldLayout).isNotDone();
+    cluster.runFor(A_WHILE);
+
+    cluster.publish(topic, "a2");
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.await(calls.heartbeat(holder)).token().isAfter(token)).isTrue();
+  }
+
+  private OpenStream streamWithPermit() {
+    var stream = new OpenStream(cluster, segment, holder, token, WIDE);
+    assertThat(stream.awaitServed()).isTrue();
+    return stream;
+  }
+
+  /** The record is acknowledged by the stream's own writer, so it is the gate that stops it. */
+  private void assertIsFenced(OpenStream stream) {
+    cluster.await(probe.produce(segment, 0, 1, "late"));
+    assertThat(stream.awaitValue("late")).isEmpty();
+  }
+
+  /** Changes the generation without anyone being shown it, and guesses the token. */
+  private Token newGeneration() {
+    cluster.await(calls.leave(idler));
+    return new Token(token.term(), token.generation().next());
+  }
+
+  /** The same for the term. */
+  private Token newTerm() {
+    VnodeId vnode = cluster.await(cluster.admin().view()).map().ring().ownerOf(group);
+    cluster.coordinatorOf(group).machine().kill();
+    Term term =
+        cluster.awaitStatus(ClusterStatus::isServing).vnodes().stream()
+            .map(VnodeStatus::leader)
+            .filter(leader -> leader.vnode().equals(vnode))
+            .findFirst()
+            .orElseThrow()
+            .term();
+    assertThat(term.isAfter(token.term())).isTrue();
+    return new Token(term, token.generation());
+  }
+
+  private void see(Sight sight, Token guess) {
+    Token seen =
+        switch (sight) {
+          case JOIN -> join().token();
+          case SYNC -> cluster.await(calls.heartbeat(holder)).token();
+          case DESCRIBE ->
+              cluster.await(cluster.admin().describeGroup(group)).description().token();
+          case GUESSED_COMMIT ->
+              cluster.await(calls.commit(holder, guess, null, false).thenApply(done -> guess));
+        };
+    assertThat(seen.isAfter(token)).isTrue();
+  }
+
+  private Assignment join() {
+    return cluster.await(calls.join(group, List.of(topic), Start.EARLIEST));
+  }
+
+  private void joinForAnotherTopic() {
+    cluster.createTopic("departures");
+    cluster.await(calls.join(group, List.of("departures"), Start.EARLIEST));
+  }
+
+  private Seat seatOf(Assignment joined) {
+    return new Seat(new GroupName(group), joined.member());
+  }
+
+  /** Completes when such an answer has been held up, with a future for its arrival. */
+  private CompletableFuture<CompletableFuture<Done>> holdNextAnswerTo(Class<?> kind) {
+    var held = new CompletableFuture<CompletableFuture<Done>>();
+    var arrival = new CompletableFuture<Done>();
+    onAnswerTo(
+        kind,
+        answer -> {
+          if (held.complete(arrival)) {
+            answer.hold(A_WHILE);
+            answer.onArrival(() -> arrival.complete(Done.DONE));
+          }
+        });
+    return held;
+  }
+
+  private void onAnswerTo(Class<?> kind, Consumer<Transmission> listener) {
+    Set<List<Long>> asked = new HashSet<>();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              switch (Frame.CODEC.decode(sent.frame())) {
+                case Frame.Call call when kind.isInstance(call.request()) ->
+                    asked.add(List.of(sent.connection(), call.id()));
+                case Frame.Answer answer
+                    when asked.contains(List.of(sent.connection(), answer.id())) ->
+                    listener.accept(sent);
+                default -> {}
+              }
+            });
+  }
+
+  private boolean isLedFromElsewhere(String name) {
+    return !keepersOf(cluster.createTopic(name).ranges().getFirst())
+        .contains(cluster.leaderFor(name));
+  }
+
+  private boolean isCoordinatedFromElsewhere(String name) {
+    SimBroker coordinator = cluster.coordinatorOf(name);
+    return !keepersOf(segment).contains(coordinator)
+        && !coordinator.equals(cluster.leaderFor(topic));
+  }
+
+  private List<SimBroker> keepersOf(Segment kept) {
+    return kept.placement().replicas().stream().map(cluster::withDisk).toList();
+  }
+
+  private static String firstName(String stem, Predicate<String> test) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> stem + "-" + i)
+        .filter(test)
+        .findFirst()
+        .orElseThrow();
+  }
+}
