@@ -6,8 +6,10 @@ import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Fenced;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Leave;
+import dev.keel.lab.history.Operation.Linger;
 import dev.keel.protocol.group.Token;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ record FencingPromises(
         .ok(Leave.class)
         .forEach(leave -> leaves.putIfAbsent(leave.call().client(), leave.call()));
     history.answered().forEach(this::checkRising);
+    history.all(Linger.class).forEach(this::checkLingering);
     history
         .all(Fenced.class)
         .forEach(
@@ -55,7 +58,8 @@ record FencingPromises(
     long stale = sightings.staleSince(request.group(), token);
     if (stale >= call.invoked()) {
       if (request instanceof Fetch fetch && stale < call.returned()) {
-        checkOvertaken(fetch, stale);
+        findings.reach(HardCase.FETCH_OVERTAKEN);
+        checkOvertaken(call, token, fetch.events(), stale);
       }
     } else if (call.isOk()) {
       findings.breach(Promise.STALE_IS_REFUSED, "%s was stale since %d", request, stale);
@@ -64,17 +68,24 @@ record FencingPromises(
     }
   }
 
-  private void checkOvertaken(Fetch fetch, long stale) {
-    findings.reach(HardCase.FETCH_OVERTAKEN);
-    for (Event event : fetch.events()) {
+  private void checkLingering(Linger stream) {
+    long stale = sightings.staleSince(stream.group(), stream.token());
+    if (stream.call().overlaps(stale, stale)) {
+      findings.reach(HardCase.PERMIT_OVERTAKEN);
+    }
+    checkOvertaken(stream.call(), stream.token(), stream.events(), stale);
+  }
+
+  private void checkOvertaken(Call call, Token token, List<Event> events, long stale) {
+    for (Event event : events) {
       Sent record = logs.find(event);
       if (record != null && stale < record.offeredNanos()) {
         findings.breach(
             Promise.WAITING_FETCH_IS_FENCED,
             "%s got %s, sent after %s was seen stale at %d",
-            fetch.call(),
+            call,
             record,
-            fetch,
+            token,
             stale);
       }
     }

@@ -31,6 +31,8 @@ public enum HardCase {
   LEFT_MEMBER_REFUSED,
   /** A fetch's token was first seen to be stale while the fetch was under way. */
   FETCH_OVERTAKEN,
+  /** So was that of a stream at the tail, which had been served and so had a permit. */
+  PERMIT_OVERTAKEN,
   NEW_COORDINATOR,
   /** A key passed from one member to another. */
   HANDOVER,

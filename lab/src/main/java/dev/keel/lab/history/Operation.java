@@ -56,6 +56,12 @@ public sealed interface Operation {
       Call call, String group, @Nullable Token token, Generation generation, List<Event> events)
       implements Receiving, Fenced {}
 
+  /**
+   * A probe keeps a stream open under one token. The call begins with the first delivery. It moves
+   * no cursor, and says nothing of when the token was current.
+   */
+  record Linger(Call call, String group, Token token, List<Event> events) implements Operation {}
+
   record Commit(Call call, String group, @Nullable Token token, Mark cursor) implements Fenced {}
 
   /** If it was ok, its client is the new member. */

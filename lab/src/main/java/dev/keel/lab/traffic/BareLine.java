@@ -14,6 +14,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -21,11 +22,14 @@ import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ public final class BareLine implements Connection.Handler {
   private final Address address;
   private final @Nullable DiskId self;
   private final Map<Long, Callback<Bytes>> waiting = new LinkedHashMap<>();
+  private final Map<Long, Consumer<Notice.Deliver>> following = new HashMap<>();
   private @Nullable Connection connection;
   private long lastId;
 
@@ -64,15 +69,32 @@ public final class BareLine implements Connection.Handler {
     return ask(id -> new Notice.Subscribe(id, segment.id(), from, until, pass, 1));
   }
 
+  /** Follows an active segment, until the stream ends or has been open for {@code limit}. */
+  CompletableFuture<Bytes> follow(
+      Segment segment,
+      long from,
+      Notice.Subscribe.Pass pass,
+      Duration limit,
+      Consumer<Notice.Deliver> listener) {
+    Steps positions = Steps.over(segment.keys(), from);
+    return ask(
+        id -> {
+          following.put(id, listener);
+          loop.schedule(limit, () -> close(id));
+          return new Notice.Subscribe(
+              id, segment.id(), positions, Leg.OPEN, pass, Integer.MAX_VALUE);
+        });
+  }
+
   @Override
   public void onFrame(Bytes bytes) {
     switch (Frame.CODEC.decode(bytes)) {
       case Frame.Answer answer -> settle(answer.id(), Result.ok(answer.reply()));
       case Frame.Refusal refusal -> settle(refusal.id(), Result.failed(refusal.failure()));
-      case Notice.Deliver delivery -> {
-        send(new Notice.Cancel(delivery.stream()));
-        settle(delivery.stream(), Result.ok(Bytes.EMPTY));
-      }
+      case Notice.Deliver delivery ->
+          following
+              .getOrDefault(delivery.stream(), first -> close(first.stream()))
+              .accept(delivery);
       case Notice.End end ->
           settle(end.stream(), Result.failed(Objects.requireNonNullElse(end.failure(), DRY)));
       default -> {}
@@ -96,6 +118,13 @@ public final class BareLine implements Connection.Handler {
     return answer;
   }
 
+  private void close(long stream) {
+    if (waiting.containsKey(stream)) {
+      send(new Notice.Cancel(stream));
+      settle(stream, Result.ok(Bytes.EMPTY));
+    }
+  }
+
   private void send(Frame frame) {
     if (connection == null) {
       connection = network.connect(loop, address, Plane.DATA, this);
@@ -105,6 +134,7 @@ public final class BareLine implements Connection.Handler {
   }
 
   private void settle(long id, Result<Bytes> result) {
+    following.remove(id);
     Callback<Bytes> done = waiting.remove(id);
     if (done != null) {
       done.complete(result);

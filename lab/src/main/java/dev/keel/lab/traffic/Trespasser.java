@@ -13,8 +13,10 @@ import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import java.time.Duration;
@@ -37,6 +39,7 @@ final class Trespasser {
     final Address coordinator;
     @Nullable Received received;
     @Nullable Segment segment;
+    boolean lingering;
 
     Memory(Token token, Address coordinator) {
       this.token = token;
@@ -126,7 +129,30 @@ final class Trespasser {
             topic.ranges().stream()
                 .filter(segment -> holding.holdsAll(KeySet.of(segment.keys())))
                 .findFirst()
-                .ifPresent(segment -> memory.segment = segment));
+                .ifPresent(
+                    segment -> {
+                      memory.segment = segment;
+                      lines.find(
+                          segment.placement().writer(),
+                          writer -> linger(memory, holding.topic(), segment, writer));
+                    }));
+  }
+
+  /** Keeps one stream open for each token, from about where the member is. */
+  private void linger(Memory memory, TopicName topic, Segment segment, Address writer) {
+    if (memory.lingering || stage.calm) {
+      return;
+    }
+    memory.lingering = true;
+    Steps reached =
+        memory.received == null
+            ? null
+            : memory.received.cursor().positions().get(segment.id().topic());
+    long from = reached == null ? segment.start() : Math.max(segment.start(), reached.lowest());
+    var lingerer =
+        new Lingerer(station.probes, topic, new Notice.Subscribe.Pass(seat, memory.token));
+    station.then(
+        lingerer.follow(lines.to(writer), segment, from), ended -> memory.lingering = false);
   }
 
   private void describe(Memory memory) {

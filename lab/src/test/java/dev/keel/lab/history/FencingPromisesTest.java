@@ -49,6 +49,31 @@ class FencingPromisesTest {
   }
 
   @Test
+  void aLingeringStreamMayBeGivenWhatWasSentInTimeAndGivenItTwice() {
+    story.publish("a1");
+    story.fetch(story.ok("ann"), OLD, "a1");
+    long early = story.now();
+    story.answer(token(2, 1), null);
+    story.add(
+        new Operation.Linger(story.okSince(early, "probe"), Story.GROUP, OLD, Story.events("a1")));
+
+    Verdict verdict = story.audit("a1");
+    assertThat(verdict.violations()).isEmpty();
+    assertThat(verdict.reached()).containsKey(HardCase.PERMIT_OVERTAKEN);
+  }
+
+  @Test
+  void findsALingeringStreamServedAfterTheFence() {
+    long early = story.now();
+    story.answer(token(1, 2), null);
+    story.publish("a1");
+    story.add(
+        new Operation.Linger(story.okSince(early, "probe"), Story.GROUP, OLD, Story.events("a1")));
+
+    assertThat(story.broken("a1")).containsExactly(Promise.WAITING_FETCH_IS_FENCED);
+  }
+
+  @Test
   void findsAnEmptyFetchWithAStaleTerm() {
     story.fetch(story.ok("bob"), token(2, 1), "");
     story.fetch(story.ok("ann"), OLD, "");

@@ -36,6 +36,7 @@ class SimulationTest {
                 HardCase.STALE_GENERATION_REFUSED,
                 HardCase.LEFT_MEMBER_REFUSED,
                 HardCase.FETCH_OVERTAKEN,
+                HardCase.PERMIT_OVERTAKEN,
                 HardCase.REDELIVERY,
                 HardCase.RESUME_ACROSS_RESHAPE));
   }

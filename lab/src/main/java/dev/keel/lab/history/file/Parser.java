@@ -19,6 +19,7 @@ import dev.keel.lab.history.Operation.Healed;
 import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.Join;
 import dev.keel.lab.history.Operation.Leave;
+import dev.keel.lab.history.Operation.Linger;
 import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.history.Operation.Partition;
 import dev.keel.lab.history.Operation.Pinned;
@@ -65,6 +66,7 @@ final class Parser {
       case "join" -> new Join(call, group(line), line.list("topics", JsonNode::asText));
       case "ask" -> new Ask(call, group(line), line.has("term") ? standing(line) : null);
       case "fetch" -> new Fetch(call, group(line), carried(line), generation(line), events(line));
+      case "linger" -> new Linger(call, group(line), token(line), events(line));
       case "commit" -> new Commit(call, group(line), carried(line), cursor(line));
       case "leave" -> new Leave(call, group(line));
       case "reshape" -> new Reshape(call, line.text("topic"));

@@ -17,6 +17,7 @@ import dev.keel.lab.history.Operation.Healed;
 import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.InGroup;
 import dev.keel.lab.history.Operation.Join;
+import dev.keel.lab.history.Operation.Linger;
 import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.history.Operation.Partition;
 import dev.keel.lab.history.Operation.Produce;
@@ -30,6 +31,7 @@ import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Failure;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +53,7 @@ final class Printer {
     }
     printer.putDetails(operation);
     if (operation instanceof Receiving page) {
-      ArrayNode records = line.putArray("records");
-      page.events().forEach(event -> add(event, records.addArray()));
+      printer.put(page.events());
     }
     return line;
   }
@@ -68,6 +69,11 @@ final class Printer {
       case Fetch fetch -> {
         put(fetch.token());
         line.put("generation", fetch.generation().value());
+      }
+      case Linger stream -> {
+        line.put("group", stream.group());
+        put(stream.token());
+        put(stream.events());
       }
       case Commit commit -> {
         put(commit.token());
@@ -117,6 +123,11 @@ final class Printer {
       line.put("group", committed.group()).put("generation", committed.generation().value());
       new Printer(line.putObject("query")).put(committed.query());
     }
+  }
+
+  private void put(List<Event> events) {
+    ArrayNode records = line.putArray("records");
+    events.forEach(event -> add(event, records.addArray()));
   }
 
   private void put(Mark cursor) {

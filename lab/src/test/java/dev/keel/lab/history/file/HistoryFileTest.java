@@ -22,6 +22,7 @@ import dev.keel.lab.history.Operation.Healed;
 import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.Join;
 import dev.keel.lab.history.Operation.Leave;
+import dev.keel.lab.history.Operation.Linger;
 import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.history.Operation.Partition;
 import dev.keel.lab.history.Operation.Pinned;
@@ -86,6 +87,7 @@ class HistoryFileTest {
             new Ask(OK, "billing", new Standing(TOKEN, "b1", List.of(member))),
             new Fetch(OK, "billing", TOKEN, TOKEN.generation(), List.of(EVENT)),
             new Fetch(OK, "billing", null, TOKEN.generation(), List.of()),
+            new Linger(OK, "billing", TOKEN, List.of(EVENT)),
             new Commit(OK, "billing", TOKEN, MARK),
             new Commit(OK, "billing", null, MARK),
             new Leave(OK, "billing"),

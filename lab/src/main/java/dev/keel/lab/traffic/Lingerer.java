@@ -1,0 +1,69 @@
+package dev.keel.lab.traffic;
+
+import dev.keel.lab.history.Event;
+import dev.keel.lab.history.Operation;
+import dev.keel.lab.recording.Recorder;
+import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.record.RecordScanner;
+import dev.keel.protocol.record.Run;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.Notice;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * One stream that stays at a segment's tail whatever becomes of its token, and records all that it
+ * is given. Only such a stream can show a permit that has outlived its token.
+ */
+final class Lingerer {
+  /** Longer than a silent member keeps its place. */
+  private static final Duration LIMIT = Duration.ofSeconds(15);
+
+  private final Recorder recorder;
+  private final TopicName topic;
+  private final Notice.Subscribe.Pass pass;
+  private final CompletableFuture<Done> ended = new CompletableFuture<>();
+
+  /** Another thread may take the history while the stream is open. */
+  private final Queue<Event> events = new ConcurrentLinkedQueue<>();
+
+  private boolean served;
+
+  Lingerer(Recorder recorder, TopicName topic, Notice.Subscribe.Pass pass) {
+    this.recorder = recorder;
+    this.topic = topic;
+    this.pass = pass;
+  }
+
+  /** The future completes when the stream is over, for whatever reason. */
+  CompletableFuture<Done> follow(BareLine line, Segment segment, long from) {
+    var unused =
+        line.follow(segment, from, pass, LIMIT, this::take)
+            .whenComplete((closed, thrown) -> ended.complete(Done.DONE));
+    return ended;
+  }
+
+  private void take(Notice.Deliver delivery) {
+    for (Run run : delivery.runs()) {
+      for (RecordScanner scanner = new RecordScanner(run.records()); scanner.next(); ) {
+        events.add(
+            recorder.eventOf(
+                topic.value(), new NewRecord(scanner.key(), scanner.value(), scanner.headers())));
+      }
+    }
+    if (!served) {
+      served = true;
+      String group = pass.seat().group().value();
+      var unused =
+          recorder.record(
+              "lingerer",
+              () -> ended,
+              (call, done) -> new Operation.Linger(call, group, pass.token(), List.copyOf(events)));
+    }
+  }
+}
