@@ -18,6 +18,7 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.TopicRequest;
@@ -103,6 +104,15 @@ class PermitTest {
     var stream = streamWithPermit();
 
     see(sight, newTerm());
+
+    assertIsFenced(stream);
+  }
+
+  @Test
+  void aJoinEndsPermitsBeforeItShowsTheGenerationThatItMade() {
+    var stream = streamWithPermit();
+
+    see(Sight.JOIN, token);
 
     assertIsFenced(stream);
   }
@@ -262,7 +272,17 @@ class PermitTest {
     return new Token(term, token.generation());
   }
 
+  /** Word is slow to reach the writer, so a coordinator that did not wait for it is found out. */
   private void see(Sight sight, Token guess) {
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof DataRequest.DropPermits) {
+                sent.hold(A_WHILE);
+              }
+            });
     Token seen =
         switch (sight) {
           case JOIN -> join().token();
