@@ -54,6 +54,10 @@ final class Attendance {
     }
   }
 
+  void nudgeAll() {
+    heard.forEach((seat, last) -> last.reply().accept(new Notice.Nudge(seat)));
+  }
+
   void released(Seat seat) {
     askedToRelease.remove(seat);
   }

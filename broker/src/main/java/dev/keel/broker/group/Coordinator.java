@@ -81,8 +81,10 @@ public final class Coordinator {
     groups.all().forEach(attendance::update);
   }
 
+  /** A member that reads by permit would not find out until its next commit or heartbeat. */
   public void resign() {
     timers.forEach(Timer::cancel);
+    attendance.nudgeAll();
   }
 
   /**
