@@ -288,7 +288,12 @@ class PermitTest {
           case JOIN -> join().token();
           case SYNC -> cluster.await(calls.heartbeat(holder)).token();
           case DESCRIBE ->
-              cluster.await(cluster.admin().describeGroup(group)).description().token();
+              cluster
+                  .await(
+                      probe.send(
+                          cluster.coordinatorOf(group),
+                          new GroupRequest.DescribeGroup(holder.group())))
+                  .token();
           case GUESSED_COMMIT ->
               cluster.await(calls.commit(holder, guess, null, false).thenApply(done -> guess));
         };
