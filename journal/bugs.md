@@ -78,3 +78,6 @@
 | At a cut-off broker, a batch that waited behind two questions at the gate then waited out the limit again, 2 s in all. | `simulate`, seed 39594 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
 | When a connection to a sound leader broke, calls waited for a look-up that was stuck at a dead replica, though the leader had been dialled again at once. | `simulate`, seed 56577 | `BrokenConnectionTest` |
 | Not the broker's: chaos demanded that a topic never gain a record after its audit. But when cut-off clients were reconnected, the network delivered eight produces that they had given up as unknown, 1.3 s after the last record, as P3 allows. | `chaos`, seed 11; the kept disks were read | `ArchiveTest` |
+| With permits, a deletion right behind a group's last leave escaped the revocation, and an old stream went on being served. | Review | `PermitTest.norDoesOneWhoseDeletionCameOnTheHeelsOfTheLastLeave` |
+| With permits, a coordinator had one chance to notice a split. | Review | `PermitTest.aSplitIsNoticedThoughTheFirstWordOfItComesToNothing` |
+| With permits, members took up to 2 s to notice that their coordinator had handed over. | The test | `StampedeTest` |
