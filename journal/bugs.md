@@ -81,3 +81,4 @@
 | With permits, a deletion right behind a group's last leave escaped the revocation, and an old stream went on being served. | Review | `PermitTest.norDoesOneWhoseDeletionCameOnTheHeelsOfTheLastLeave` |
 | With permits, a coordinator had one chance to notice a split. | Review | `PermitTest.aSplitIsNoticedThoughTheFirstWordOfItComesToNothing` |
 | With permits, members took up to 2 s to notice that their coordinator had handed over. | The test | `StampedeTest` |
+| A broken invariant while a Raft entry was being stored was caught by MicroRaft, which ended that one replica and left the process running. | Removing a rule on purpose | none |

@@ -15,8 +15,10 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class LedgerStore implements RaftStore {
   private final Ledgers ledgers;
   private final Roster roster;
   private final Unflushed unflushed;
+  private final Queue<Runnable> writes = new ArrayDeque<>();
   private boolean hasNewSnapshot;
 
   LedgerStore(Ledgers ledgers, Roster roster, Unflushed unflushed) {
@@ -38,7 +41,11 @@ final class LedgerStore implements RaftStore {
     this.unflushed = unflushed;
   }
 
-  void storeNewSnapshot(RaftState state) {
+  /** Makes the writes that a task asked for. Inside it, MicroRaft would swallow what they throw. */
+  void write(RaftState state) {
+    while (!writes.isEmpty()) {
+      writes.remove().run();
+    }
     if (hasNewSnapshot) {
       hasNewSnapshot = false;
       rewrite(state);
@@ -65,17 +72,17 @@ final class LedgerStore implements RaftStore {
 
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState term) {
-    append(ballot(term.getTerm(), term.getVotedFor()), Unflushed.WHOLE_LOG);
+    writes.add(() -> append(ballot(term.getTerm(), term.getVotedFor()), Unflushed.WHOLE_LOG));
   }
 
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
-    entries.forEach(entry -> append(Entry.of(entry), entry.getIndex()));
+    entries.forEach(entry -> writes.add(() -> append(Entry.of(entry), entry.getIndex())));
   }
 
   @Override
   public void truncateLogEntriesFrom(long index) {
-    append(new Truncated(index), index);
+    writes.add(() -> append(new Truncated(index), index));
   }
 
   @Override

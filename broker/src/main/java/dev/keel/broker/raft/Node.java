@@ -246,7 +246,7 @@ final class Node {
   private void runTasks() {
     while (bench.runNext()) {
       applier.throwIfBroken();
-      store.storeNewSnapshot(raft.state());
+      store.write(raft.state());
     }
   }
 
