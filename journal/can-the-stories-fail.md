@@ -67,7 +67,7 @@ about a topic on purpose, deletes a group, or asks for another member's keys.
 
 **Wrong guesses.** Four removals seemed to be caught by one story of reshaping, and three by one of the producer. Both were failing with
 nothing removed, so a trial needs that control. And the first story for an old term's proposal passed without the rule: an invariant in
-the ledger did break, but MicroRaft caught it and ended that one replica, leaving the process to run.
+the ledger did break, but MicroRaft caught it and ended that one replica, leaving the process to run. That has since been mended.
 
 ## Damaged and full disks
 

@@ -44,6 +44,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * One story for each rule that lets a writer deliver without asking. The writer, its followers, the
  * topic's leader and the coordinator are five brokers, so that a fault can be aimed at one of them.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A held answer is a future of a future.
 class PermitTest {
   private static final int WIDE = 1 << 20;
 
