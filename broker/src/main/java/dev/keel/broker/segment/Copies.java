@@ -104,11 +104,14 @@ public final class Copies {
   }
 
   public void discard(Discard request, Callback<Done> done) {
-    SegmentId lowestKept = new SegmentId(request.id().topic(), request.lowestKept());
     writers.abandon(request.id());
-    writers.abandonBelow(lowestKept);
     store.delete(request.id());
-    store.deleteBelow(lowestKept);
+    // This looks at every segment here, which a failover's thousands of rolls must not each do.
+    if (request.lowestKept() > 0) {
+      SegmentId lowestKept = new SegmentId(request.id().topic(), request.lowestKept());
+      writers.abandonBelow(lowestKept);
+      store.deleteBelow(lowestKept);
+    }
     flushThen(done);
   }
 
