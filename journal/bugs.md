@@ -78,3 +78,4 @@
 | At a cut-off broker, a batch that waited behind two questions at the gate then waited out the limit again, 2 s in all. | `simulate`, seed 39594 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
 | When a connection to a sound leader broke, calls waited for a look-up that was stuck at a dead replica, though the leader had been dialled again at once. | `simulate`, seed 56577 | `BrokenConnectionTest` |
 | Not the broker's: chaos demanded that a topic never gain a record after its audit. But when cut-off clients were reconnected, the network delivered eight produces that they had given up as unknown, 1.3 s after the last record, as P3 allows. | `chaos`, seed 11; the kept disks were read | `ArchiveTest` |
+| A member's fetch of keys that were merged into a range with another member's hung for 8 s past its wait, and then blamed a broker that was answering. | `CursorPropertiesTest`, on one random history | `GroupsTest.aFetchOfKeysThatAreMergedWithAnothersEndsEmptyAfterItsOwnWait` |

@@ -37,6 +37,10 @@ final class Feed {
   private final Map<SegmentId, Inflow> inflows = new LinkedHashMap<>();
   private final List<SegmentId> suspects = new ArrayList<>();
   private Steps unlocated;
+
+  /** Keys that were found merged into a range with another member's. */
+  private KeySet withheld = KeySet.NONE;
+
   private @Nullable DiskId lastFailedSource;
   private long bufferedBytes;
   private int failures;
@@ -61,8 +65,11 @@ final class Feed {
     return id;
   }
 
+  /** Whether all that may be had has come. What is withheld may stay so for a member's timeout. */
   boolean isCaughtUp() {
-    return unlocated.isEmpty() && inflows.values().stream().allMatch(Inflow::isCaughtUp);
+    return withheld.containsAll(new KeySet(unlocated))
+        && inflows.values().stream()
+            .allMatch(inflow -> inflow.isCaughtUp() || withheld.containsAll(inflow.leg().keys()));
   }
 
   /** Starts, or goes on after a failure that the inbox's owner has dealt with. */
@@ -101,6 +108,10 @@ final class Feed {
     if (failure == null || !Objects.equals(inflow.pass(), inbox.pass())) {
       locateSoon();
     } else {
+      if (failure.code() == ErrorCode.NOT_OWNER) {
+        withheld = withheld.plus(new KeySet(inflow.reached()));
+        inbox.reviewSoon();
+      }
       lastFailedSource = inflow.source();
       failed(failure);
     }

@@ -174,6 +174,10 @@ public final class Inbox {
     owner.halted(this, failure);
   }
 
+  void reviewSoon() {
+    reviewing.request();
+  }
+
   void add(Parcel parcel) {
     backlog.add(parcel);
     if (gathering == null && backlog.records() > 0) {

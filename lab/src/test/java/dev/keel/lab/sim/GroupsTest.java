@@ -152,6 +152,31 @@ class GroupsTest {
   }
 
   @Test
+  void aFetchOfKeysThatAreMergedWithAnothersEndsEmptyAfterItsOwnWait() {
+    cluster.await(cluster.admin().alterTopic("arrivals", settings -> settings.withMinRanges(1)));
+    var first = join(Start.EARLIEST);
+    var second = join(Start.EARLIEST);
+    cluster.await(calls.commit(first, heartbeat(first).token(), null, true));
+    for (String key : ALPHABET) {
+      cluster.runUntil(cluster.admin().merge("arrivals", Bytes.utf8(key))::isDone);
+    }
+    assertThat(cluster.describe("arrivals").ranges()).hasSize(1);
+    cluster.publish("arrivals", ALPHABET);
+    // The coordinator hears of the merge from this fetch.
+    var telling = new Fetch(first, heartbeat(first).token(), null, 1, Duration.ZERO, false);
+    cluster.runUntil(calls.fetch(telling)::isDone);
+    cluster.runFor(Duration.ofSeconds(1));
+    var heir = heartbeat(first).isRevoking() ? second : first;
+    var loser = heir.equals(first) ? second : first;
+
+    var early = fetch(heir, null);
+    cluster.await(calls.commit(loser, heartbeat(loser).token(), null, true));
+
+    assertThat(early.records()).isEmpty();
+    assertThat(valuesOf(fetch(heir, early.cursor()).records())).containsExactlyInAnyOrder(ALPHABET);
+  }
+
+  @Test
   void aCursorSpeaksOnlyForKeysHeldUnbrokenSinceItWasIssued() {
     var first = join(Start.EARLIEST);
     cluster.publish("arrivals", ALPHABET);
