@@ -55,12 +55,14 @@ class ExactResumeIT {
       BROKERS.forEach(play.cluster::kill);
       BROKERS.parallelStream().forEach(play.cluster::restart);
       play.clients.awaitProgress();
-      List<Event> last = play.clients.finish();
+      List<Event> last = play.finish();
       saved.parallelStream().forEach(cursor -> readToEnd(play, cursor, last));
 
       Verdict verdict = play.check();
       assertThat(verdict.violations()).isEmpty();
-      assertThat(verdict.reached()).containsEntry(HardCase.RESUME_ACROSS_RESHAPE, 3L * RESHAPES);
+      assertThat(verdict.reached())
+          .containsEntry(HardCase.RESUME_ACROSS_RESHAPE, 3L * RESHAPES)
+          .containsKey(HardCase.COMMITTED_CURSOR_SEEN);
     }
   }
 

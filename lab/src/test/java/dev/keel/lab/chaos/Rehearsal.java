@@ -24,9 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** One topic and one group at work on a dev cluster, for a test that does its own faults. */
+/** Recorded clients at work on a dev cluster, for a test that does its own faults. */
 final class Rehearsal implements AutoCloseable {
   static final String TOPIC = "arrivals";
   static final String GROUP = "billing";
@@ -38,8 +39,12 @@ final class Rehearsal implements AutoCloseable {
   final Recorder recorder = new Recorder(System::nanoTime);
   final Clients clients;
 
+  private final List<String> topics;
+  private final Onlooker onlooker;
+
+  /** One topic and one group, whose members stay. */
   Rehearsal(TopicSettings settings) {
-    Mix mix =
+    this(
         new Mix(
             new LinkedHashMap<>(Map.of(TOPIC, settings)),
             CARGO,
@@ -47,7 +52,12 @@ final class Rehearsal implements AutoCloseable {
             Duration.ofMillis(20),
             Duration.ofMillis(300),
             Integer.MAX_VALUE / 3,
-            false);
+            false));
+  }
+
+  Rehearsal(Mix mix) {
+    topics = List.copyOf(mix.topics().keySet());
+    onlooker = new Onlooker(recorder, keel.admin(), mix.groups());
     clients =
         new Clients(
             new FarGround(Address.parseAll(cluster.servers()), news -> {}),
@@ -70,16 +80,26 @@ final class Rehearsal implements AutoCloseable {
 
   /** Reads from a place until it has come to all of these records, and leaves the reader open. */
   RecordedReader read(Place place, List<Event> wanted) {
-    return readOn(ok(() -> RecordedReader.open(recorder, keel, TOPIC, place)), wanted);
+    return readOn(open(TOPIC, place), wanted);
   }
 
   RecordedReader readOn(RecordedReader reader, List<Event> wanted) {
-    Set<Event> missing = new HashSet<>(wanted);
-    for (Deadline end = Deadline.after(Patience.LIMIT); !missing.isEmpty() && !end.hasPassed(); ) {
-      ok(() -> reader.poll(1_000, Duration.ofSeconds(1))).events().forEach(missing::remove);
+    return readOn(reader, wanted, event -> event);
+  }
+
+  /**
+   * Ends the traffic, and gives its last records. Then it reads from each committed cursor that was
+   * noted, which shows the checker where that stood for every key.
+   */
+  List<Event> finish() {
+    List<Place> committed = onlooker.finish();
+    List<Event> last = clients.finish();
+    for (String topic : topics) {
+      List<Event> wanted = last.stream().filter(word -> word.key().topic().equals(topic)).toList();
+      committed.parallelStream()
+          .forEach(place -> readOn(open(topic, place), wanted, Event::key).close());
     }
-    assertThat(missing).as("records that a reader never came to").isEmpty();
-    return reader;
+    return last;
   }
 
   /** Tries until it is ok. Every attempt is in the history. */
@@ -97,8 +117,26 @@ final class Rehearsal implements AutoCloseable {
 
   @Override
   public void close() {
+    onlooker.close();
     clients.close();
     keel.close();
     cluster.close();
+  }
+
+  private RecordedReader open(String topic, Place place) {
+    return ok(() -> RecordedReader.open(recorder, keel, topic, place));
+  }
+
+  /** Reads until it has come to a record like each of these. */
+  private static RecordedReader readOn(
+      RecordedReader reader, List<Event> wanted, Function<Event, Object> likeness) {
+    Set<Object> missing = new HashSet<>(wanted.stream().map(likeness).toList());
+    for (Deadline end = Deadline.after(Patience.LIMIT); !missing.isEmpty() && !end.hasPassed(); ) {
+      ok(() -> reader.poll(1_000, Duration.ofSeconds(1))).events().stream()
+          .map(likeness)
+          .forEach(missing::remove);
+    }
+    assertThat(missing).as("what a reader never came to").isEmpty();
+    return reader;
   }
 }

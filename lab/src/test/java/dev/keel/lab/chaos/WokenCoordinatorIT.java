@@ -86,11 +86,14 @@ class WokenCoordinatorIT {
       assertThat(after.token().generation()).isEqualTo(before.description().token().generation());
       assertThat(after.members()).isEqualTo(before.description().members());
 
-      play.clients.finish();
+      play.finish();
       Verdict verdict = play.check();
       assertThat(verdict.violations()).isEmpty();
       assertThat(verdict.reached())
-          .containsKeys(HardCase.NEW_COORDINATOR, HardCase.STALE_TERM_REFUSED);
+          .containsKeys(
+              HardCase.NEW_COORDINATOR,
+              HardCase.STALE_TERM_REFUSED,
+              HardCase.COMMITTED_CURSOR_SEEN);
     }
   }
 
