@@ -98,6 +98,9 @@ public sealed interface Operation {
   /** The tester's word that a host's clients keep to one broker or route, come what may. */
   record Pinned(Call call) implements Operation {}
 
+  /** The tester's word that this producer gives up on a record before Keel is due to answer. */
+  record Hasty(Call call, long timeoutMillis) implements Operation {}
+
   /**
    * Something was wrong with these brokers or hosts. The call begins before the harm does, and ends
    * once it has been undone.

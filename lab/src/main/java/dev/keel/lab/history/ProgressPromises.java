@@ -35,6 +35,7 @@ final class ProgressPromises {
   private final Logs logs;
   private final Weather weather;
   private final Findings findings;
+  private final Haste haste;
   private final Map<Errand, Wait> waits = new HashMap<>();
   private final Map<String, Tenure> tenures = new HashMap<>();
   private final long healed;
@@ -44,6 +45,7 @@ final class ProgressPromises {
     this.logs = logs;
     this.weather = weather;
     this.findings = findings;
+    this.haste = new Haste(history);
     this.healed =
         history.all(Healed.class).mapToLong(end -> end.call().returned()).min().orElse(Fate.NEVER);
   }
@@ -52,6 +54,7 @@ final class ProgressPromises {
     Deadlines deadlines = weather.deadlines();
     for (Operation operation : history.operations()) {
       switch (operation) {
+        case Produce produce when haste.isHasty(produce) -> checkHasty(produce);
         case Produce produce -> {
           checkCall(produce, produce.event().key(), deadlines.failover(), Promise.PROGRESS);
           checkAfterHealing(produce);
@@ -77,6 +80,16 @@ final class ProgressPromises {
     if (weather.spells().isTimedDuringLoss(call.invoked())
         && weather.isOwed(call.host(), since, call.returned())) {
       findings.reach(HardCase.TIMED_DURING_LOSS);
+    }
+  }
+
+  /** One that gives up early is held to the same deadline, but only where it left Keel time. */
+  private void checkHasty(Produce produce) {
+    Call call = produce.call();
+    Duration allowed = weather.deadlines().failover();
+    long since = waitingSince(produce, produce.event().key(), call.isUnserved());
+    if (isLate(call, since, allowed, Duration.ZERO) && haste.leftAmpleTime(produce, allowed)) {
+      breach(Promise.PROGRESS, produce, since);
     }
   }
 

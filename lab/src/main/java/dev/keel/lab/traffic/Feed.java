@@ -2,8 +2,9 @@ package dev.keel.lab.traffic;
 
 import dev.keel.client.produce.Producer;
 import dev.keel.client.produce.ProducerOptions;
+import dev.keel.lab.history.Call;
 import dev.keel.lab.history.Deadlines;
-import dev.keel.lab.recording.Recorder;
+import dev.keel.lab.history.Operation;
 import dev.keel.protocol.record.NewRecord;
 import java.time.Duration;
 
@@ -15,7 +16,6 @@ final class Feed {
   private final Station station;
   private final Dice dice;
   private final Producer producer;
-  private final Recorder recorder;
   private final String name;
   private int unanswered;
 
@@ -24,10 +24,11 @@ final class Feed {
     this.station = station;
     this.dice = station.dice;
     this.producer = station.keel.producer(options);
-    // One that gives up before Keel is due to answer may fail for ever, with no promise broken.
-    boolean hasty = options.timeout().compareTo(Deadlines.KEEL.failover()) < 0;
-    this.recorder = hasty ? station.probes : station.recorder;
-    this.name = "feed-" + station.recorder.now();
+    Call birth = station.recorder.moment("feed");
+    this.name = "feed-" + birth.invoked();
+    if (options.timeout().compareTo(Deadlines.KEEL.failover()) < 0) {
+      station.recorder.add(new Operation.Hasty(birth.by(name), options.timeout().toMillis()));
+    }
   }
 
   void run() {
@@ -44,7 +45,7 @@ final class Feed {
 
   void send(String topic, NewRecord record) {
     unanswered++;
-    station.then(recorder.produce(name, producer, topic, record), answer -> unanswered--);
+    station.then(station.recorder.produce(name, producer, topic, record), answer -> unanswered--);
   }
 
   boolean isIdle() {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Hasty;
 import dev.keel.lab.history.Operation.Pinned;
 import dev.keel.lab.history.Operation.Reshape;
 import dev.keel.protocol.group.Token;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,27 @@ class ProgressPromisesTest {
       story.pass(pause);
     }
     assertBroken("b0 b1 b2 b3 b4 b5 b6", late, Promise.PROGRESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "feed,  a, 0.012, 12, true",
+    "feed,  a, 0.012, 9,  false",
+    "feed,  a, 0.013, 12, false",
+    "feed,  b, 0.012, 12, false",
+    "other, a, 0.012, 12, false"
+  })
+  void findsAHastyProducerStuckOnlyBesideOneThatIsAnsweredWellWithinItsTimeout(
+      String host, String key, double latency, int tries, boolean late) {
+    story.add(new Hasty(story.ok("feed"), 50));
+    List<String> stored = new ArrayList<>();
+    for (int i = 0; i < tries; i++) {
+      story.produce(story.failed("feed", Story.REFUSED), "a-refused" + i);
+      stored.add(key + i);
+      story.produce(story.slow(host, latency).by("patient"), stored.getLast());
+      story.pass(0.2);
+    }
+    assertBroken(String.join(" ", stored), late, Promise.PROGRESS);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Fault;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Finish;
+import dev.keel.lab.history.Operation.Hasty;
 import dev.keel.lab.history.Operation.Healed;
 import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.Join;
@@ -74,6 +75,7 @@ final class Parser {
       case "delete" -> new Delete(call, line.text("topic"));
       case "serving" -> new Serving(call, line.list("brokers", JsonNode::asText));
       case "pinned" -> new Pinned(call);
+      case "hasty" -> new Hasty(call, line.number("timeoutMs"));
       case "fault" ->
           new Fault(call, line.choice("harm", Harm.class), line.list("victims", JsonNode::asText));
       case "partition" ->

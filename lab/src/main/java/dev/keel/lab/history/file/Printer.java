@@ -13,6 +13,7 @@ import dev.keel.lab.history.Operation.Commit;
 import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Fault;
 import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Hasty;
 import dev.keel.lab.history.Operation.Healed;
 import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.InGroup;
@@ -82,6 +83,7 @@ final class Printer {
               .put("retentionBytes", retain.bytes());
       case Delete delete -> line.put("topic", delete.topic());
       case Serving serving -> serving.brokers().forEach(line.putArray("brokers")::add);
+      case Hasty hasty -> line.put("timeoutMs", hasty.timeoutMillis());
       case Fault fault -> {
         line.put("harm", word(fault.harm().name()));
         fault.victims().forEach(line.putArray("victims")::add);

@@ -18,6 +18,7 @@ import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Fault;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Finish;
+import dev.keel.lab.history.Operation.Hasty;
 import dev.keel.lab.history.Operation.Healed;
 import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.Join;
@@ -94,6 +95,7 @@ class HistoryFileTest {
             new Delete(OK, "arrivals"),
             new Serving(OK, List.of("b1", "b2")),
             new Pinned(OK),
+            new Hasty(OK, 50),
             new Fault(OK, Harm.CUT_OFF, List.of("b1", "left")),
             new Partition(OK, List.of(List.of("b1", "left"), List.of("b2"))),
             new Healed(OK, List.of("billing")));
