@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,13 +67,22 @@ class DevCommandIT {
   @Test
   void aBrokerThatCannotStartSaysWhyAndStopsTheRest() throws IOException {
     cluster.dev().stop("TERM");
-    Files.writeString(cluster.brokers().get(1).data().resolve("identity"), "damaged");
+    Files.write(cluster.brokers().get(1).data().resolve("identity"), fileOfALaterVersion());
 
-    assertThat(cluster.launchDev().finish().sentence(1)).contains("is damaged", "broker-1");
+    assertThat(cluster.launchDev().finish().sentence(1))
+        .contains("has a format that this version of Keel cannot read", "broker-1");
     assertThat(cluster.directory().resolve("cluster.json")).doesNotExist();
     for (int i = 0; i < 6; i++) {
       PortBlock.listen(cluster.sandbox().ports().port(i)).close();
     }
+  }
+
+  /** A checksum and a version. A file that is merely damaged would be set aside. */
+  private static byte[] fileOfALaterVersion() {
+    byte[] version = {0, 0, 0, 99};
+    CRC32C checksum = new CRC32C();
+    checksum.update(version);
+    return ByteBuffer.allocate(8).putInt((int) checksum.getValue()).put(version).array();
   }
 
   private void store(String line) {
