@@ -20,8 +20,20 @@ of its own, `TIMED_DURING_LOSS`, so that a run which tests no deadline shows it.
 
 - Seed 7000870, with no fault at all, and a run of chaos on a crowded machine, blamed Keel for producers that gave up after 20
   and 50 ms, while a patient one beside the first was answered in 11 to 61 ms. A history cannot tell giving up from being
-  refused, so producers whose timeout is below the deadline are now owed nothing. The patient ones are timed as before.
+  refused, so producers whose timeout is below the deadline were then owed nothing. That went too far: see below.
 - With only crashes and pauses of clients, and reshapes, 3 of 300 seeds had a member wait 2.6 to 6.1 s for keys that it
   held. In the two that were read, another member was silent, and the wait ended with a reshape: a range is served only to
   a member that holds all of it. The target with a silent member is its timeout and 2 s, so that is now allowed, but only
   when the topic was reshaped and a member's host was harmed.
+
+**A hasty producer is owed something after all.** In chaos the same symptom was a real bug, mended in `1bd9d86`: a producer with a
+timeout of 50 ms had 0 of 160 records stored in one topic, while its neighbour's took a median of 27 to 44 ms. So the neighbours are
+now witnesses (`Haste`). Two rules were tried on the kept histories of the two runs that found the bug:
+
+| The wait is for an ok | and counts if the witnesses | Sees the bug in |
+|---|---|---|
+| of one key | mostly took a quarter of the timeout | neither |
+| in one topic | often took half of the timeout | one; in the other only some keys were stuck, for under 3 s |
+
+The second is kept. With the bug put back, 500 seeds showed nothing under the first rule, and no producer stuck in a scripted
+outage, so it is chaos that exercises this check.

@@ -3,27 +3,25 @@ package dev.keel.lab.history;
 import dev.keel.lab.history.Operation.Hasty;
 import dev.keel.lab.history.Operation.Produce;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
  * Tells a producer that is stuck from one whose timeout is too short for the cluster. Both fail
- * again and again, so the witnesses are the patient producers that write the same key from the same
- * host.
+ * again and again, so the witnesses are the patient producers that write the same topic from the
+ * same host.
  */
 final class Haste {
-  /** A record may need a look-up, and wait for the batch before it, as well as its own turn. */
-  private static final int AMPLE_TIMES_LATENCY = 4;
+  private static final int FEWEST_QUICK = 10;
+  private static final int ONE_QUICK_IN = 5;
 
-  private static final int FEWEST_WITNESSES = 5;
-
-  private record Path(String host, Key key) {
+  private record Path(String host, String topic) {
     Path(Produce produce) {
-      this(produce.call().host(), produce.event().key());
+      this(produce.call().host(), produce.event().key().topic());
     }
   }
 
@@ -41,21 +39,24 @@ final class Haste {
     return timeouts.containsKey(produce.call().client());
   }
 
-  /** Whether three in four of the witnesses' records, lately, took a fraction of its timeout. */
-  boolean leftAmpleTime(Produce hasty, Duration lately) {
+  /**
+   * The time in a wait from which the witnesses' records often took half of this one's timeout or
+   * less, which leaves it time for a look-up too. If they never did, it is the end of the wait.
+   */
+  long hadTimeSince(Produce hasty, long since) {
     long end = hasty.call().returned();
-    long quickNanos =
-        timeouts.getOrDefault(hasty.call().client(), Duration.ZERO).toNanos() / AMPLE_TIMES_LATENCY;
-    Collection<Call> witnesses =
-        patient
-            .getOrDefault(new Path(hasty), Collections.emptyNavigableMap())
-            .subMap(end - lately.toNanos(), end)
-            .values();
-    long quick =
-        witnesses.stream()
-            .filter(call -> call.isOk() && call.returned() - call.invoked() <= quickNanos)
-            .count();
-    return quick >= FEWEST_WITNESSES && 4 * quick >= 3L * witnesses.size();
+    long half = timeouts.getOrDefault(hasty.call().client(), Duration.ZERO).toNanos() / 2;
+    NavigableMap<Long, Call> witnesses =
+        patient.getOrDefault(new Path(hasty), Collections.emptyNavigableMap());
+    List<Long> quick =
+        witnesses.subMap(since, end).values().stream()
+            .filter(call -> call.isOk() && call.returned() - call.invoked() <= half)
+            .map(Call::invoked)
+            .toList();
+    boolean often =
+        quick.size() >= FEWEST_QUICK
+            && quick.size() * ONE_QUICK_IN >= witnesses.subMap(quick.getFirst(), end).size();
+    return often ? quick.getFirst() : end;
   }
 
   private void addWitness(Produce produce) {

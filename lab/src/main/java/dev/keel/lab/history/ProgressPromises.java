@@ -83,12 +83,13 @@ final class ProgressPromises {
     }
   }
 
-  /** One that gives up early is held to the same deadline, but only where it left Keel time. */
+  /** One that gives up early must get some record into its topic, once it leaves Keel time. */
   private void checkHasty(Produce produce) {
     Call call = produce.call();
     Duration allowed = weather.deadlines().failover();
-    long since = waitingSince(produce, produce.event().key(), call.isUnserved());
-    if (isLate(call, since, allowed, Duration.ZERO) && haste.leftAmpleTime(produce, allowed)) {
+    long since = waitingSince(produce, produce.event().key().topic(), call.isUnserved());
+    if (isLate(call, since, allowed, Duration.ZERO)
+        && isLate(call, haste.hadTimeSince(produce, since), allowed, Duration.ZERO)) {
       breach(Promise.PROGRESS, produce, since);
     }
   }

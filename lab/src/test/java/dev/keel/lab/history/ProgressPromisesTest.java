@@ -71,21 +71,21 @@ class ProgressPromisesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "feed,  a, 0.012, 12, true",
-    "feed,  a, 0.012, 9,  false",
-    "feed,  a, 0.013, 12, false",
-    "feed,  b, 0.012, 12, false",
-    "other, a, 0.012, 12, false"
+    "feed,  0.024, 12, 0.2, true",
+    "feed,  0.024, 12, 0.1, false",
+    "feed,  0.024, 9,  0.4, false",
+    "feed,  0.026, 12, 0.2, false",
+    "other, 0.024, 12, 0.2, false"
   })
   void findsAHastyProducerStuckOnlyBesideOneThatIsAnsweredWellWithinItsTimeout(
-      String host, String key, double latency, int tries, boolean late) {
+      String host, double latency, int tries, double pause, boolean late) {
     story.add(new Hasty(story.ok("feed"), 50));
     List<String> stored = new ArrayList<>();
     for (int i = 0; i < tries; i++) {
       story.produce(story.failed("feed", Story.REFUSED), "a-refused" + i);
-      stored.add(key + i);
+      stored.add("b" + i);
       story.produce(story.slow(host, latency).by("patient"), stored.getLast());
-      story.pass(0.2);
+      story.pass(pause);
     }
     assertBroken(String.join(" ", stored), late, Promise.PROGRESS);
   }
