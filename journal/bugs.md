@@ -82,3 +82,4 @@
 | With permits, a coordinator had one chance to notice a split. | Review | `PermitTest.aSplitIsNoticedThoughTheFirstWordOfItComesToNothing` |
 | With permits, members took up to 2 s to notice that their coordinator had handed over. | The test | `StampedeTest` |
 | A broken invariant while a Raft entry was being stored was caught by MicroRaft, which ended that one replica and left the process running. | Removing a rule on purpose | none |
+| A member's fetch of keys that were merged into a range with another member's hung for 8 s past its wait, and then blamed a broker that was answering. | `CursorPropertiesTest`, on one random history | `GroupsTest.aFetchOfKeysThatAreMergedWithAnothersEndsEmptyAfterItsOwnWait` |

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Fetch;
+import dev.keel.lab.history.Operation.Hasty;
 import dev.keel.lab.history.Operation.Pinned;
 import dev.keel.lab.history.Operation.Reshape;
 import dev.keel.protocol.group.Token;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,27 @@ class ProgressPromisesTest {
       story.pass(pause);
     }
     assertBroken("b0 b1 b2 b3 b4 b5 b6", late, Promise.PROGRESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "feed,  0.024, 12, 0.2, true",
+    "feed,  0.024, 12, 0.1, false",
+    "feed,  0.024, 9,  0.4, false",
+    "feed,  0.026, 12, 0.2, false",
+    "other, 0.024, 12, 0.2, false"
+  })
+  void findsAHastyProducerStuckOnlyBesideOneThatIsAnsweredWellWithinItsTimeout(
+      String host, double latency, int tries, double pause, boolean late) {
+    story.add(new Hasty(story.ok("feed"), 50));
+    List<String> stored = new ArrayList<>();
+    for (int i = 0; i < tries; i++) {
+      story.produce(story.failed("feed", Story.REFUSED), "a-refused" + i);
+      stored.add("b" + i);
+      story.produce(story.slow(host, latency).by("patient"), stored.getLast());
+      story.pass(pause);
+    }
+    assertBroken(String.join(" ", stored), late, Promise.PROGRESS);
   }
 
   @Test
