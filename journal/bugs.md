@@ -83,3 +83,4 @@
 | With permits, members took up to 2 s to notice that their coordinator had handed over. | The test | `StampedeTest` |
 | A broken invariant while a Raft entry was being stored was caught by MicroRaft, which ended that one replica and left the process running. | Removing a rule on purpose | none |
 | A member's fetch of keys that were merged into a range with another member's hung for 8 s past its wait, and then blamed a broker that was answering. | `CursorPropertiesTest`, on one random history | `GroupsTest.aFetchOfKeysThatAreMergedWithAnothersEndsEmptyAfterItsOwnWait` |
+| With permits, a coordinator that was cut off during a revocation kept its callers for 4 s. | `simulate`, seed 10636 | `PermitTest.aCoordinatorThatIsCutOffWhileItRevokesSendsItsCallersOn` |

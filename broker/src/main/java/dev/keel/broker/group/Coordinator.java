@@ -84,6 +84,7 @@ public final class Coordinator {
   /** A member that reads by permit would not find out until its next commit or heartbeat. */
   public void resign() {
     timers.forEach(Timer::cancel);
+    revocations.resign();
     attendance.nudgeAll();
   }
 

@@ -1,7 +1,5 @@
 package dev.keel.broker.group;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.group.state.Reading;
@@ -10,6 +8,7 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Keeps a group's new token to itself until no permit under an older one is left.
@@ -46,6 +46,12 @@ final class Revocations {
     this.router = router;
     this.groups = groups;
     groups.all().forEach(group -> outstanding.put(group.name(), Generation.NONE));
+  }
+
+  /** Those who wait are sent on at once: a leader that is cut off would keep them for seconds. */
+  void resign() {
+    List.copyOf(underWay.keySet())
+        .forEach(name -> finish(name, Result.failed(Failure.notLeader(null))));
   }
 
   /** Whether every permit of the group is for its current token. */
@@ -92,6 +98,7 @@ final class Revocations {
   }
 
   private void finish(GroupName name, Result<Done> result) {
-    requireNonNull(underWay.remove(name)).forEach(done -> done.complete(result));
+    Optional.ofNullable(underWay.remove(name))
+        .ifPresent(waiting -> waiting.forEach(done -> done.complete(result)));
   }
 }

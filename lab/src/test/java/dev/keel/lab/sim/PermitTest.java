@@ -119,6 +119,21 @@ class PermitTest {
   }
 
   @Test
+  void aCoordinatorThatIsCutOffWhileItRevokesSendsItsCallersOn() {
+    streamWithPermit();
+    newGeneration();
+    SimBroker coordinator = cluster.coordinatorOf(group);
+    var held = holdNextAnswerTo(TopicRequest.RevokePermits.class);
+    var answer = probe.send(coordinator, new GroupRequest.DescribeGroup(holder.group()));
+    cluster.await(held);
+
+    cluster.isolate(coordinator);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(answer).isCompletedExceptionally();
+  }
+
+  @Test
   void aGuessedGenerationFetchesNothingWhileOldPermitsStand() {
     streamWithPermit();
 

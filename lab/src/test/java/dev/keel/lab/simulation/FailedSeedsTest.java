@@ -23,6 +23,7 @@ class FailedSeedsTest {
           2109, as 1161
           6189, a lost broker that was still on the roster kept another from starting
           6391, as 1161
+          10636, a coordinator that was cut off while it revoked kept its callers waiting
           16179, as 1161
           16293, as 6189
           39594, a batch waited out the gate's limit behind other questions, and then its own
