@@ -84,3 +84,4 @@
 | A broken invariant while a Raft entry was being stored was caught by MicroRaft, which ended that one replica and left the process running. | Removing a rule on purpose | none |
 | A member's fetch of keys that were merged into a range with another member's hung for 8 s past its wait, and then blamed a broker that was answering. | `CursorPropertiesTest`, on one random history | `GroupsTest.aFetchOfKeysThatAreMergedWithAnothersEndsEmptyAfterItsOwnWait` |
 | With permits, a coordinator that was cut off during a revocation kept its callers for 4 s. | `simulate`, seed 10636 | `PermitTest.aCoordinatorThatIsCutOffWhileItRevokesSendsItsCallersOn` |
+| A broker whose tasks were slow took 6 s to find that it was in a minority, since it measured its grace in rounds. | `simulate`, seed 53552 | `HeadcountTest.aSlowBrokerKnowsItInTimeToo` |

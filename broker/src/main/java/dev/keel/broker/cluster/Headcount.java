@@ -1,6 +1,7 @@
 package dev.keel.broker.cluster;
 
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,14 +16,15 @@ import java.util.List;
 final class Headcount {
   private static final Duration PATIENCE = Duration.ofMillis(700);
 
-  /** For how long counts must fall short. A link that has just failed needs time to dial again. */
-  private static final int ROUNDS_OF_GRACE = 4;
+  /** A count is cheap in a small cluster, so fewer failed probes are cause for one. */
+  private static final int PINGS_PER_FAILED_PROBE = 8;
 
   private static final int HAILED_PER_ROUND = 2;
 
   /** One asking of everybody. It ends as soon as half have answered. */
   private final class Count {
     private final List<Broker> silent = new ArrayList<>();
+    private final boolean decisive = grace.isOver();
     private int answersWanted;
     private int outstanding;
 
@@ -42,7 +44,7 @@ final class Headcount {
       }
       if (outstanding == 0 && answersWanted > 0) {
         counting = false;
-        foundTooFew(silent);
+        foundTooFew(silent, decisive);
       }
     }
   }
@@ -50,6 +52,7 @@ final class Headcount {
   private final Beliefs beliefs;
   private final Roll roll;
   private final Gossiper gossiper;
+  private final Grace grace;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Deque<Broker> missing = new ArrayDeque<>();
 
@@ -57,11 +60,11 @@ final class Headcount {
   private int failedProbes;
 
   private long alive;
-  private int roundsInDoubt;
   private boolean counting;
   private boolean inMinority;
 
-  Headcount(Beliefs beliefs, Roll roll, Gossiper gossiper) {
+  Headcount(Loop loop, Beliefs beliefs, Roll roll, Gossiper gossiper) {
+    this.grace = new Grace(loop);
     this.beliefs = beliefs;
     this.roll = roll;
     this.gossiper = gossiper;
@@ -78,6 +81,9 @@ final class Headcount {
   /** Probes are a fair sample of the cluster: only in a minority do failures keep gaining. */
   void noteProbe(boolean reached) {
     failedProbes = Math.max(0, failedProbes + (reached ? -1 : 1));
+    if (!inMinority && !grace.hasBegun() && probesGiveCause()) {
+      doubt();
+    }
   }
 
   /** Half of a new roster may be within reach, where half of the old one was not. */
@@ -88,25 +94,32 @@ final class Headcount {
   }
 
   void runRound() {
+    grace.noteRound();
     if (inMinority) {
       hailTheMissing();
-    } else if (roundsInDoubt > 0 || hasCauseForDoubt()) {
-      roundsInDoubt++;
-      count();
+    } else if (grace.hasBegun() || rumorsGiveCause()) {
+      doubt();
     }
   }
 
-  /**
-   * A small minority notices by its own probes, and a large one by the rumors of all its probers.
-   */
-  private boolean hasCauseForDoubt() {
+  private void doubt() {
+    grace.begin();
+    count();
+  }
+
+  /** This is how a small minority notices. */
+  private boolean probesGiveCause() {
+    return failedProbes
+        > Math.min(beliefs.doublings(), beliefs.up().size() / PINGS_PER_FAILED_PROBE);
+  }
+
+  /** A large minority notices by the rumors of all its probers. */
+  private boolean rumorsGiveCause() {
     long before = alive;
     alive = roll.others().stream().filter(peer -> beliefs.isAlive(peer.disk())).count();
     int half = roll.othersForHalf();
     // Probing at random is slow to find the last few who are gone, so near half any fall counts.
-    return failedProbes > beliefs.doublings()
-        || alive < half
-        || (alive < before && alive < half + half / 4);
+    return alive < half || (alive < before && alive < half + half / 4);
   }
 
   private void hailTheMissing() {
@@ -134,14 +147,14 @@ final class Headcount {
 
   private void foundEnough() {
     failedProbes = 0;
-    roundsInDoubt = 0;
+    grace.reset();
     conclude(false);
   }
 
-  private void foundTooFew(List<Broker> silent) {
+  private void foundTooFew(List<Broker> silent, boolean decisive) {
     missing.clear();
     missing.addAll(silent);
-    if (roundsInDoubt > ROUNDS_OF_GRACE) {
+    if (decisive) {
       conclude(true);
     }
   }

@@ -98,7 +98,7 @@ public final class Membership {
     var calls = new TimedCalls(loop, links);
     gossiper = new Gossiper(beliefs, saved, calls);
     var roll = new Roll(beliefs, saved);
-    headcount = new Headcount(beliefs, roll, gossiper);
+    headcount = new Headcount(loop, beliefs, roll, gossiper);
     clearance = new Clearance(loop, identity, beliefs, roll, calls, onOldDisk);
     views = new Views(loop, beliefs, saved, headcount, clearance);
     prober = new Prober(loop, beliefs, gossiper, calls, headcount::noteProbe);

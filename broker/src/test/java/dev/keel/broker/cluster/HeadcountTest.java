@@ -38,6 +38,33 @@ class HeadcountTest {
   }
 
   @Story
+  void aSlowBrokerKnowsItInTimeToo(long seed) {
+    World world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "b", 5);
+    Node slow = nodes.getFirst();
+    slowDown(slow);
+    world.runFor(PROMPTLY);
+
+    world.partition(Fleet.machines(nodes.subList(0, 2)), Fleet.machines(nodes.subList(2, 5)));
+
+    world.runUntil(() -> wasEverInMinority(slow), DETECTION);
+  }
+
+  @Story
+  void aSlowBrokerThatLosesFewerThanHalfIsInNoMinority(long seed) {
+    World world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "b", 5);
+    Node slow = nodes.getFirst();
+    slowDown(slow);
+    world.runFor(PROMPTLY);
+
+    world.partition(Fleet.machines(nodes.subList(0, 3)), Fleet.machines(nodes.subList(3, 5)));
+    world.runFor(Fleet.WHILE);
+
+    assertThat(wasEverInMinority(slow)).isFalse();
+  }
+
+  @Story
   void exactlyHalfIsNoMinority(long seed) {
     World world = new World(seed);
     List<Node> nodes = Fleet.form(world, "b", 6);
@@ -84,6 +111,14 @@ class HeadcountTest {
     world.runFor(Fleet.WHILE);
 
     assertThat(wasEverInMinority(sleeper)).isFalse();
+  }
+
+  /** Each turn of its loop takes a quarter of a second or more, so rounds and counts drag. */
+  private static void slowDown(Node node) {
+    node.machine.slowTasksBy(Duration.ofMillis(20));
+    for (int i = 0; i < 25; i++) {
+      node.running().loop().every(Duration.ZERO, () -> {});
+    }
   }
 
   private static boolean inMinority(Node node) {

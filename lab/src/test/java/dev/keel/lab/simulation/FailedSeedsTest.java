@@ -27,6 +27,7 @@ class FailedSeedsTest {
           16179, as 1161
           16293, as 6189
           39594, a batch waited out the gate's limit behind other questions, and then its own
+          53552, a slow broker took over 5 s to find that it was in a minority
           56577, a look-up at a dead replica held calls whose leader had been dialled again
           1003280, as 1161
           1003376, as 1161
