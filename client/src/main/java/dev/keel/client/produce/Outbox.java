@@ -34,6 +34,9 @@ final class Outbox {
           ErrorCode.UNAVAILABLE,
           "No broker took the record in time: check that a majority of them is up.");
 
+  /** A look-up may outlive the records that began it, so that later ones find their lane open. */
+  private static final Duration SHORTEST_LOOK_UP = Duration.ofSeconds(1);
+
   private final Session session;
   private final Throttles throttles;
   private final Outboxes owner;
@@ -169,7 +172,9 @@ final class Outbox {
     suspects.clear();
     long wanted =
         unrouted.stream().mapToLong(record -> record.deadlineNanos - now).max().orElseThrow();
-    Duration limit = Duration.ofNanos(Math.min(wanted, Session.REQUEST_LIMIT.toNanos()));
+    Duration limit =
+        Duration.ofNanos(
+            Math.clamp(wanted, SHORTEST_LOOK_UP.toNanos(), Session.REQUEST_LIMIT.toNanos()));
     long askedAfter = lastSequence;
     Callback<Locate.Legs> located =
         Callback.of(this::located, failure -> notLocated(askedAfter, failure));

@@ -129,6 +129,26 @@ class ProducerTest {
   }
 
   @Test
+  void aProducerWhoseTimeoutIsShorterThanALookUpStillLearnsTheWay() {
+    var producer = feed.keel().producer(ProducerOptions.DEFAULT.withTimeout(A_MOMENT));
+    SimBroker leader = cluster.leaderFor("arrivals");
+    cluster.await(feed.keel().admin().describeTopic("arrivals"));
+    Duration eachWay = A_MOMENT.multipliedBy(2);
+    cluster.world().setLatency(feed.machine(), leader.machine(), eachWay, eachWay);
+    Duration start = cluster.world().now();
+
+    var failure = cluster.awaitFailure(producer.send("arrivals", "a", "a1"));
+
+    assertThat(cluster.world().now().minus(start)).isBetween(A_MOMENT, A_MOMENT.plusMillis(200));
+    assertThat(failure.outcome()).isEqualTo(REFUSED);
+    cluster.runFor(Duration.ofSeconds(1));
+    var next = producer.send("arrivals", "a", "a2");
+    cluster.runUntil(next::isDone);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(stored()).containsExactly("a2");
+  }
+
+  @Test
   void anOversizedRecordIsRefusedAndItsNeighboursAreStored() {
     var sent =
         send(feed.keel().producer(), "a1", "a".repeat(ClusterMap.DEFAULT_MAX_RECORD_BYTES), "a3");
