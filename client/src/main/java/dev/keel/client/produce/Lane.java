@@ -92,6 +92,11 @@ final class Lane {
     unsent.removeIf(overdue);
   }
 
+  /** How long its next record has waited. */
+  long waitNanos(long now) {
+    return maySend() ? now - unsent.getFirst().takenNanos : 0;
+  }
+
   void sendBatch(int maxBytes) {
     if (!maySend()) {
       return;

@@ -69,7 +69,8 @@ final class Outboxes implements Session.Part {
 
   void add(String topic, Outgoing record, boolean fits) {
     record.ticket = ++tickets;
-    record.deadlineNanos = session.loop().nanoTime() + options.timeout().toNanos();
+    record.takenNanos = session.loop().nanoTime();
+    record.deadlineNanos = record.takenNanos + options.timeout().toNanos();
     if (unsettled++ == 0) {
       session.add(this);
       expireAt(record.deadlineNanos);

@@ -23,6 +23,7 @@ final class Outgoing {
   /** Its number in its topic. */
   long sequence;
 
+  long takenNanos;
   long deadlineNanos;
 
   /** The number of the first segment at which an attempt ended without a refusal. */

@@ -9,6 +9,8 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.runtime.Deferred;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -76,8 +78,12 @@ final class Throttle {
   }
 
   private void giveTurns() {
-    // After a refusal one small batch goes ahead, so that little is sent in vain.
+    // After a refusal only a small batch or two go ahead, so that little is sent in vain.
     long roomBytes = refusals > 0 ? 1 : windowBytes;
+    if (refusals > 1 && !paused && inFlightBytes == 0 && ready.size() > 1) {
+      sendLongestWaiting();
+      roomBytes += inFlightBytes;
+    }
     while (!paused && inFlightBytes < roomBytes && !ready.isEmpty()) {
       ready
           .removeFirst()
@@ -85,9 +91,20 @@ final class Throttle {
     }
   }
 
+  /**
+   * When even a lone batch is refused, room comes seldom, and in rotation a lane could keep missing
+   * it. The rotation still follows, since this lane may be refused for a reason of its own.
+   */
+  private void sendLongestWaiting() {
+    long now = session.loop().nanoTime();
+    Lane longest = Collections.max(ready, Comparator.comparingLong(lane -> lane.waitNanos(now)));
+    ready.remove(longest);
+    longest.sendBatch(SMALLEST_BATCH_BYTES);
+  }
+
   private void adjust(Result<Done> result, long weight, long tookNanos) {
     if (result instanceof Result.Failed<Done>(var failure)) {
-      if (failure.code() == ErrorCode.OVERLOADED) {
+      if (failure.code() == ErrorCode.OVERLOADED && !paused) {
         if (refusals == 0) {
           halve();
         }

@@ -36,7 +36,7 @@ class FailedSeedsTest {
           1006290, as 1161
           1006544, the check counted against a side a newcomer that it had never heard of
           1008515, a wiped broker crashed when it had no room for the map
-          1008627, copies took all the room in an overloaded store from the broker's own producers
+          1008627, copies and younger records took all the room in an overloaded store
           1009236, as 1008515
           1012039, a wiped broker crashed when it had no room for its identity
           1014049, as 1161
