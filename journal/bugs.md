@@ -61,7 +61,6 @@
 | An acknowledgment that arrived after its sender's restored disk had been cleared was never held against it. | Review | `OldDiskTest.anAcknowledgmentThatArrivesAfterTheQuestionIsStillHeldAgainstIt` |
 | A broker with a new disk was told that another was running with its id, until gossip had buried the old one. | The log of `RestoredDirectoryIT` | `JoiningTest.aNewDiskAtTheOldOnesAddressHasItsNameAtOnce` |
 | Probes recorded their fetches under a name of their own, and their descriptions without the coordinator. An ok for a member that had left, or from a second coordinator, would have gone unseen. | A false "unknown member" alarm in `simulate`, then reading the workload | `LEFT_MEMBER_REFUSED` now counts them |
-| A fleet waited at its close for processes long dead, by numbers that others had since been given, and threw after 30 s. | A `chaos` run of 19 minutes | none |
 | A fleet waited at its close for processes long dead, by numbers that others had since been given, and threw after 30 s. | Two `chaos` runs, of 14 and 19 minutes | none |
 | After an outage, a producer whose timeout was shorter than its backoff could be refused for ever: each record expired before the next look-up, or left it no time. | `chaos`, twice, as a missed deadline | `ProducerTest.aProducerWhoseTimeoutIsShorterThanItsBackoffRecoversFromAnOutage` |
 | A MicroRaft follower rejected a late heartbeat of an old term as if the logs differed. A leader that had won the new term too logged `Cannot decrement next index` as an error, though nothing was lost. The first guess, a rejection overtaken by a success, was wrong: mending that left all 18 such lines in 1,500 seeds. | The log of `simulate`; seed 700107 at f7ddada, with `--frames` | Patch 21 |
