@@ -86,3 +86,4 @@
 | A broker whose tasks were slow took 6 s to find that it was in a minority, since it measured its grace in rounds. | `simulate`, seed 53552 | `HeadcountTest.aSlowBrokerKnowsItInTimeToo` |
 | A producer whose timeout was shorter than a look-up gave each look-up up with its records, and never learnt the way. | Histories of `chaos` on a loaded machine | `ProducerTest.aProducerWhoseTimeoutIsShorterThanALookUpStillLearnsTheWay` |
 | A client's lanes tried an overloaded broker in rotation, so one could miss each bit of room while younger records got in. | `simulate`, seed 1008627 again, at 96a38b0 | `FailedSeedsTest` |
+| A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `HealingTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |

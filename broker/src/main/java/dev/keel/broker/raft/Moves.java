@@ -75,9 +75,15 @@ final class Moves {
   private void admit(Tenure newcomer, Members members) {
     if (!members.learners().contains(newcomer)) {
       node.change(newcomer, MembershipChangeMode.ADD_LEARNER);
-    } else if (followers.keepsUp(newcomer) && followers.has(newcomer, members.index())) {
+    } else if (hasCaughtUp(newcomer, members.index())) {
       node.change(newcomer, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
     }
+  }
+
+  /** A slow disk never quite keeps up with a busy group, but is better than no third replica. */
+  private boolean hasCaughtUp(Tenure newcomer, long joinedAt) {
+    return (followers.keepsUp(newcomer) && followers.has(newcomer, joinedAt))
+        || followers.trails(newcomer, joinedAt);
   }
 
   /** The logged move, if it has a step left and the last one is committed. */
