@@ -17,7 +17,7 @@ the split storm were run, not three. The stampede has three, but on different co
 | split storm | 7 | B | yes | 16,718 | 4,966 | | | 167 of 167, 483 | 1,576 | 350 | 16 |
 | split storm | 8 | C | yes | infinite (a commit); pairs 28,435 | 17,851 | | | 167 of 167, 461 | 1,785 | 587 | 874 |
 
-C is COMMIT. B is a little before it, and A is before B's loops for clients' sockets and its 4 GiB limit on the heap. *Heap* is
+C is 106cbdd. B is a little before it, and A is before B's loops for clients' sockets and its 4 GiB limit on the heap. *Heap* is
 `KEEL_JAVA_OPTS="-Xms2g -Xmx4g -XX:NewSize=256m -XX:MaxNewSize=256m -XX:MaxTenuringThreshold=3 -XX:+AlwaysPreTouch"`, and *carriers* is
 `-Djdk.virtualThreadScheduler.parallelism=2` in the generators. Neither is a default. A send lag above 5 ms marks a run as limited by its generator.
 One more stampede, on A, was stopped after 22 s of load to take a profile; an earlier one, at a fifth of the rate on an overloaded machine, was not
