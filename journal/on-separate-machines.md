@@ -20,6 +20,19 @@ is tunnelled and the processors vary, so the times are rough; they are from `clu
   lost. The other four had rebuilt everything before the empty machine came, and it then joined by itself.
 - A produce at one of the two that were cut off got `MINORITY`. Nothing was under-replicated within 2 s of each healing.
 
+**Again, at 28cc1b8.** The same three runs, once each, on a new cluster of the same shape.
+
+| Run | Calls | Acknowledged, and found by the audit | Unknown: stored, dropped | Violations | Nothing under-replicated |
+|---|---|---|---|---|---|
+| power cuts | 191,192 | 39,625 | 81, 321 | 0 | 4.6, 3.7 and 4.2 s after the starts |
+| machines replaced | 545,583 | 109,595 | 39, 68 | 0 | 35 s after each was destroyed |
+| partitions | 228,797 | 47,985 | 49, 163 | 0 | within 2 s of each healing |
+
+The five unflushed files were empty again, and a produce at one of the two that were cut off got `MINORITY`. The second machine
+was destroyed at 122 s, not 90 s as planned, so its repair ran under load but its replacement joined only after the 160 s, before
+the audit. For most of the first partition the status said "2 of 5 brokers up" beside "64 of 64 vnodes led", though three were
+serving.
+
 **Not shown.** The history does not know of faults from outside, so it was held to no deadline, and the minority's refusals were
 not judged; `chaos` on one machine does both. The counts of acknowledged records leave out those that retention or the deletion
 of a topic had taken by the time of the audit. No 4 KiB block was ever half written.
