@@ -87,3 +87,4 @@
 | A producer whose timeout was shorter than a look-up gave each look-up up with its records, and never learnt the way. | Histories of `chaos` on a loaded machine | `ProducerTest.aProducerWhoseTimeoutIsShorterThanALookUpStillLearnsTheWay` |
 | A client's lanes tried an overloaded broker in rotation, so one could miss each bit of room while younger records got in. | `simulate`, seed 1008627 again, at 96a38b0 | `FailedSeedsTest` |
 | A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `HealingTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
+| A leader whose Raft link had given a dead writer up waited out the same silence again on its link to that data plane, after the client had too. | `simulate`, seed 33315 | `SilentWriterTest` |

@@ -97,6 +97,10 @@ final class ControlPlane implements Service {
           @Override
           public void down(DiskId peer) {
             raft.suspect(peer);
+            // The link to its data plane is mostly idle, and would wait out the same silence anew.
+            if (view != null && peers.wentSilent(peer)) {
+              replicas.giveUp(peer);
+            }
           }
         });
   }

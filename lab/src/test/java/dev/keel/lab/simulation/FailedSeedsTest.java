@@ -26,6 +26,7 @@ class FailedSeedsTest {
           10636, a coordinator that was cut off while it revoked kept its callers waiting
           16179, as 1161
           16293, as 6189
+          33315, a leader waited out a dead writer afresh, though Raft had given it up
           39594, a batch waited out the gate's limit behind other questions, and then its own
           53552, a slow broker took over 5 s to find that it was in a minority
           56577, a look-up at a dead replica held calls whose leader had been dialled again

@@ -159,6 +159,12 @@ final class Link implements Connection.Handler {
     }
   }
 
+  void giveUp() {
+    if (!isDown()) {
+      fail();
+    }
+  }
+
   void close() {
     drop(State.CLOSED);
   }

@@ -102,6 +102,16 @@ public final class Links {
     return link != null && link.isDown();
   }
 
+  /** Whether the link was last lost through silence, and not because its connection closed. */
+  public boolean wentSilent(DiskId peer) {
+    return link(peer).wentSilent();
+  }
+
+  /** Fails the link on evidence from elsewhere. It dials again, as after any failure. */
+  public void giveUp(DiskId peer) {
+    link(peer).giveUp();
+  }
+
   /** Keeps a link connected and checked for life, even when nothing is asked of it. */
   public void watch(DiskId peer) {
     link(peer).addWatchers(1);
@@ -120,10 +130,6 @@ public final class Links {
     }
     listeners.clear();
     all().forEach(Link::close);
-  }
-
-  boolean wentSilent(DiskId peer) {
-    return link(peer).wentSilent();
   }
 
   /** Only a broker may have another pass its requests on. */
