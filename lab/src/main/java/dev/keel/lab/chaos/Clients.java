@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 /** One round's recorded clients. They share a thread, as they would in a simulation. */
 final class Clients implements AutoCloseable {
 
+  private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(15);
+
   private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
   private final RealHost host = new RealHost("clients", fatal::complete);
   private final Loop loop = host.newLoop("loop");
@@ -67,8 +69,23 @@ final class Clients implements AutoCloseable {
     return onLoop(traffic::sweep).events();
   }
 
+  /**
+   * While members come and go, a probe's commit or an unknown one may cover a record that nobody
+   * then counts as billed. So more are sent now and then, and any one whole sweep will do.
+   */
   void awaitProgress() {
-    await("the groups had billed a new record of each key", traffic::sweep);
+    List<Traffic.Sweep> sweeps = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    patience.until(
+        "the groups had billed a new record of each key",
+        () ->
+            onLoop(
+                () -> {
+                  if (System.nanoTime() - startNanos >= sweeps.size() * BETWEEN_SWEEPS.toNanos()) {
+                    sweeps.add(traffic.sweep());
+                  }
+                  return sweeps.stream().anyMatch(Traffic.Sweep::getAsBoolean);
+                }));
   }
 
   /**
