@@ -19,7 +19,7 @@ the split storm were run, not three. The stampede has three, but on different co
 
 C is 106cbdd. B is a little before it, and A is before B's loops for clients' sockets and its 4 GiB limit on the heap. *Heap* is
 `KEEL_JAVA_OPTS="-Xms2g -Xmx4g -XX:NewSize=256m -XX:MaxNewSize=256m -XX:MaxTenuringThreshold=3 -XX:+AlwaysPreTouch"`, and *carriers* is
-`-Djdk.virtualThreadScheduler.parallelism=2` in the generators. Neither is a default. A send lag above 5 ms marks a run as limited by its generator.
+`-Djdk.virtualThreadScheduler.parallelism=2` in the generators. Neither was a default; a young generation of that size has since become one (313b493), and the stories have not been run with it. A send lag above 5 ms marks a run as limited by its generator.
 One more stampede, on A, was stopped after 22 s of load to take a profile; an earlier one, at a fifth of the rate on an overloaded machine, was not
 correct, because its fault could not be aimed.
 
