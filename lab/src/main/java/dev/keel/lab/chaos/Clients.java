@@ -71,7 +71,8 @@ final class Clients implements AutoCloseable {
 
   /**
    * While members come and go, a probe's commit or an unknown one may cover a record that nobody
-   * then counts as billed. So more are sent now and then, and any one whole sweep will do.
+   * then counts as billed. So more are sent now and then, and any one whole sweep will do, so long
+   * as every one was acknowledged.
    */
   void awaitProgress() {
     List<Traffic.Sweep> sweeps = new ArrayList<>();
@@ -84,7 +85,8 @@ final class Clients implements AutoCloseable {
                   if (System.nanoTime() - startNanos >= sweeps.size() * BETWEEN_SWEEPS.toNanos()) {
                     sweeps.add(traffic.sweep());
                   }
-                  return sweeps.stream().anyMatch(Traffic.Sweep::getAsBoolean);
+                  return sweeps.stream().allMatch(sweep -> sweep.acknowledged().getAsBoolean())
+                      && sweeps.stream().anyMatch(Traffic.Sweep::getAsBoolean);
                 }));
   }
 

@@ -6,6 +6,7 @@ import dev.keel.lab.history.Call;
 import dev.keel.lab.history.Deadlines;
 import dev.keel.lab.history.Operation;
 import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.result.Result;
 import java.time.Duration;
 
 /** A producer that writes any keys in bursts, and never waits for an answer. */
@@ -18,6 +19,7 @@ final class Feed {
   private final Producer producer;
   private final String name;
   private int unanswered;
+  private int failed;
 
   Feed(Stage stage, Station station, ProducerOptions options) {
     this.stage = stage;
@@ -45,7 +47,16 @@ final class Feed {
 
   void send(String topic, NewRecord record) {
     unanswered++;
-    station.then(station.recorder.produce(name, producer, topic, record), answer -> unanswered--);
+    station.then(
+        station.recorder.produce(name, producer, topic, record),
+        answer -> {
+          unanswered--;
+          failed += answer instanceof Result.Failed ? 1 : 0;
+        });
+  }
+
+  boolean wasAllAcknowledged() {
+    return isIdle() && failed == 0;
   }
 
   boolean isIdle() {

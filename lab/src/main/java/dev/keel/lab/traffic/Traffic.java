@@ -23,7 +23,8 @@ import java.util.function.Supplier;
  */
 public final class Traffic {
   /** Some records, and the condition that every group has billed them. */
-  public record Sweep(List<Event> events, BooleanSupplier billed) implements BooleanSupplier {
+  public record Sweep(List<Event> events, BooleanSupplier acknowledged, BooleanSupplier billed)
+      implements BooleanSupplier {
     @Override
     public boolean getAsBoolean() {
       return billed.getAsBoolean();
@@ -84,6 +85,7 @@ public final class Traffic {
     }
     return new Sweep(
         events,
+        feed::wasAllAcknowledged,
         () ->
             feed.isIdle()
                 && stage.teams.stream().allMatch(team -> team.billed.containsAll(events)));
