@@ -120,6 +120,11 @@
         <artifactId>hash4j</artifactId>
         <version>0.31.0</version>
       </dependency>
+      <dependency>
+        <groupId>org.ow2.asm</groupId>
+        <artifactId>asm</artifactId>
+        <version>9.9.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -41,12 +41,16 @@ public final class Codec<T> {
 
   public Bytes encode(T value) {
     Output out = OUTPUT.get();
-    try {
-      shape.writeFields(out, value);
-      return out.written();
-    } finally {
-      out.clear();
-    }
+    Bytes encoded = Bytes.wrap(encode(value, out).toArray());
+    out.clear();
+    return encoded;
+  }
+
+  /** Copies nothing out: the result lies in {@code out}, and is good until that is used again. */
+  public Bytes encode(T value, Output out) {
+    out.clear();
+    shape.writeFields(out, value);
+    return out.written();
   }
 
   /**

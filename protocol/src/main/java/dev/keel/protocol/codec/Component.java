@@ -1,22 +1,23 @@
 package dev.keel.protocol.codec;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One component of a record. */
-record Component(String name, Shape shape, boolean nullable, MethodHandle accessor) {
-  static List<Component> allOf(Class<?> type) {
+/**
+ * One component of a record. A {@link RecordCode} holds each as a constant, and the JIT trusts the
+ * fields of a record, so these calls fold down to those of the one shape.
+ */
+public record Component(
+    Class<?> owner, int number, String name, Class<?> type, Shape shape, boolean nullable) {
+  static List<Component> allOf(Class<?> record) {
     List<Component> all = new ArrayList<>();
-    for (RecordComponent component : type.getRecordComponents()) {
-      Shape shape = Shapes.of(component.getGenericType());
-      MethodHandle accessor = handle(component.getAccessor());
-      all.add(new Component(component.getName(), shape, isNullable(component), accessor));
+    for (RecordComponent each : record.getRecordComponents()) {
+      Shape shape = Shapes.of(each.getGenericType());
+      all.add(
+          new Component(
+              record, all.size() + 1, each.getName(), each.getType(), shape, isNullable(each)));
     }
     return List.copyOf(all);
   }
@@ -25,39 +26,32 @@ record Component(String name, Shape shape, boolean nullable, MethodHandle access
     return component.getAnnotatedType().isAnnotationPresent(Nullable.class);
   }
 
-  private static MethodHandle handle(Method accessor) {
-    try {
-      accessor.setAccessible(true);
-      return MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
-    } catch (IllegalAccessException e) {
-      throw new IllegalArgumentException(accessor + " cannot be called.", e);
-    }
+  /** Whether it must be written: it need not be where a reader would assume the same value. */
+  public boolean isWorthWriting(@Nullable Object value) {
+    return nullable ? value != null : value == null || !shape.isZero(value);
   }
 
-  @Nullable Object of(Object owner) {
-    try {
-      return (Object) accessor.invokeExact(owner);
-    } catch (Throwable e) {
-      throw new IllegalStateException("The accessor of " + name + " failed.", e);
-    }
-  }
-
-  /** Writes nothing where a reader would assume the same value. */
-  void write(Output out, int field, Object owner) {
-    Object value = of(owner);
+  public void write(Output out, int field, @Nullable Object value) {
     if (value == null) {
-      if (!nullable) {
-        throw new NullPointerException(owner.getClass().getName() + "." + name + " is null.");
-      }
-    } else if (nullable || !value.equals(shape.zero())) {
-      shape.write(out, field, value);
+      throw unset();
     }
+    shape.write(out, field, value);
   }
 
-  @Nullable Object whenMissing() {
-    if (nullable) {
-      return null;
-    }
+  public Object read(Input in) {
+    return shape.read(in);
+  }
+
+  /** What was read, or if that is null, what a missing field stands for. */
+  public @Nullable Object orAssumed(@Nullable Object read) {
+    return read != null || nullable ? read : zero();
+  }
+
+  String describe(Schema schema) {
+    return name + ": " + shape.describe(schema) + (nullable ? "?" : "");
+  }
+
+  private Object zero() {
     Object zero = shape.zero();
     if (zero == null) {
       throw new MalformedException("The field '" + name + "' is missing.");
@@ -65,7 +59,7 @@ record Component(String name, Shape shape, boolean nullable, MethodHandle access
     return zero;
   }
 
-  String describe(Schema schema) {
-    return name + ": " + shape.describe(schema) + (nullable ? "?" : "");
+  private NullPointerException unset() {
+    return new NullPointerException(owner.getName() + "." + name + " is null.");
   }
 }

@@ -26,6 +26,11 @@ record EnumShape(List<?> constants) implements Shape {
   }
 
   @Override
+  public boolean isZero(Object value) {
+    return value.equals(zero());
+  }
+
+  @Override
   public String describe(Schema schema) {
     return constants.stream()
         .map(constant -> ((Enum<?>) constant).name())

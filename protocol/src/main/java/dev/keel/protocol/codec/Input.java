@@ -3,7 +3,7 @@ package dev.keel.protocol.codec;
 import dev.keel.protocol.Bytes;
 
 /** Reads fields from bytes that nobody vouches for. No length is believed until it is checked. */
-final class Input {
+public final class Input {
   private final byte[] array;
   private int position;
   private int limit;
@@ -16,12 +16,12 @@ final class Input {
     this.limit = bytes.offset() + bytes.length();
   }
 
-  boolean hasMore() {
+  public boolean hasMore() {
     return position < limit;
   }
 
   /** Moves to the next field, whose value must then be read or skipped, and gives its number. */
-  int nextField() {
+  public int nextField() {
     long tag = varint();
     int field = (int) (tag >>> Wire.TYPE_BITS);
     if (tag >>> Integer.SIZE != 0 || field == 0) {
@@ -34,6 +34,22 @@ final class Input {
   long number() {
     expect(Wire.VARINT);
     return varint();
+  }
+
+  public boolean readBoolean() {
+    return number() != 0;
+  }
+
+  public int readInt() {
+    long number = readLong();
+    if (number != (int) number) {
+      throw new MalformedException("A number does not fit in 32 bits.");
+    }
+    return (int) number;
+  }
+
+  public long readLong() {
+    return Wire.unzigzag(number());
   }
 
   Bytes bytes() {
@@ -61,7 +77,7 @@ final class Input {
     limit = outer;
   }
 
-  void skip() {
+  public void skip() {
     int length =
         switch (type) {
           case Wire.FIXED64 -> available(Long.BYTES);
@@ -76,6 +92,10 @@ final class Input {
   }
 
   long varint() {
+    return hasMore() && array[position] >= 0 ? array[position++] : longVarint();
+  }
+
+  private long longVarint() {
     long number = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       if (!hasMore()) {

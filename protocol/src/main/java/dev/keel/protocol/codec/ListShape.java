@@ -1,9 +1,8 @@
 package dev.keel.protocol.codec;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A list, as a message whose field 1 repeats. That costs two bytes more than a bare repeated field,
@@ -14,26 +13,44 @@ record ListShape(Shape element) implements Shape {
 
   @Override
   public void write(Output out, int field, Object value) {
-    int list = out.begin(field);
-    for (Object item : (Collection<?>) value) {
-      element.write(out, ELEMENT, item);
+    List<?> items = (List<?>) value;
+    int list = out.begin();
+    for (int i = items.size() - 1; i >= 0; i--) {
+      element.write(out, ELEMENT, items.get(i));
     }
-    out.end(list);
+    out.end(field, list);
   }
 
   @Override
   public List<?> read(Input in) {
     int outer = in.enter();
+    Object first = next(in);
+    List<?> items = first == null ? List.of() : in.hasMore() ? readRest(in, first) : List.of(first);
+    in.leave(outer);
+    return items;
+  }
+
+  private List<?> readRest(Input in, Object first) {
     List<Object> items = new ArrayList<>();
+    for (Object item = first; item != null; item = next(in)) {
+      items.add(item);
+    }
+    return List.copyOf(items);
+  }
+
+  private @Nullable Object next(Input in) {
     while (in.hasMore()) {
       if (in.nextField() == ELEMENT) {
-        items.add(element.read(in));
-      } else {
-        in.skip();
+        return element.read(in);
       }
+      in.skip();
     }
-    in.leave(outer);
-    return Collections.unmodifiableList(items);
+    return null;
+  }
+
+  @Override
+  public boolean isZero(Object value) {
+    return ((List<?>) value).isEmpty();
   }
 
   @Override

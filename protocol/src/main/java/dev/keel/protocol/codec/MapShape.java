@@ -1,7 +1,9 @@
 package dev.keel.protocol.codec;
 
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
@@ -18,13 +20,14 @@ final class MapShape implements Shape {
 
   @Override
   public void write(Output out, int field, Object value) {
-    entries.write(out, field, ((Map<?, ?>) value).entrySet());
+    entries.write(out, field, Arrays.asList(((Map<?, ?>) value).entrySet().toArray()));
   }
 
   @Override
   public Object read(Input in) {
-    SequencedMap<Object, Object> map = new LinkedHashMap<>();
-    for (Object item : entries.read(in)) {
+    List<?> items = entries.read(in);
+    SequencedMap<Object, Object> map = LinkedHashMap.newLinkedHashMap(items.size());
+    for (Object item : items) {
       Map.Entry<?, ?> entry = (Map.Entry<?, ?>) item;
       map.put(entry.getKey(), entry.getValue());
     }
@@ -34,6 +37,11 @@ final class MapShape implements Shape {
   @Override
   public Object zero() {
     return EMPTY;
+  }
+
+  @Override
+  public boolean isZero(Object value) {
+    return ((Map<?, ?>) value).isEmpty();
   }
 
   @Override
@@ -48,10 +56,10 @@ final class MapShape implements Shape {
     @Override
     public void write(Output out, int field, Object value) {
       Map.Entry<?, ?> entry = (Map.Entry<?, ?>) value;
-      int message = out.begin(field);
-      keys.write(out, KEY, entry.getKey());
+      int message = out.begin();
       values.write(out, VALUE, entry.getValue());
-      out.end(message);
+      keys.write(out, KEY, entry.getKey());
+      out.end(field, message);
     }
 
     @Override

@@ -11,9 +11,9 @@ interface MessageShape extends Shape {
 
   @Override
   default void write(Output out, int field, Object value) {
-    int message = out.begin(field);
+    int message = out.begin();
     writeFields(out, value);
-    out.end(message);
+    out.end(field, message);
   }
 
   @Override

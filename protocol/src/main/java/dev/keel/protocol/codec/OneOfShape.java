@@ -2,7 +2,8 @@ package dev.keel.protocol.codec;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -15,18 +16,25 @@ final class OneOfShape implements MessageShape {
   private record Variant(Class<?> type, int field, MessageShape shape) {}
 
   private final String name;
-  private final Map<Class<?>, Variant> byType = new HashMap<>();
-  private final Map<Integer, Variant> byField = new HashMap<>();
+
+  @SuppressWarnings("IdentityHashMapUsage") // Classes are equal only to themselves.
+  private final Map<Class<?>, Variant> byType = new IdentityHashMap<>();
+
+  private final Variant[] variants;
+  private final int[] fields;
 
   OneOfShape(Class<?> type) {
     this.name = type.getSimpleName();
-    addLeavesOf(type);
+    Map<Integer, Variant> byField = new TreeMap<>();
+    addLeavesOf(type, byField);
+    this.variants = byField.values().toArray(new Variant[0]);
+    this.fields = byField.keySet().stream().mapToInt(Integer::intValue).toArray();
   }
 
-  private void addLeavesOf(Class<?> type) {
+  private void addLeavesOf(Class<?> type, Map<Integer, Variant> byField) {
     if (type.isSealed() && type.isInterface()) {
       for (Class<?> permitted : type.getPermittedSubclasses()) {
-        addLeavesOf(permitted);
+        addLeavesOf(permitted, byField);
       }
     } else if (!byType.containsKey(type)) {
       // The language fixes String.hashCode, so the number is the same in every release.
@@ -52,9 +60,9 @@ final class OneOfShape implements MessageShape {
   public Object readFields(Input in) {
     Object value = null;
     while (in.hasMore()) {
-      Variant variant = byField.get(in.nextField());
-      if (variant != null) {
-        value = variant.shape().read(in);
+      int index = Arrays.binarySearch(fields, in.nextField());
+      if (index >= 0) {
+        value = variants[index].shape().read(in);
       } else {
         in.skip();
       }
@@ -74,7 +82,7 @@ final class OneOfShape implements MessageShape {
   @Override
   public String define(Schema schema) {
     StringBuilder text = new StringBuilder("oneof " + name + "\n");
-    for (Variant variant : new TreeMap<>(byField).values()) {
+    for (Variant variant : variants) {
       text.append("  " + variant.field() + " " + variant.shape().describe(schema) + "\n");
     }
     return text.toString();

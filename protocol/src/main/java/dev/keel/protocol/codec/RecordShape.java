@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A record, as a message with a field for each component. */
 final class RecordShape implements MessageShape {
-  private record Layout(Constructor constructor, List<Component> components) {}
+  private record Layout(RecordCode code, List<Component> components) {}
 
   private final Class<?> type;
 
@@ -19,30 +19,12 @@ final class RecordShape implements MessageShape {
 
   @Override
   public void writeFields(Output out, Object value) {
-    List<Component> components = layout().components();
-    for (int i = 0; i < components.size(); i++) {
-      components.get(i).write(out, i + 1, value);
-    }
+    layout().code().write(out, 0, value);
   }
 
   @Override
   public Object readFields(Input in) {
-    List<Component> components = layout().components();
-    @Nullable Object[] values = new Object[components.size()];
-    while (in.hasMore()) {
-      int index = in.nextField() - 1;
-      if (index < values.length) {
-        values[index] = components.get(index).shape().read(in);
-      } else {
-        in.skip();
-      }
-    }
-    for (int i = 0; i < values.length; i++) {
-      if (values[i] == null) {
-        values[i] = components.get(i).whenMissing();
-      }
-    }
-    return layout().constructor().make(values);
+    return layout().code().read(in);
   }
 
   @Override
@@ -54,9 +36,8 @@ final class RecordShape implements MessageShape {
   @Override
   public String define(Schema schema) {
     StringBuilder text = new StringBuilder("record " + type.getSimpleName() + "\n");
-    int field = 1;
     for (Component component : layout().components()) {
-      text.append("  " + field++ + " " + component.describe(schema) + "\n");
+      text.append("  " + component.number() + " " + component.describe(schema) + "\n");
     }
     return text.toString();
   }
@@ -64,7 +45,8 @@ final class RecordShape implements MessageShape {
   private Layout layout() {
     Layout known = layout;
     if (known == null) {
-      known = new Layout(Constructor.of(type), Component.allOf(type));
+      List<Component> components = Component.allOf(type);
+      known = new Layout(RecordCompiler.message(type, components), components);
       layout = known;
     }
     return known;

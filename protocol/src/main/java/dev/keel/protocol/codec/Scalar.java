@@ -17,9 +17,9 @@ enum Scalar implements Shape {
   @Override
   public void write(Output out, int field, Object value) {
     switch (this) {
-      case BOOL -> out.number(field, (boolean) value ? 1 : 0);
-      case SINT32 -> out.number(field, Wire.zigzag((int) value));
-      case SINT64 -> out.number(field, Wire.zigzag((long) value));
+      case BOOL -> out.write(field, (boolean) value);
+      case SINT32 -> out.write(field, (int) value);
+      case SINT64 -> out.write(field, (long) value);
       case STRING -> out.bytes(field, Bytes.utf8((String) value));
       case BYTES -> out.bytes(field, (Bytes) value);
       case PACKED_SINT64 -> writeLongs(out, field, (long[]) value);
@@ -29,9 +29,9 @@ enum Scalar implements Shape {
   @Override
   public Object read(Input in) {
     return switch (this) {
-      case BOOL -> in.number() != 0;
-      case SINT32 -> narrow(Wire.unzigzag(in.number()));
-      case SINT64 -> Wire.unzigzag(in.number());
+      case BOOL -> in.readBoolean();
+      case SINT32 -> in.readInt();
+      case SINT64 -> in.readLong();
       case STRING -> text(in.bytes());
       case BYTES -> in.bytes();
       case PACKED_SINT64 -> readLongs(in);
@@ -51,15 +51,13 @@ enum Scalar implements Shape {
   }
 
   @Override
-  public String describe(Schema schema) {
-    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  public boolean isZero(Object value) {
+    return this == BYTES ? ((Bytes) value).length() == 0 : value.equals(zero());
   }
 
-  private static int narrow(long number) {
-    if (number != (int) number) {
-      throw new MalformedException("A number does not fit in 32 bits.");
-    }
-    return (int) number;
+  @Override
+  public String describe(Schema schema) {
+    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 
   private static String text(Bytes bytes) {
@@ -72,11 +70,11 @@ enum Scalar implements Shape {
   }
 
   private static void writeLongs(Output out, int field, long[] numbers) {
-    int run = out.begin(field);
-    for (long number : numbers) {
-      out.varint(Wire.zigzag(number));
+    int run = out.begin();
+    for (int i = numbers.length - 1; i >= 0; i--) {
+      out.varint(Wire.zigzag(numbers[i]));
     }
-    out.end(run);
+    out.end(field, run);
   }
 
   private static long[] readLongs(Input in) {

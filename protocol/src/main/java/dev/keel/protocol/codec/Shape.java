@@ -14,6 +14,10 @@ interface Shape {
     return null;
   }
 
+  default boolean isZero(Object value) {
+    return false;
+  }
+
   /** The name of this type in a schema. */
   String describe(Schema schema);
 }

@@ -37,6 +37,15 @@ final class Shapes {
         }
       };
 
+  private static final ClassValue<Shape> WRAPPERS =
+      new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+          Component only = Component.allOf(type).getFirst();
+          return new InlineShape(type.getSimpleName(), only, RecordCompiler.wrapper(type, only));
+        }
+      };
+
   private Shapes() {}
 
   static MessageShape message(Class<?> type) {
@@ -61,7 +70,7 @@ final class Shapes {
       return new EnumShape(List.of(type.getEnumConstants()));
     }
     if (type.isRecord() && isWrapper(type.getRecordComponents())) {
-      return new InlineShape(Constructor.of(type), Component.allOf(type).getFirst());
+      return WRAPPERS.get(type);
     }
     return message(type);
   }

@@ -17,8 +17,12 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // The arrays are never changed; equals is overridden.
 public record Steps(long[] starts, long[] values) {
   public static final long ABSENT = -1;
-  public static final Steps NONE = new Steps(new long[] {0}, new long[] {ABSENT});
-  public static final Steps ZERO = new Steps(new long[] {0}, new long[] {0});
+
+  /** The starts of every function that has one step, as most have. */
+  private static final long[] ONE_STEP = {0};
+
+  public static final Steps NONE = new Steps(ONE_STEP, new long[] {ABSENT});
+  public static final Steps ZERO = new Steps(ONE_STEP, new long[] {0});
 
   /** One step: the value of the hashes from {@code from} up to {@code to}. */
   public record Step(long from, long to, long value) {}
@@ -39,11 +43,19 @@ public record Steps(long[] starts, long[] values) {
     if (!valid) {
       throw new IllegalArgumentException("Not a step function over key hashes.");
     }
+    starts = starts.length == 1 ? ONE_STEP : starts;
+  }
+
+  /** Has {@code value} at every key. */
+  public static Steps flat(long value) {
+    return value == 0 ? ZERO : value == ABSENT ? NONE : new Steps(ONE_STEP, new long[] {value});
   }
 
   /** Has {@code value} over {@code keys}, and is absent elsewhere. */
   public static Steps over(KeyRange keys, long value) {
-    return new Builder().add(keys.from(), keys.to(), value).build();
+    return keys.width() == KeyRange.SPACE
+        ? flat(value)
+        : new Builder().add(keys.from(), keys.to(), value).build();
   }
 
   public long at(long hash) {
@@ -73,11 +85,19 @@ public record Steps(long[] starts, long[] values) {
 
   /** The lowest value that is present, or {@link #ABSENT} if none is. */
   public long lowest() {
-    return Arrays.stream(values).filter(value -> value != ABSENT).min().orElse(ABSENT);
+    long lowest = ABSENT;
+    for (long value : values) {
+      lowest = lowest == ABSENT || (value != ABSENT && value < lowest) ? value : lowest;
+    }
+    return lowest;
   }
 
   public long highest() {
-    return Arrays.stream(values).max().orElseThrow();
+    long highest = ABSENT;
+    for (long value : values) {
+      highest = Math.max(highest, value);
+    }
+    return highest;
   }
 
   /** The pointwise maximum, which is present wherever either is. */
@@ -87,7 +107,7 @@ public record Steps(long[] starts, long[] values) {
 
   /** Whether this is higher than {@code other} for some key. */
   public boolean exceeds(Steps other) {
-    return !max(other).equals(other);
+    return other.size() == 1 ? highest() > other.values[0] : !max(other).equals(other);
   }
 
   /** Lifts the values that are present to at least {@code floor}'s. */
@@ -102,11 +122,18 @@ public record Steps(long[] starts, long[] values) {
 
   /** Changes the values that are present. */
   public Steps map(LongUnaryOperator change) {
+    if (size() == 1) {
+      return isEmpty() ? NONE : flatAt(change.applyAsLong(values[0]));
+    }
     return combine(NONE, (value, unused) -> value == ABSENT ? ABSENT : change.applyAsLong(value));
   }
 
   /** Applies {@code operator} at every key, absent values included. */
   public Steps combine(Steps other, LongBinaryOperator operator) {
+    if (size() == 1 && other.size() == 1) {
+      long value = operator.applyAsLong(values[0], other.values[0]);
+      return value == values[0] ? flatAt(value) : other.flatAt(value);
+    }
     Builder result = new Builder();
     int mine = 0;
     int theirs = 0;
@@ -118,6 +145,13 @@ public record Steps(long[] starts, long[] values) {
       from = to;
     }
     return result.build();
+  }
+
+  /**
+   * For a function of one step. It gives the shared ones first, since groups keep many of those.
+   */
+  private Steps flatAt(long value) {
+    return value > 0 && value == values[0] ? this : flat(value);
   }
 
   private long endOf(int step) {
@@ -164,8 +198,8 @@ public record Steps(long[] starts, long[] values) {
       if (reached < KeyRange.SPACE) {
         step(reached, ABSENT);
       }
-      if (size == 1 && values[0] <= 0) {
-        return values[0] == 0 ? ZERO : NONE; // Most groups hold only these, so they are shared.
+      if (size == 1) {
+        return flat(values[0]);
       }
       return new Steps(Arrays.copyOf(starts, size), Arrays.copyOf(values, size));
     }

@@ -122,6 +122,16 @@ class CodecTest {
     assertThat(codec.decode(encoded).data().array()).isSameAs(encoded.array());
   }
 
+  @Property
+  void aBufferServesOneValueAfterAnother(
+      @ForAll("everything") Everything first, @ForAll("everything") Everything second) {
+    Codec<Everything> codec = Codec.of(Everything.class);
+    Output buffer = new Output();
+
+    assertThat(codec.encode(first, buffer)).isEqualTo(codec.encode(first));
+    assertThat(codec.encode(second, buffer)).isEqualTo(codec.encode(second));
+  }
+
   @Test
   void collectionsKeepTheirOrderAndCannotBeChanged() {
     Map<String, Integer> map = new LinkedHashMap<>();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keel.protocol.Bytes;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -17,10 +18,13 @@ class StepsTest {
   private static final int CELLS = 16;
   private static final long CELL = KeyRange.SPACE / CELLS;
 
-  /** The model is an array with one value for each sixteenth of the space. */
+  /** The model is an array with one value for each sixteenth of the space. Half are flat. */
   @Provide
   Arbitrary<long[]> cells() {
-    return Arbitraries.longs().between(Steps.ABSENT, 3).array(long[].class).ofSize(CELLS);
+    Arbitrary<Long> values = Arbitraries.longs().between(Steps.ABSENT, 3);
+    return Arbitraries.oneOf(
+        values.array(long[].class).ofSize(CELLS),
+        values.map(value -> LongStream.generate(() -> value).limit(CELLS).toArray()));
   }
 
   @Property
