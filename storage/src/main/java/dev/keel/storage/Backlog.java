@@ -2,13 +2,12 @@ package dev.keel.storage;
 
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Disk;
-import dev.keel.storage.journal.Change;
+import dev.keel.storage.journal.Changes;
 import dev.keel.storage.journal.Entry;
 import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.journal.Journal;
 import dev.keel.storage.journal.JournalScrub;
 import dev.keel.storage.journal.LedgerWrite;
-import dev.keel.storage.journal.Stage;
 import dev.keel.storage.journal.Unit;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,8 +41,10 @@ final class Backlog {
   /** Each file that is still needed, and the number after that of its last unit. */
   private final Map<FileStart, Long> endUnits = new LinkedHashMap<>();
 
-  private List<Change> unsorted = new ArrayList<>();
-  private long unsortedBytes;
+  /** The addresses on the tape up to which changes are flushed, and are with the sorter. */
+  private long flushedEnd;
+
+  private long handedEnd;
   private long unmeasuredBytes;
   private long units;
   private FileStart newest;
@@ -55,6 +56,7 @@ final class Backlog {
   private boolean grownSinceEmptied;
   private boolean appendedSinceTick;
   private boolean wasBusy;
+  private boolean checkpointOwed;
 
   Backlog(
       Disk disk,
@@ -73,26 +75,26 @@ final class Backlog {
   }
 
   /** Takes note of a unit, and does nothing about it yet. */
-  void note(Unit unit, boolean isSorted) {
+  void note(Unit unit) {
     newest = unit.file();
     units = unit.number() + 1;
     endUnits.put(newest, units);
     for (Entry entry : unit.entries()) {
       switch (entry) {
         case LedgerWrite write -> noteLedger(write);
-        case Change change -> noteChange(change, isSorted);
+        case Changes changes -> noteChanges(changes);
       }
     }
   }
 
   void onFlushed(Unit unit) {
-    note(unit, false);
+    note(unit);
     if (unit.number() == unit.file().unit()) {
       askForOldLedgers();
     }
     boolean justEmptied = keptFrom.number() < emptiedBelow && keepFrom().number() >= emptiedBelow;
-    if (unsortedBytes >= settings.sortBytes() || justEmptied) {
-      handOver();
+    if (justEmptied || flushedEnd - handedEnd >= settings.sortBytes()) {
+      handOver(!justEmptied);
     } else if (unmeasuredBytes >= settings.headroomBytes() / MEASURE_DIVISOR) {
       unmeasuredBytes = 0;
       sorter.measureSoon();
@@ -109,8 +111,9 @@ final class Backlog {
   /** Does for a quiet broker what traffic does for a busy one. */
   void tick(Journal journal) {
     // One more after the last records lets the sorter see that it is idle, and free its spares.
-    if ((wasBusy && !appendedSinceTick) || !unsorted.isEmpty() || !keepFrom().equals(keptFrom)) {
-      handOver();
+    boolean justIdle = wasBusy && !appendedSinceTick;
+    if (justIdle || checkpointOwed || flushedEnd > handedEnd || !keepFrom().equals(keptFrom)) {
+      handOver(false);
     }
     if (isWorthEmptying()) {
       empty(journal);
@@ -151,22 +154,13 @@ final class Backlog {
     }
   }
 
-  private void noteChange(Change change, boolean isSorted) {
+  private void noteChanges(Changes changes) {
     grownSinceEmptied = true;
-    switch (change) {
-      case Change.Append append -> {
-        appendedBytesSinceEmptied += append.weightBytes();
-        appendedSinceTick = true;
-      }
-      case Change.Advance advance -> deletedSinceEmptied |= advance.stage() == Stage.DELETED;
-      case Change.Damaged damaged -> {}
-      case Change.DeleteBelow below -> deletedSinceEmptied = true;
-    }
-    if (!isSorted) {
-      unsorted.add(change);
-      unsortedBytes += change.weightBytes();
-      unmeasuredBytes += change.weightBytes();
-    }
+    appendedBytesSinceEmptied += changes.appendedBytes();
+    appendedSinceTick |= changes.appendedBytes() > 0;
+    deletedSinceEmptied |= changes.deletes();
+    unmeasuredBytes += changes.sizeBytes();
+    flushedEnd = changes.to();
   }
 
   private void askForOldLedgers() {
@@ -179,13 +173,13 @@ final class Backlog {
         });
   }
 
-  private void handOver() {
+  private void handOver(boolean checkpointMayWait) {
     keptFrom = keepFrom();
     endUnits.keySet().removeIf(file -> file.number() < keptFrom.number());
-    wasBusy = !unsorted.isEmpty();
-    sorter.submit(unsorted, units, keptFrom);
-    unsorted = new ArrayList<>();
-    unsortedBytes = 0;
+    wasBusy = flushedEnd > handedEnd;
+    checkpointOwed = checkpointMayWait;
+    handedEnd = flushedEnd;
+    sorter.submit(handedEnd, units, keptFrom, checkpointMayWait);
   }
 
   private FileStart keepFrom() {

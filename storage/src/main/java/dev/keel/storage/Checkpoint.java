@@ -50,12 +50,13 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
     return Chunks.read(file, NAME, FileKind.HEADER_BYTES, length);
   }
 
-  /** Takes the place of the last checkpoint, durably and in one step. */
-  void write(Disk disk, int bufferBytes) {
+  /** Takes the place of the last checkpoint, durably and in one step. Returns its size. */
+  long write(Disk disk, ByteBuffer buffer) {
+    long bytes;
     String draft = FileKind.CHECKPOINT.draftName(0);
     try (DiskFile file = disk.open(draft)) {
       file.truncate(0);
-      ChunkWriter out = new ChunkWriter(file, 0, bufferBytes);
+      ChunkWriter out = new ChunkWriter(file, 0, buffer);
       FileKind.CHECKPOINT.writeHeader(out, sortedUnits);
       out.putLong(keepFrom.number());
       out.putLong(keepFrom.unit());
@@ -63,12 +64,14 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
       catalog.put(out);
       out.endChunk();
       out.flush();
+      bytes = out.offset();
     } catch (DiskFullException e) {
       disk.delete(draft);
       throw e;
     }
     disk.rename(draft, NAME);
     disk.flushDirectory();
+    return bytes;
   }
 
   /** Deletes what a crash left half made or half deleted. */

@@ -1,5 +1,6 @@
 package dev.keel.storage;
 
+import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
@@ -10,9 +11,10 @@ import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.catalog.Copy;
 import dev.keel.storage.catalog.Edition;
 import dev.keel.storage.catalog.Hole;
-import dev.keel.storage.format.Bisection;
 import dev.keel.storage.format.EditionId;
+import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.Change;
+import dev.keel.storage.journal.Recorder;
 import dev.keel.storage.sorted.Reading;
 import dev.keel.storage.sorted.Shelf;
 import dev.keel.storage.sorted.SortedFile;
@@ -26,16 +28,24 @@ final class Holdings {
   private final Loop data;
   private final Readers readers;
   private final Catalog catalog;
+  private final Recorder recorder;
   private final Tails tails;
   private final long overloadBytes;
   private final Room room = new Room();
   private Shelf shelf;
 
-  Holdings(Loop data, StorageSettings settings, Checkpoint from, Readers readers) {
+  Holdings(
+      Loop data,
+      StorageSettings settings,
+      Checkpoint from,
+      Tape tape,
+      Recorder recorder,
+      Readers readers) {
+    this.recorder = recorder;
     this.data = data;
     this.readers = readers;
     this.catalog = from.catalog();
-    this.tails = new Tails(settings.cacheBytes(), catalog.appends());
+    this.tails = new Tails(tape, settings, catalog.appends());
     this.overloadBytes = settings.overloadBytes();
 
     this.shelf = from.shelf();
@@ -58,7 +68,7 @@ final class Holdings {
   }
 
   boolean isOverloaded() {
-    return tails.weightBytes() > overloadBytes;
+    return tails.unsortedBytes() > overloadBytes;
   }
 
   Room room() {
@@ -70,26 +80,31 @@ final class Holdings {
     data.execute(() -> room.onMeasured(space, sortedBytes));
   }
 
-  /** Says whether the change made any difference. */
-  boolean apply(Change change) {
-    boolean changed = catalog.apply(change, dead -> {});
-    if (changed && change instanceof Change.Append append) {
-      tails.add(currentEdition(append.segment()), append);
-      room.onAppended(append.weightBytes());
+  /** Says whether the change made any difference, and only then is it recorded. */
+  boolean apply(Change change, Bytes records) {
+    long previous = copy(change.segment()).current().lastAppend();
+    if (!catalog.apply(change, dead -> {})) {
+      return false;
     }
-    return changed;
+    long address = recorder.record(change, records);
+    if (change instanceof Change.Append append) {
+      tails.add(address, previous);
+      room.onAppended(append.sizeBytes());
+    }
+    return true;
   }
 
   /**
-   * Takes a new shelf, which holds the first {@code appends} appends. Any loop may call this.
+   * Takes a new shelf, which holds all that is on the tape below {@code sortedEnd}. Any loop may
+   * call this.
    *
    * @param whenUnused runs, on some other loop, once nobody reads the {@code retired} files
    */
-  void publish(Shelf next, long appends, List<SortedFile> retired, Runnable whenUnused) {
+  void publish(Shelf next, long sortedEnd, List<SortedFile> retired, Runnable whenUnused) {
     data.execute(
         () -> {
           shelf = next;
-          tails.onSorted(appends);
+          tails.onSorted(sortedEnd);
           if (!retired.isEmpty()) {
             readers.forget(retired, whenUnused);
           }
@@ -104,9 +119,7 @@ final class Holdings {
     }
     EditionId id = edition.idIn(segment);
     Reading reading = new Reading(from, until, maxBytes);
-    List<Batch> tail = tails.of(id);
-    if (!tail.isEmpty() && tail.getFirst().position() <= from) {
-      reading.offer(tail);
+    if (tails.read(edition, reading)) {
       done.ok(reading.batches());
     } else {
       List<SortedFile> files = shelf.during(edition.span());
@@ -121,11 +134,9 @@ final class Holdings {
       return;
     }
     EditionId id = edition.idIn(segment);
-    List<Batch> tail = tails.of(id);
-    int index = Bisection.first(tail, batch -> batch.timestampMillis() >= timestampMillis);
     Optional<Long> inMemory =
-        tail.isEmpty() ? Optional.empty() : Optional.of(tail.get(index).position());
-    if (inMemory.isPresent() && (index > 0 || inMemory.get() == edition.start())) {
+        tails.first(edition, batch -> batch.timestampMillis() >= timestampMillis);
+    if (inMemory.isPresent() && isFirstOrFollowsOneInMemory(edition, inMemory.get())) {
       done.ok(inMemory.get());
     } else {
       List<SortedFile> files = shelf.during(edition.span());
@@ -136,11 +147,12 @@ final class Holdings {
     }
   }
 
-  private boolean isCurrent(EditionId edition) {
-    return currentEdition(edition.segment()).equals(edition);
+  private boolean isFirstOrFollowsOneInMemory(Edition edition, long position) {
+    return position == edition.start()
+        || tails.first(edition, batch -> batch.end() >= position).orElseThrow() < position;
   }
 
-  private EditionId currentEdition(SegmentId segment) {
-    return copy(segment).current().idIn(segment);
+  private boolean isCurrent(EditionId edition) {
+    return copy(edition.segment()).current().idIn(edition.segment()).equals(edition);
   }
 }

@@ -2,8 +2,12 @@ package dev.keel.storage;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.journal.Entry;
+import dev.keel.storage.journal.Journal;
 import dev.keel.storage.journal.LedgerWrite;
 import dev.keel.storage.journal.Turns;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +17,16 @@ import java.util.function.Consumer;
 final class JournalledLedgers implements Ledgers {
   private final Turns turns;
   private final ReplaceRequests requests;
+  private final List<Entry> written = new ArrayList<>();
   private Map<VnodeId, List<Bytes>> recovered;
 
-  JournalledLedgers(Turns turns, ReplaceRequests requests, Map<VnodeId, List<Bytes>> recovered) {
-    this.turns = turns;
+  JournalledLedgers(
+      Loop control,
+      Journal journal,
+      long recoveredUnits,
+      ReplaceRequests requests,
+      Map<VnodeId, List<Bytes>> recovered) {
+    this.turns = new Turns(control, journal, recoveredUnits, this::cut);
     this.requests = requests;
     this.recovered = recovered;
   }
@@ -30,12 +40,12 @@ final class JournalledLedgers implements Ledgers {
 
   @Override
   public void append(VnodeId ledger, Bytes record) {
-    turns.write(new LedgerWrite(ledger, false, List.of(record)));
+    write(new LedgerWrite(ledger, false, List.of(record)));
   }
 
   @Override
   public void replace(VnodeId ledger, List<Bytes> records) {
-    turns.write(new LedgerWrite(ledger, true, List.copyOf(records)));
+    write(new LedgerWrite(ledger, true, List.copyOf(records)));
     requests.onReplacing(ledger);
     turns.afterFlush(() -> requests.onReplaced(ledger));
   }
@@ -53,5 +63,16 @@ final class JournalledLedgers implements Ledgers {
   @Override
   public void onReplaceWanted(Consumer<VnodeId> owner) {
     requests.sendTo(owner);
+  }
+
+  private void write(LedgerWrite write) {
+    written.add(write);
+    turns.onWrite();
+  }
+
+  private List<Entry> cut() {
+    List<Entry> entries = List.copyOf(written);
+    written.clear();
+    return entries;
   }
 }

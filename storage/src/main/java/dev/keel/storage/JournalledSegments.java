@@ -1,10 +1,12 @@
 package dev.keel.storage;
 
+import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
 import dev.keel.storage.catalog.Edition;
+import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.Stage;
 import dev.keel.storage.journal.Turns;
@@ -27,7 +29,7 @@ final class JournalledSegments implements SegmentStore {
 
   @Override
   public void append(SegmentId segment, Batch batch) {
-    make(new Change.Append(segment, batch).detached());
+    make(new Change.Append(segment, BatchHeader.of(batch)), batch.records());
   }
 
   @Override
@@ -126,8 +128,12 @@ final class JournalledSegments implements SegmentStore {
   }
 
   private void make(Change change) {
-    if (holdings.apply(change)) {
-      turns.write(change);
+    make(change, Bytes.EMPTY);
+  }
+
+  private void make(Change change, Bytes records) {
+    if (holdings.apply(change, records)) {
+      turns.onWrite();
     }
   }
 }

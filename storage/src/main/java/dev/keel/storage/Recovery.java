@@ -4,10 +4,15 @@ import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.storage.format.Chunks;
 import dev.keel.storage.journal.Change;
+import dev.keel.storage.journal.ChangeFormat;
 import dev.keel.storage.journal.Entry;
 import dev.keel.storage.journal.LedgerWrite;
+import dev.keel.storage.journal.Recorder;
+import dev.keel.storage.journal.Replay;
 import dev.keel.storage.journal.Unit;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,13 +23,15 @@ import java.util.TreeMap;
 final class Recovery {
   private final long sortedUnits;
   private final Holdings holdings;
+  private final Recorder recorder;
   private final Backlog backlog;
   private final Map<VnodeId, List<Bytes>> ledgers =
       new TreeMap<>(Comparator.comparingInt(VnodeId::value));
 
-  Recovery(long sortedUnits, Holdings holdings, Backlog backlog) {
+  Recovery(long sortedUnits, Holdings holdings, Recorder recorder, Backlog backlog) {
     this.sortedUnits = sortedUnits;
     this.holdings = holdings;
+    this.recorder = recorder;
     this.backlog = backlog;
   }
 
@@ -32,34 +39,36 @@ final class Recovery {
     return ledgers;
   }
 
-  void replay(Unit unit) {
-    boolean isSorted = unit.number() < sortedUnits;
+  void replay(Replay.Found unit) {
     List<Entry> entries = new ArrayList<>();
-    for (Entry entry : unit.entries()) {
-      entries.add(
-          switch (entry) {
-            case LedgerWrite write -> replay(write);
-            case Change change -> isSorted ? change : replay(change);
-          });
+    for (ByteBuffer in = unit.entries(); in.hasRemaining(); ) {
+      if (LedgerWrite.isNextIn(in)) {
+        entries.add(replay(LedgerWrite.get(in)));
+      } else {
+        Change change = ChangeFormat.get(in);
+        replay(change, Chunks.getBytes(in, change.recordBytes()), unit.number() < sortedUnits);
+      }
     }
-    backlog.note(new Unit(unit.file(), unit.number(), entries), isSorted);
+    entries.addAll(recorder.cut());
+    backlog.note(new Unit(unit.file(), unit.number(), entries));
   }
 
-  private Entry replay(LedgerWrite write) {
+  private LedgerWrite replay(LedgerWrite write) {
     if (write.replaces()) {
       ledgers.remove(write.ledger());
     }
-    for (Bytes record : write.records()) {
-      ledgers
-          .computeIfAbsent(write.ledger(), absent -> new ArrayList<>())
-          .add(Bytes.wrap(record.toArray()));
+    if (!write.records().isEmpty()) {
+      ledgers.computeIfAbsent(write.ledger(), absent -> new ArrayList<>()).addAll(write.records());
     }
     return write;
   }
 
-  private Entry replay(Change change) {
-    Change kept = change instanceof Change.Append append ? append.detached() : change;
-    check(holdings.apply(kept), "the journal holds only changes that made a difference");
-    return kept;
+  private void replay(Change change, Bytes records, boolean isSorted) {
+    if (isSorted) {
+      recorder.count(change);
+    } else {
+      check(
+          holdings.apply(change, records), "the journal holds only changes that made a difference");
+    }
   }
 }

@@ -4,7 +4,9 @@ import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.catalog.Catalog;
+import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.Change;
+import dev.keel.storage.journal.ChangeFormat;
 import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.journal.Spares;
 import dev.keel.storage.sorted.Archive;
@@ -12,6 +14,7 @@ import dev.keel.storage.sorted.Runs;
 import dev.keel.storage.sorted.Shelf;
 import dev.keel.storage.sorted.SortedFile;
 import dev.keel.storage.space.Space;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,9 @@ final class Sorter {
   /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
   private static final int TIDIED_BYTES_PER_SORTED_BYTE = 4;
 
+  /** A checkpoint may wait until this many times its size has been sorted. */
+  private static final int SORTED_BYTES_PER_CHECKPOINT_BYTE = 16;
+
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   private final Disk disk;
@@ -35,9 +41,15 @@ final class Sorter {
   private final Catalog catalog;
   private final Archive archive;
   private final List<SortedFile> retired = new ArrayList<>();
-  private Runs runs;
+  private final Tape tape;
+  private final Runs runs;
+  private final ByteBuffer buffer;
+  private long appliedEnd;
+  private long savedEnd;
+  private long checkpointBytes;
   private FileStart keepFrom;
   private long sortedUnits;
+  private long savedUnits;
   private boolean unsaved;
   private boolean tidying;
 
@@ -46,6 +58,7 @@ final class Sorter {
       Loop loop,
       StorageSettings settings,
       Checkpoint from,
+      Tape tape,
       Spares spares,
       Holdings holdings,
       Alarms alarms) {
@@ -58,9 +71,12 @@ final class Sorter {
     this.archive =
         new Archive(
             disk, settings.sorted(), from.shelf(), catalog, this::retire, alarms::sortedFile);
-    this.runs = new Runs(catalog.appends());
+    this.runs = new Runs(tape);
+    this.tape = tape;
+    this.buffer = ByteBuffer.allocateDirect(settings.sorted().bufferBytes());
     this.keepFrom = from.keepFrom();
     this.sortedUnits = from.sortedUnits();
+    this.savedUnits = sortedUnits;
     alarms.onSortedFile(loop, archive::condemn);
   }
 
@@ -76,21 +92,22 @@ final class Sorter {
   /**
    * Any loop may call this.
    *
-   * @param changes all that are not yet sorted in the journal's first {@code units} units
-   * @param needed the oldest journal file that will be needed once they are
+   * @param end the address after the changes in the journal's first {@code units} units
+   * @param needed the oldest journal file that will be needed once they are sorted
    */
-  void submit(List<Change> changes, long units, FileStart needed) {
+  void submit(long end, long units, FileStart needed, boolean checkpointMayWait) {
     loop.execute(
         () -> {
-          changes.forEach(this::apply);
-          boolean idle = runs.weightBytes() == 0;
+          long bytes = end - appliedEnd;
+          applyUpTo(end);
+          boolean idle = runs.appendedBytes() == 0;
           sortedUnits = units;
           keepFrom = needed;
-          save();
+          sort(!checkpointMayWait || isCheckpointDue());
           if (idle) {
             spares.discard();
           }
-          keepUpWithDeletions(changes);
+          keepUpWithDeletions(bytes);
           beginTidying();
         });
   }
@@ -106,31 +123,51 @@ final class Sorter {
 
   /** Whether the disk should hold a checkpoint. */
   boolean hasSaved() {
-    return sortedUnits > 0 && !unsaved;
+    return savedUnits > 0 && !unsaved;
   }
 
   /** Writes what has not been sorted yet, and then a checkpoint. */
   void save() {
+    sort(true);
+  }
+
+  private void sort(boolean withCheckpoint) {
     unsaved = true;
     long sortedBytes = 0;
     try {
-      archive.add(runs, catalog.appends());
-      sortedBytes = runs.weightBytes();
-      runs = new Runs(catalog.appends());
-      new Checkpoint(keepFrom, sortedUnits, archive.shelf(), catalog)
-          .write(disk, settings.journal().bufferBytes());
+      archive.add(runs, buffer);
+      sortedBytes = runs.appendedBytes();
+      runs.clear();
+      if (withCheckpoint) {
+        checkpoint();
+      } else {
+        holdings.publish(archive.shelf(), appliedEnd, List.of(), () -> {});
+      }
       unsaved = false;
-      release();
     } catch (DiskFullException e) {
       spares.discard();
     }
     holdings.publishSpace(measure(), sortedBytes);
   }
 
-  private void apply(Change change) {
-    catalog.apply(change, archive::onDead);
-    if (change instanceof Change.Append append) {
-      runs.add(catalog.copy(append.segment()).current().idIn(append.segment()), append);
+  /** A recovery must hold in memory all that the last checkpoint does not cover. */
+  private boolean isCheckpointDue() {
+    long bytes = appliedEnd - savedEnd;
+    return bytes >= SORTED_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes
+        || bytes + settings.sortBytes() >= settings.overloadBytes()
+        || unsaved
+        || measure().isTight();
+  }
+
+  private void applyUpTo(long end) {
+    while (appliedEnd < end) {
+      ByteBuffer in = tape.view(appliedEnd, (int) Math.min(Change.LONGEST_BYTES, end - appliedEnd));
+      Change change = ChangeFormat.get(in);
+      catalog.apply(change, archive::onDead);
+      if (change instanceof Change.Append append) {
+        runs.add(catalog.copy(append.segment()).current(), append, appliedEnd);
+      }
+      appliedEnd += in.position() + change.recordBytes();
     }
   }
 
@@ -139,13 +176,17 @@ final class Sorter {
     save();
   }
 
-  /** Lets go of the files that the checkpoint no longer names. */
-  private void release() {
+  /** Writes a checkpoint, and lets go of the files that it no longer names. */
+  private void checkpoint() {
+    checkpointBytes =
+        new Checkpoint(keepFrom, sortedUnits, archive.shelf(), catalog).write(disk, buffer);
+    savedEnd = appliedEnd;
+    savedUnits = sortedUnits;
     List<SortedFile> gone = List.copyOf(retired);
     retired.clear();
     holdings.publish(
         archive.shelf(),
-        catalog.appends(),
+        appliedEnd,
         gone,
         () -> loop.execute(() -> gone.forEach(file -> disk.delete(file.name()))));
     spares.releaseBelow(keepFrom.number());
@@ -173,9 +214,8 @@ final class Sorter {
    * Flat out, there is no time between sorts, and what is deleted would stay until the disk was
    * full. So while space is waiting to be freed, each sort pays for some of that before the next.
    */
-  private void keepUpWithDeletions(List<Change> sorted) {
-    long owedBytes =
-        TIDIED_BYTES_PER_SORTED_BYTE * sorted.stream().mapToLong(Change::weightBytes).sum();
+  private void keepUpWithDeletions(long sortedBytes) {
+    long owedBytes = TIDIED_BYTES_PER_SORTED_BYTE * sortedBytes;
     while (owedBytes > 0 && archive.mayFreeSpace(measure()) && archive.tidy(measure())) {
       owedBytes -= settings.sorted().stepBytes();
     }

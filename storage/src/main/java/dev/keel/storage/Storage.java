@@ -3,8 +3,10 @@ package dev.keel.storage;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
+import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.journal.Journal;
+import dev.keel.storage.journal.Recorder;
 import dev.keel.storage.journal.Replay;
 import dev.keel.storage.journal.Spares;
 import dev.keel.storage.journal.Turns;
@@ -37,16 +39,19 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     Loop sorterLoop = host.newLoop("sorter");
     Alarms alarms = new Alarms();
     Readers readers = new Readers(host, disk, data, settings, alarms);
-    Holdings holdings = new Holdings(data, settings, checkpoint, readers);
+    Tape tape = settings.newTape();
+    Recorder recorder = new Recorder(tape);
+    Holdings holdings = new Holdings(data, settings, checkpoint, tape, recorder, readers);
     Spares spares = new Spares(disk, sorterLoop, settings.journal(), keepFrom.number());
     // A second reading gives the sorter a catalog of its own.
     Sorter sorter =
-        new Sorter(disk, sorterLoop, settings, Checkpoint.read(disk), spares, holdings, alarms);
+        new Sorter(
+            disk, sorterLoop, settings, Checkpoint.read(disk), tape, spares, holdings, alarms);
     ReplaceRequests requests = new ReplaceRequests(control);
     Scrubber scrubber = new Scrubber(disk, sorterLoop, sorter, spares, alarms);
     Backlog backlog = new Backlog(disk, settings, keepFrom, sorter, scrubber, requests::ask);
 
-    Recovery recovery = new Recovery(checkpoint.sortedUnits(), holdings, backlog);
+    Recovery recovery = new Recovery(checkpoint.sortedUnits(), holdings, recorder, backlog);
     FileStart next = Replay.run(disk, keepFrom, checkpoint.sortedUnits(), recovery::replay);
     recovered.accept(next.unit());
     checkpoint.deleteStrays(disk);
@@ -54,7 +59,7 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     Journal journal =
         new Journal(disk, journalLoop, settings.journal(), spares, next, backlog::onFlushed);
     JournalledSegments segments =
-        new JournalledSegments(holdings, new Turns(data, journal, next.unit()));
+        new JournalledSegments(holdings, new Turns(data, journal, next.unit(), recorder::cut));
     alarms.onSortedFile(data, segments::setAside);
     alarms.onJournalFile(journalLoop, file -> backlog.onDamaged(file, journal));
     journalLoop.execute(
@@ -65,8 +70,7 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     sorter.start();
     scrubber.start(settings);
     return new Storage(
-        new JournalledLedgers(
-            new Turns(control, journal, next.unit()), requests, recovery.ledgers()),
+        new JournalledLedgers(control, journal, next.unit(), requests, recovery.ledgers()),
         segments);
   }
 }

@@ -2,6 +2,7 @@ package dev.keel.storage;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.JournalSettings;
 import dev.keel.storage.sorted.SortedSettings;
 import java.time.Duration;
@@ -29,11 +30,12 @@ public record StorageSettings(
     int readers) {
   private static final int KIB = 1 << 10;
   private static final int MIB = 1 << 20;
+  private static final int LARGEST_PAGE_BYTES = 64 * KIB;
 
   public static final StorageSettings DEFAULT =
       new StorageSettings(
-          new JournalSettings(32 * MIB, 8, MIB),
-          new SortedSettings(32 * KIB, 128, 2 * MIB, 8, 128 * KIB, 8 * MIB, 2048L * MIB, 32),
+          new JournalSettings(32 * MIB, 8, 512 * KIB),
+          new SortedSettings(32 * KIB, 128, 2 * MIB, 16, 128 * KIB, 8 * MIB, 2048L * MIB, 32),
           32 * MIB,
           Duration.ofSeconds(10),
           48 * MIB,
@@ -59,6 +61,10 @@ public record StorageSettings(
     check(
         Math.max(sortBytes, cacheBytes) < overloadBytes,
         "storage is overloaded only when there is something to sort and nothing to evict");
+  }
+
+  Tape newTape() {
+    return new Tape(Math.min(LARGEST_PAGE_BYTES, journal.bufferBytes()), overloadBytes);
   }
 
   public StorageSettings withScrubBytesPerSecond(long pace) {

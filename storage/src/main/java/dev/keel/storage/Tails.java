@@ -1,83 +1,143 @@
 package dev.keel.storage;
 
 import dev.keel.protocol.Bytes;
-import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.ProducerId;
-import dev.keel.storage.format.EditionId;
+import dev.keel.storage.catalog.Edition;
+import dev.keel.storage.format.BatchHeader;
+import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.Change;
+import dev.keel.storage.sorted.Reading;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
- * The newest batches, in memory. The oldest go first when there are too many, but none goes before
- * it is in a sorted file, so no read needs the journal.
+ * Finds an edition's newest batches on the tape. The oldest go first when there are too many, but
+ * none goes before it is in a sorted file, so no read needs the journal.
+ *
+ * <p>Nothing is kept for each edition. Each append has three numbers, found by its own number: its
+ * address, the edition's append before it, and a <i>leap</i>, which is the edition's last append in
+ * an earlier window of the broker's appends. So a search takes at most one step for each window in
+ * memory, and then one for each append in a window.
  */
 final class Tails {
-  /** One edition's batches. The slots before {@code first} are empty, and are reclaimed in bulk. */
-  private static final class Tail {
-    final EditionId edition;
-    final List<Batch> slots = new ArrayList<>(2);
-    int first;
+  private static final int WINDOW_APPENDS = 256;
+  private static final int ADDRESS = 0;
+  private static final int PREVIOUS = 1;
+  private static final int LEAP = 2;
+  private static final int LINKS = 3;
 
-    Tail(EditionId edition) {
-      this.edition = edition;
-    }
-  }
-
-  private static final Batch GONE = new Batch(0, 0, 0, new ProducerId(0), 0, Bytes.EMPTY);
-
+  private final Tape tape;
+  private final Tape links;
   private final long cacheBytes;
-  private final Map<EditionId, Tail> tails = new HashMap<>();
+  private final long firstAppend;
+  private long firstKept;
+  private long endAppend;
+  private long sortedEnd;
 
-  /** The tail of each batch, from the oldest batch to the newest. */
-  private final Deque<Tail> byAge = new ArrayDeque<>();
-
-  private long evictedAppends;
-  private long sortedAppends;
-  private long weightBytes;
-
-  Tails(long cacheBytes, long sortedAppends) {
-    this.cacheBytes = cacheBytes;
-    this.evictedAppends = sortedAppends;
-    this.sortedAppends = sortedAppends;
+  Tails(Tape tape, StorageSettings settings, long firstAppend) {
+    this.tape = tape;
+    this.links = settings.newTape();
+    this.cacheBytes = settings.cacheBytes();
+    this.firstAppend = firstAppend;
+    this.firstKept = firstAppend;
+    this.endAppend = firstAppend;
   }
 
-  long weightBytes() {
-    return weightBytes;
+  long unsortedBytes() {
+    return tape.end() - sortedEnd;
   }
 
-  /** The edition's last batches, in order, valid until the next change. */
-  List<Batch> of(EditionId edition) {
-    Tail tail = tails.get(edition);
-    return tail == null ? List.of() : tail.slots.subList(tail.first, tail.slots.size());
-  }
-
-  void add(EditionId edition, Change.Append append) {
-    Tail tail = tails.computeIfAbsent(edition, Tail::new);
-    tail.slots.add(append.batch());
-    byAge.add(tail);
-    weightBytes += append.weightBytes();
+  /** Takes note of the broker's next append, which follows {@code previous} in its edition. */
+  void add(long address, long previous) {
+    boolean sameWindow =
+        isKept(previous) && previous / WINDOW_APPENDS == endAppend / WINDOW_APPENDS;
+    links.putLong(address);
+    links.putLong(previous);
+    links.putLong(sameWindow ? link(previous, LEAP) : previous);
+    endAppend++;
     evict();
   }
 
-  void onSorted(long appends) {
-    sortedAppends = appends;
+  void onSorted(long address) {
+    sortedEnd = address;
     evict();
+  }
+
+  /** Says whether the first batch that is wanted was here. */
+  boolean read(Edition edition, Reading reading) {
+    Walk walk = new Walk(edition, batch -> batch.end() > reading.from());
+    while (walk.hasNext()) {
+      long append = walk.next();
+      BatchHeader header = header(append);
+      if (!reading.wants(header.position(), header.recordBytes())) {
+        break;
+      }
+      long records = link(append, ADDRESS) + Change.LONGEST_BYTES;
+      reading.add(header.with(Bytes.wrap(tape.copy(records, header.recordBytes()))));
+    }
+    return !reading.batches().isEmpty();
+  }
+
+  /** The position of the first batch here that passes a test which all later ones pass too. */
+  Optional<Long> first(Edition edition, Predicate<BatchHeader> test) {
+    Walk walk = new Walk(edition, test);
+    return walk.hasNext() ? Optional.of(header(walk.next()).position()) : Optional.empty();
   }
 
   private void evict() {
-    for (; weightBytes > cacheBytes && evictedAppends < sortedAppends; evictedAppends++) {
-      Tail tail = byAge.remove();
-      weightBytes -= Change.Append.weightOf(tail.slots.set(tail.first++, GONE));
-      if (tail.first == tail.slots.size()) {
-        tails.remove(tail.edition);
-      } else if (tail.first > tail.slots.size() / 2) {
-        tail.slots.subList(0, tail.first).clear();
-        tail.first = 0;
+    long keepFrom = Math.min(sortedEnd, tape.end() - cacheBytes);
+    while (firstKept < endAppend && link(firstKept, ADDRESS) < keepFrom) {
+      firstKept++;
+    }
+    tape.releaseBelow(keepFrom);
+    links.releaseBelow(linkAddress(firstKept, ADDRESS));
+  }
+
+  private boolean isKept(long append) {
+    return append >= firstKept;
+  }
+
+  private BatchHeader header(long append) {
+    return BatchHeader.get(
+        tape.view(link(append, ADDRESS) + Change.PREFIX_BYTES, BatchHeader.BYTES));
+  }
+
+  private long link(long append, int which) {
+    return links.getLong(linkAddress(append, which));
+  }
+
+  private long linkAddress(long append, int which) {
+    return ((append - firstAppend) * LINKS + which) * Long.BYTES;
+  }
+
+  /** An edition's appends from the first that passes a test, though the links all lead back. */
+  private final class Walk {
+    private final Predicate<BatchHeader> test;
+
+    /** Appends that are still to come, the earliest on top. There may be others between them. */
+    private final Deque<Long> ahead = new ArrayDeque<>();
+
+    private long given = Edition.NO_APPEND;
+
+    Walk(Edition edition, Predicate<BatchHeader> test) {
+      this.test = test;
+      goBack(edition.lastAppend(), LEAP);
+    }
+
+    boolean hasNext() {
+      return !ahead.isEmpty();
+    }
+
+    long next() {
+      goBack(link(ahead.element(), PREVIOUS), PREVIOUS);
+      given = ahead.pop();
+      return given;
+    }
+
+    private void goBack(long from, int by) {
+      for (long at = from; at > given && isKept(at) && test.test(header(at)); at = link(at, by)) {
+        ahead.push(at);
       }
     }
   }

@@ -2,16 +2,15 @@ package dev.keel.storage.catalog;
 
 import static dev.keel.protocol.Invariant.check;
 
-import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.EditionId;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.Stage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +35,7 @@ public final class Catalog {
   }
 
   private final Map<TopicId, Topic> topics = new LinkedHashMap<>();
+  private final CopyTable undeleted = new CopyTable();
   private long appends;
 
   /** How many appends there have ever been. See {@link Span}. */
@@ -45,13 +45,17 @@ public final class Catalog {
 
   /** A segment's copy, which is empty if there is none. */
   public Copy copy(SegmentId segment) {
+    Copy copy = undeleted.find(segment);
+    if (copy != null) {
+      return copy;
+    }
     Topic topic = topics.get(segment.topic());
     if (topic == null) {
       return UNKNOWN;
     }
-    return segment.number() < topic.lowestKept
+    return segment.number() < topic.lowestKept || topic.copies.containsKey(segment.number())
         ? DELETED
-        : topic.copies.getOrDefault(segment.number(), UNKNOWN);
+        : UNKNOWN;
   }
 
   /** Whether an edition's records are still wanted. One that is dead never comes back. */
@@ -93,7 +97,7 @@ public final class Catalog {
     };
   }
 
-  private boolean append(SegmentId segment, Batch batch, Consumer<Edition> onDead) {
+  private boolean append(SegmentId segment, BatchHeader batch, Consumer<Edition> onDead) {
     Copy copy = copy(segment);
     if (copy.stage() == Stage.DELETED) {
       return false;
@@ -113,6 +117,7 @@ public final class Catalog {
     }
     if (stage == Stage.DELETED) {
       copy.editions().forEach(onDead);
+      undeleted.remove(segment);
       topic(segment.topic()).copies.put(segment.number(), DELETED);
     } else {
       own(segment).advance(stage);
@@ -132,8 +137,9 @@ public final class Catalog {
       return false;
     }
     topic.lowestKept = lowestKept.number();
-    Collection<Copy> below = topic.copies.headMap(lowestKept.number()).values();
-    below.stream().flatMap(Copy::editions).forEach(onDead);
+    Map<Long, Copy> below = topic.copies.headMap(lowestKept.number());
+    below.keySet().forEach(number -> undeleted.remove(new SegmentId(lowestKept.topic(), number)));
+    below.values().stream().flatMap(Copy::editions).forEach(onDead);
     below.clear();
     return true;
   }
@@ -148,7 +154,17 @@ public final class Catalog {
   }
 
   private Copy own(SegmentId segment) {
-    return topic(segment.topic()).copies.computeIfAbsent(segment.number(), number -> new Copy());
+    Copy copy = undeleted.find(segment);
+    return copy != null ? copy : keep(new Copy(segment.topic().value(), segment.number()));
+  }
+
+  private Copy keep(Copy copy) {
+    boolean deleted = copy.stage() == Stage.DELETED;
+    topic(new TopicId(copy.topic)).copies.put(copy.number, deleted ? DELETED : copy);
+    if (!deleted) {
+      undeleted.add(copy);
+    }
+    return copy;
   }
 
   private Topic topic(TopicId id) {
@@ -156,7 +172,7 @@ public final class Catalog {
   }
 
   private static Copy emptyCopy(Stage stage) {
-    Copy copy = new Copy();
+    Copy copy = new Copy(0, 0);
     copy.advance(stage);
     return copy;
   }
@@ -181,10 +197,10 @@ public final class Catalog {
     Catalog catalog = new Catalog();
     catalog.appends = in.getLong();
     for (int topicsLeft = in.getInt(); topicsLeft > 0; topicsLeft--) {
-      Topic topic = catalog.topic(new TopicId(in.getLong()));
-      topic.lowestKept = in.getLong();
+      long topic = in.getLong();
+      catalog.topic(new TopicId(topic)).lowestKept = in.getLong();
       for (int copiesLeft = in.getInt(); copiesLeft > 0; copiesLeft--) {
-        topic.copies.put(in.getLong(), Copy.get(in));
+        catalog.keep(Copy.get(topic, in.getLong(), in));
       }
     }
     return catalog;

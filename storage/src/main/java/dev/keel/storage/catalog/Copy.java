@@ -1,14 +1,10 @@
 package dev.keel.storage.catalog;
 
-import dev.keel.protocol.segment.Batch;
-import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Tally;
+import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.journal.Stage;
 import java.nio.ByteBuffer;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -22,12 +18,20 @@ import org.jspecify.annotations.Nullable;
  * another. They go only when the new edition holds all that they did, or all that was agreed.
  */
 public final class Copy {
+  // These three are for the CopyTable.
+  final long topic;
+  final long number;
+  @Nullable Copy next;
+
+  private final LastSequences lastSequences = new LastSequences();
   private Stage stage = Stage.OPEN;
   private Edition current = new Edition(0);
   private @Nullable Edition remains;
-  private Map<ProducerId, Long> lastSequences = new LinkedHashMap<>(2);
 
-  Copy() {}
+  Copy(long topic, long number) {
+    this.topic = topic;
+    this.number = number;
+  }
 
   public Stage stage() {
     return stage;
@@ -50,10 +54,7 @@ public final class Copy {
 
   public Tally tally() {
     return new Tally(
-        current.end(),
-        current.recordBytes(),
-        current.lastTimestampMillis(),
-        new LinkedHashMap<>(lastSequences));
+        current.end(), current.recordBytes(), current.lastTimestampMillis(), lastSequences.toMap());
   }
 
   Stream<Edition> editions() {
@@ -66,7 +67,7 @@ public final class Copy {
             || (remains != null && remains.number() == editionNumber));
   }
 
-  void append(Batch batch, long appendNumber, Consumer<Edition> onDead) {
+  void append(BatchHeader batch, long appendNumber, Consumer<Edition> onDead) {
     current.append(batch, appendNumber);
     if (!stage.hasReached(Stage.SETTLED)) {
       lastSequences.put(batch.producer(), batch.lastSequence());
@@ -79,7 +80,7 @@ public final class Copy {
   void advance(Stage next) {
     stage = stage.hasReached(next) ? stage : next;
     if (stage.hasReached(Stage.SETTLED)) {
-      lastSequences = Collections.emptyMap();
+      lastSequences.clear();
     }
   }
 
@@ -91,7 +92,7 @@ public final class Copy {
       onDead.accept(current);
     }
     current = new Edition(current.number() + 1);
-    lastSequences = new LinkedHashMap<>(2);
+    lastSequences.clear();
     advance(Stage.FENCED);
   }
 
@@ -105,22 +106,15 @@ public final class Copy {
     current.put(out);
     out.putByte(remains == null ? 0 : 1);
     remains().ifPresent(old -> old.put(out));
-    out.putInt(lastSequences.size());
-    lastSequences.forEach(
-        (producer, sequence) -> {
-          out.putLong(producer.value());
-          out.putLong(sequence);
-        });
+    lastSequences.writeTo(out);
   }
 
-  static Copy get(ByteBuffer in) {
-    Copy copy = new Copy();
+  static Copy get(long topic, long number, ByteBuffer in) {
+    Copy copy = new Copy(topic, number);
     copy.advance(Stage.ofCode(in.get()));
     copy.current = Edition.get(in);
     copy.remains = in.get() == 0 ? null : Edition.get(in);
-    for (int left = in.getInt(); left > 0; left--) {
-      copy.lastSequences.put(new ProducerId(in.getLong()), in.getLong());
-    }
+    copy.lastSequences.readFrom(in);
     return copy;
   }
 }

@@ -2,15 +2,16 @@ package dev.keel.storage.catalog;
 
 import static dev.keel.protocol.Invariant.check;
 
-import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.EditionId;
-import dev.keel.storage.format.SegmentFormat;
 import java.nio.ByteBuffer;
 
 /** One writing of a segment's records to this disk. There is a second only after damage. */
 public final class Edition {
+  public static final long NO_APPEND = -1;
+
   private final int number;
   private long start;
   private long end;
@@ -53,6 +54,10 @@ public final class Edition {
     return storedBytes;
   }
 
+  public long lastAppend() {
+    return isEmpty() ? NO_APPEND : lastAppend;
+  }
+
   /** From its first append to its last. */
   public Span span() {
     return new Span(firstAppend, lastAppend + 1);
@@ -66,7 +71,7 @@ public final class Edition {
     return recordBytes;
   }
 
-  void append(Batch batch, long appendNumber) {
+  void append(BatchHeader batch, long appendNumber) {
     check(batch.count() > 0, "a batch has records");
     if (isEmpty()) {
       start = batch.position();
@@ -75,8 +80,8 @@ public final class Edition {
       check(batch.position() == end, "a batch begins at the end of its copy");
     }
     end = batch.end();
-    recordBytes += batch.records().length();
-    storedBytes += SegmentFormat.sizeOf(batch) + ChunkWriter.CHECKSUM_BYTES;
+    recordBytes += batch.recordBytes();
+    storedBytes += batch.batchBytes() + ChunkWriter.CHECKSUM_BYTES;
     lastTimestampMillis = batch.timestampMillis();
     lastAppend = appendNumber;
   }

@@ -17,10 +17,11 @@ public final class ChunkWriter {
   /** How much of the buffer the checksum has taken in, or belongs to earlier chunks. */
   private int summed;
 
-  public ChunkWriter(DiskFile file, long offset, int bufferBytes) {
+  /** The buffer is this writer's until it has flushed for the last time. */
+  public ChunkWriter(DiskFile file, long offset, ByteBuffer buffer) {
     this.file = file;
     this.written = offset;
-    this.buffer = ByteBuffer.allocate(bufferBytes);
+    this.buffer = buffer.clear();
   }
 
   /** Where in the file the next byte will go. */
@@ -43,10 +44,14 @@ public final class ChunkWriter {
   /** Writes a length, and then the bytes. */
   public void putBytes(Bytes bytes) {
     putInt(bytes.length());
-    int done = 0;
-    while (done < bytes.length()) {
-      int part = Math.min(room(1).remaining(), bytes.length() - done);
-      buffer.put(bytes.array(), bytes.offset() + done, part);
+    put(ByteBuffer.wrap(bytes.array()), bytes.offset(), bytes.length());
+  }
+
+  /** Changes nothing of {@code from}, not even its position. */
+  public void put(ByteBuffer from, int offset, int length) {
+    for (int done = 0; done < length; ) {
+      int part = Math.min(room(1).remaining(), length - done);
+      buffer.put(buffer.position(), from, offset + done, part).position(buffer.position() + part);
       done += part;
     }
   }
@@ -80,7 +85,7 @@ public final class ChunkWriter {
   }
 
   private void sum() {
-    checksum.update(buffer.array(), summed, buffer.position() - summed);
+    checksum.update(buffer.slice(summed, buffer.position() - summed));
     summed = buffer.position();
   }
 }

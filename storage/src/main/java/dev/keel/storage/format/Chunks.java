@@ -44,9 +44,8 @@ public final class Chunks {
     return bytes.flip();
   }
 
-  /** Takes what {@link ChunkWriter#putBytes} wrote, without copying it. */
-  public static Bytes getBytes(ByteBuffer chunk) {
-    int length = chunk.getInt();
+  /** Takes the next bytes of a chunk, without copying them. */
+  public static Bytes getBytes(ByteBuffer chunk, int length) {
     Bytes bytes = Bytes.wrap(chunk.array(), chunk.arrayOffset() + chunk.position(), length);
     chunk.position(chunk.position() + length);
     return bytes;

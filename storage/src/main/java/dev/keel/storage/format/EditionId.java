@@ -2,17 +2,12 @@ package dev.keel.storage.format;
 
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import java.util.Comparator;
 
 /**
  * The name under which records are kept. A copy that is damaged is written again as a new edition,
  * and for a while the disk holds both.
  */
 public record EditionId(SegmentId segment, int number) implements Comparable<EditionId> {
-  private static final Comparator<EditionId> ORDER =
-      Comparator.<EditionId>comparingLong(id -> id.segment().topic().value())
-          .thenComparingLong(id -> id.segment().number())
-          .thenComparingInt(EditionId::number);
 
   public static final EditionId LOWEST =
       new EditionId(new SegmentId(new TopicId(Long.MIN_VALUE), Long.MIN_VALUE), Integer.MIN_VALUE);
@@ -21,6 +16,8 @@ public record EditionId(SegmentId segment, int number) implements Comparable<Edi
 
   @Override
   public int compareTo(EditionId other) {
-    return ORDER.compare(this, other);
+    int order = Long.compare(segment.topic().value(), other.segment.topic().value());
+    order = order != 0 ? order : Long.compare(segment.number(), other.segment.number());
+    return order != 0 ? order : Integer.compare(number, other.number);
   }
 }

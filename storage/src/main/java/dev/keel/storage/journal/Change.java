@@ -1,44 +1,33 @@
 package dev.keel.storage.journal;
 
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.storage.format.BatchHeader;
 
-/** A change to this broker's copies of segments. */
-public sealed interface Change extends Entry {
-  /** Roughly what the objects of one change, and the references to them, take on the heap. */
-  int OVERHEAD_BYTES = 192;
+/**
+ * A change to this broker's copies of segments. It is an object only for a moment: it is kept as
+ * bytes, which are a tag, the segment, and then whatever else its kind has.
+ */
+public sealed interface Change {
+  int PREFIX_BYTES = Byte.BYTES + 2 * Long.BYTES;
 
-  /** The memory that keeping this change costs. */
-  default long weightBytes() {
-    return OVERHEAD_BYTES;
+  /** The most that a change takes, without its records. */
+  int LONGEST_BYTES = PREFIX_BYTES + BatchHeader.BYTES;
+
+  SegmentId segment();
+
+  /** The size of the records that follow it. */
+  default int recordBytes() {
+    return 0;
   }
 
-  record Append(SegmentId segment, Batch batch) implements Change {
-    /** An append that keeps no more memory alive than it weighs, copying the records if need be. */
-    public Append detached() {
-      Bytes records = batch.records();
-      if (records.length() == records.array().length) {
-        return this;
-      }
-      return new Append(
-          segment,
-          new Batch(
-              batch.position(),
-              batch.count(),
-              batch.timestampMillis(),
-              batch.producer(),
-              batch.lastSequence(),
-              Bytes.wrap(records.toArray())));
-    }
-
+  record Append(SegmentId segment, BatchHeader batch) implements Change {
     @Override
-    public long weightBytes() {
-      return weightOf(batch);
+    public int recordBytes() {
+      return batch.recordBytes();
     }
 
-    public static long weightOf(Batch batch) {
-      return (long) OVERHEAD_BYTES + batch.records().length();
+    public int sizeBytes() {
+      return PREFIX_BYTES + batch.batchBytes();
     }
   }
 
@@ -47,5 +36,6 @@ public sealed interface Change extends Entry {
   /** Sets a copy's records aside, and has it begin again. */
   record Damaged(SegmentId segment) implements Change {}
 
-  record DeleteBelow(SegmentId lowestKept) implements Change {}
+  /** Deletes the topic's segments that have lower numbers than this one. */
+  record DeleteBelow(SegmentId segment) implements Change {}
 }

@@ -1,4 +1,10 @@
 package dev.keel.storage.journal;
 
-/** One thing that the journal remembers. */
-public sealed interface Entry permits LedgerWrite, Change {}
+import dev.keel.storage.format.ChunkWriter;
+
+/** Something that the journal remembers. */
+public sealed interface Entry permits LedgerWrite, Changes {
+  int sizeBytes();
+
+  void put(ChunkWriter out);
+}

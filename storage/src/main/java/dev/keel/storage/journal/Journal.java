@@ -7,6 +7,7 @@ import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.FileKind;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class Journal {
   private final Spares spares;
   private final Consumer<Unit> onFlushed;
   private final Deferred commit;
+  private final ByteBuffer buffer;
   private final List<Submission> waiting = new ArrayList<>();
   private @Nullable JournalFile current;
   private @Nullable JournalFile spare;
@@ -66,6 +68,7 @@ public final class Journal {
     this.spares = spares;
     this.onFlushed = onFlushed;
     this.commit = new Deferred(loop, this::commit);
+    this.buffer = ByteBuffer.allocateDirect(settings.bufferBytes());
     this.nextFile = next.number();
     this.flushedUnits = next.unit();
   }
@@ -130,18 +133,14 @@ public final class Journal {
   private List<Unit> write(JournalFile file) {
     List<Unit> group = new ArrayList<>(waiting.size());
     for (Submission submission : waiting) {
-      Unit unit = new Unit(start, flushedUnits + group.size(), submission.entries());
-      file.write(unit, flushedUnits);
-      group.add(unit);
+      group.add(new Unit(start, flushedUnits + group.size(), submission.entries()));
     }
-    file.flush();
+    file.write(group, buffer);
     return group;
   }
 
   private void awaitRoom() {
-    if (current != null) {
-      current.rewind();
-    }
+
     awaitingRoom = true;
     loop.schedule(WAIT_FOR_ROOM, this::commit);
   }
@@ -178,7 +177,7 @@ public final class Journal {
 
   private JournalFile moveToNewFile() {
     String draft = FileKind.JOURNAL.draftName(nextFile);
-    JournalFile file = JournalFile.create(disk, draft, nextFile, newSalt(), settings.bufferBytes());
+    JournalFile file = JournalFile.create(disk, draft, nextFile, newSalt());
     nextFile++;
     if (spare != null) {
       spare.close();

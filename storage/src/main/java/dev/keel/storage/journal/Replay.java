@@ -8,8 +8,6 @@ import dev.keel.storage.format.Chunks;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -19,8 +17,11 @@ import java.util.function.Consumer;
  * so, or a later file that begins beyond it. Then it is damage.
  */
 public final class Replay {
+  /** A whole unit, as it lies in its file. */
+  public record Found(FileStart file, long number, ByteBuffer entries) {}
+
   private final Disk disk;
-  private final Consumer<Unit> onUnit;
+  private final Consumer<Found> onUnit;
   private long nextUnit;
 
   /** The file that would have held the next unit. */
@@ -29,7 +30,7 @@ public final class Replay {
   /** Where the last group begins in the file that is being read. */
   private int lastGroupOffset;
 
-  private Replay(Disk disk, FileStart from, Consumer<Unit> onUnit) {
+  private Replay(Disk disk, FileStart from, Consumer<Found> onUnit) {
     this.disk = disk;
     this.onUnit = onUnit;
     this.nextUnit = from.unit();
@@ -42,7 +43,8 @@ public final class Replay {
    * @param flushedUnits how many units are known, by other means, to have been flushed
    * @return where the journal is to carry on
    */
-  public static FileStart run(Disk disk, FileStart from, long flushedUnits, Consumer<Unit> onUnit) {
+  public static FileStart run(
+      Disk disk, FileStart from, long flushedUnits, Consumer<Found> onUnit) {
     Replay replay = new Replay(disk, from, onUnit);
     long nextFile = from.number();
     for (long number : FileKind.JOURNAL.numbers(disk)) {
@@ -95,11 +97,7 @@ public final class Replay {
       if (header.flushedUnits() == header.number()) {
         lastGroupOffset = offset;
       }
-      List<Entry> entries = new ArrayList<>();
-      while (body.hasRemaining()) {
-        entries.add(EntryFormat.get(body));
-      }
-      onUnit.accept(new Unit(file, nextUnit++, entries));
+      onUnit.accept(new Found(file, nextUnit++, body));
       lastUsedFile = file.number();
       offset += UnitHeader.BYTES + header.bodyBytes();
     }

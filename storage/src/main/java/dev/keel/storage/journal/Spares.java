@@ -70,7 +70,7 @@ public final class Spares {
       if (disk.freeBytes() / FILES_OF_ROOM_TO_FILL >= settings.fileBytes()) {
         fill(draft);
       }
-      ready.accept(JournalFile.create(disk, draft, number, salt, settings.bufferBytes()));
+      ready.accept(JournalFile.create(disk, draft, number, salt));
     } catch (DiskFullException e) {
       disk.delete(draft);
       loop.schedule(WAIT_FOR_ROOM, () -> prepare(number, salt, ready));

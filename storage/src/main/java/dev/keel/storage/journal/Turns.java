@@ -4,9 +4,9 @@ import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** One loop's way into the journal. It makes a unit of all that the loop writes in a turn. */
 public final class Turns {
@@ -17,28 +17,30 @@ public final class Turns {
 
   private final Loop loop;
   private final Journal journal;
+  private final Supplier<List<Entry>> cut;
   private final Deferred release;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final Deque<Long> unflushedSinceNanos = new ArrayDeque<>();
-  private List<Entry> entries = new ArrayList<>();
+  private int writes;
   private long begunUnits;
   private long flushedUnits;
   private long lastFlushNanos;
   private long journalUnits;
 
-  public Turns(Loop loop, Journal journal, long recoveredUnits) {
+  /** {@code cut} gives all that has been written since it was last called. */
+  public Turns(Loop loop, Journal journal, long recoveredUnits, Supplier<List<Entry>> cut) {
+    this.cut = cut;
     this.journalUnits = recoveredUnits;
     this.loop = loop;
     this.journal = journal;
     this.release = new Deferred(loop, this::release);
   }
 
-  public void write(Entry entry) {
-    if (entries.isEmpty()) {
+  public void onWrite() {
+    if (writes++ == 0) {
       begunUnits++;
       loop.defer(() -> submitIfStill(0));
     }
-    entries.add(entry);
   }
 
   /** Runs {@code task} once all that was written so far is flushed, and never from in here. */
@@ -62,7 +64,7 @@ public final class Turns {
 
   /** Deferred tasks write too, so this steps behind them for as long as the unit keeps growing. */
   private void submitIfStill(int sizeBefore) {
-    int size = entries.size();
+    int size = writes;
     if (size > sizeBefore) {
       loop.defer(() -> submitIfStill(size));
     } else {
@@ -72,8 +74,8 @@ public final class Turns {
 
   private void submit() {
     unflushedSinceNanos.add(loop.nanoTime());
-    journal.submit(entries, units -> loop.execute(() -> onUnitFlushed(units)));
-    entries = new ArrayList<>();
+    journal.submit(cut.get(), units -> loop.execute(() -> onUnitFlushed(units)));
+    writes = 0;
   }
 
   private void onUnitFlushed(long units) {

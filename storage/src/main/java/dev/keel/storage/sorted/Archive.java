@@ -1,19 +1,16 @@
 package dev.keel.storage.sorted;
 
-import dev.keel.protocol.segment.Batch;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.catalog.Edition;
 import dev.keel.storage.catalog.Span;
-import dev.keel.storage.format.EditionId;
-import dev.keel.storage.format.SegmentFormat;
 import dev.keel.storage.space.Space;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -33,6 +30,7 @@ public final class Archive {
 
   private final Consumer<Damage> onDamage;
   private final Quarantine quarantine;
+  private final ByteBuffer mergeBuffer;
 
   /** The files whose count of dead bytes is exact, since nothing in them has died since. */
   private final Set<SortedFile> surveyed = new HashSet<>();
@@ -66,6 +64,7 @@ public final class Archive {
           condemn(damage);
           onDamage.accept(damage);
         };
+    this.mergeBuffer = ByteBuffer.allocateDirect(settings.bufferBytes());
     this.quarantine = new Quarantine(catalog);
     this.nextNumber = shelf.files().stream().mapToLong(SortedFile::number).max().orElse(0) + 1;
   }
@@ -74,21 +73,20 @@ public final class Archive {
     return shelf;
   }
 
-  /** Writes the newest file, which covers the appends up to {@code endAppend}, or leaves none. */
-  public void add(Runs runs, long endAppend) {
-    SortedMap<EditionId, List<Batch>> live = runs.live(catalog);
-    if (live.isEmpty()) {
+  /** Writes the newest file, which covers the catalog's last appends, or leaves none. */
+  public void add(Runs runs, ByteBuffer buffer) {
+    long liveBytes = runs.liveBytes(catalog);
+    if (liveBytes == 0) {
       return;
     }
     // Trying in vain would use up the room that the journal needs.
-    if (live.values().stream().flatMap(List::stream).mapToLong(SegmentFormat::sizeOf).sum()
-        > disk.freeBytes()) {
+    if (liveBytes > disk.freeBytes()) {
       throw new DiskFullException("There is no room for a sorted file.");
     }
-    Span span = new Span(runs.firstAppend(), endAppend);
-    SortedFileWriter writer = newWriter();
+    Span span = new Span(catalog.appends() - runs.appends(), catalog.appends());
+    SortedFileWriter writer = newWriter(buffer);
     try {
-      live.forEach(writer::add);
+      runs.writeLive(catalog, writer, settings.blockBytes());
       shelf = shelf.with(span, writer.finish(0, span).stream().toList());
     } catch (DiskFullException e) {
       writer.abandon();
@@ -150,7 +148,8 @@ public final class Archive {
     find(file -> needsRewrite(file, policy))
         .map(List::of)
         .or(() -> policy.nextMerge(shelf.files()))
-        .ifPresent(inputs -> merge = new Merge(disk, inputs, newWriter(), onDamage));
+        .ifPresent(
+            inputs -> merge = new Merge(disk, settings, inputs, newWriter(mergeBuffer), onDamage));
     return merge != null;
   }
 
@@ -220,7 +219,7 @@ public final class Archive {
     shelf = shelf.with(span, shelf.during(span).stream().map(how).toList());
   }
 
-  private SortedFileWriter newWriter() {
-    return new SortedFileWriter(disk, settings, nextNumber++);
+  private SortedFileWriter newWriter(ByteBuffer buffer) {
+    return new SortedFileWriter(disk, settings, nextNumber++, buffer);
   }
 }

@@ -1,8 +1,9 @@
 package dev.keel.storage.sorted;
 
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.EditionId;
-import dev.keel.storage.format.SegmentFormat;
 import java.nio.ByteBuffer;
 
 /**
@@ -18,7 +19,8 @@ record Extent(EditionId edition, long end, long lastTimestampMillis, long offset
   }
 
   void put(ChunkWriter out) {
-    SegmentFormat.putId(out, edition.segment());
+    out.putLong(edition.segment().topic().value());
+    out.putLong(edition.segment().number());
     out.putInt(edition.number());
     out.putLong(end);
     out.putLong(lastTimestampMillis);
@@ -28,7 +30,7 @@ record Extent(EditionId edition, long end, long lastTimestampMillis, long offset
 
   static Extent get(ByteBuffer in) {
     return new Extent(
-        new EditionId(SegmentFormat.getId(in), in.getInt()),
+        new EditionId(new SegmentId(new TopicId(in.getLong()), in.getLong()), in.getInt()),
         in.getLong(),
         in.getLong(),
         in.getLong(),

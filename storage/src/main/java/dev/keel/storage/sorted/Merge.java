@@ -3,6 +3,7 @@ package dev.keel.storage.sorted;
 import dev.keel.runtime.Disk;
 import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.catalog.Span;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,14 +13,21 @@ import org.jspecify.annotations.Nullable;
 /** Rewrites neighbouring files as one, a step at a time, leaving out dead editions and holes. */
 final class Merge {
   private final Disk disk;
+  private final SortedSettings settings;
   private final List<SortedFile> inputs;
   private final SortedFileWriter output;
   private final Consumer<Damage> onDamage;
   private final List<OpenFile> opened = new ArrayList<>();
   private final List<OpenFile.Walk> walks = new ArrayList<>();
 
-  Merge(Disk disk, List<SortedFile> inputs, SortedFileWriter output, Consumer<Damage> onDamage) {
+  Merge(
+      Disk disk,
+      SortedSettings settings,
+      List<SortedFile> inputs,
+      SortedFileWriter output,
+      Consumer<Damage> onDamage) {
     this.disk = disk;
+    this.settings = settings;
     this.inputs = List.copyOf(inputs);
     this.output = output;
     this.onDamage = onDamage;
@@ -33,7 +41,7 @@ final class Merge {
   boolean step(Catalog catalog, long bytes) {
     while (opened.size() < inputs.size()) {
       opened.add(new OpenFile(disk, inputs.get(opened.size()), onDamage));
-      walks.add(opened.getLast().walk());
+      walks.add(opened.getLast().scan(settings.bufferBytes()));
     }
     for (long left = bytes; left > 0; ) {
       OpenFile.Walk walk = lowest();
@@ -42,7 +50,7 @@ final class Merge {
       }
       Extent block = walk.block();
       if (catalog.isLive(block.edition())) {
-        output.add(block.edition(), walk.batches());
+        walk.contents().ifPresent(batches -> copy(block, batches));
       }
       left -= block.length();
       walk.advance();
@@ -59,6 +67,11 @@ final class Merge {
   void abandon() {
     opened.forEach(OpenFile::close);
     output.abandon();
+  }
+
+  private void copy(Extent block, ByteBuffer batches) {
+    output.blockOf(block.edition()).put(batches, 0, batches.limit());
+    output.reached(block.end(), block.lastTimestampMillis());
   }
 
   /** Of the inputs that are at the lowest edition, the oldest, for it has the lowest positions. */

@@ -6,15 +6,17 @@ import dev.keel.protocol.segment.Batch;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.catalog.Hole;
+import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.Bisection;
 import dev.keel.storage.format.Chunks;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.EditionId;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.SegmentFormat;
+import dev.keel.storage.format.Window;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,12 +38,17 @@ final class OpenFile implements AutoCloseable {
     this.name = sorted.name();
     this.onDamage = onDamage;
     this.file = disk.open(name);
-    this.root = attempt(this::readRoot, EditionId.LOWEST, EditionId.HIGHEST);
+    this.root = attempt(this::readRoot, EditionId.LOWEST, EditionId.HIGHEST).orElse(List.of());
   }
 
   /** Begins at the first block that can be found. */
   Walk walk() {
-    Walk walk = new Walk(0);
+    return scan(0);
+  }
+
+  /** The same, for one who will read most blocks, and so should read ahead. */
+  Walk scan(int aheadBytes) {
+    Walk walk = new Walk(0, aheadBytes);
     walk.skipDamagedPages();
     return walk;
   }
@@ -51,7 +58,7 @@ final class OpenFile implements AutoCloseable {
    * that block, the walk has none.
    */
   Walk walkFrom(Predicate<Extent> test) {
-    Walk walk = new Walk(Bisection.first(root, test));
+    Walk walk = new Walk(Bisection.first(root, test), 0);
     walk.index = Bisection.first(walk.page, test);
     return walk;
   }
@@ -65,21 +72,24 @@ final class OpenFile implements AutoCloseable {
     if (FileKind.SORTED.readHeader(file, name) != sorted.number()) {
       throw new DamageException(name, "holds the contents of another");
     }
-    return read(sorted.rootOffset(), sorted.rootLength(), Extent::get);
+    return readIndex(sorted.rootOffset(), sorted.rootLength());
   }
 
-  private <T> List<T> attempt(Supplier<List<T>> reading, EditionId first, EditionId last) {
+  private <T> Optional<T> attempt(Supplier<T> reading, EditionId first, EditionId last) {
     try {
-      return reading.get();
+      return Optional.of(reading.get());
     } catch (DamageException e) {
       Hole hole = new Hole(sorted.span(), first, last);
       onDamage.accept(new Damage(sorted.number(), hole, requireNonNull(e.getMessage())));
-      return List.of();
+      return Optional.empty();
     }
   }
 
-  private <T> List<T> read(long offset, int length, Function<ByteBuffer, T> getItem) {
-    ByteBuffer chunk = Chunks.read(file, name, offset, length);
+  private List<Extent> readIndex(long offset, int length) {
+    return getAll(Chunks.read(file, name, offset, length), Extent::get);
+  }
+
+  private static <T> List<T> getAll(ByteBuffer chunk, Function<ByteBuffer, T> getItem) {
     List<T> items = new ArrayList<>();
     while (chunk.hasRemaining()) {
       items.add(getItem.apply(chunk));
@@ -89,11 +99,13 @@ final class OpenFile implements AutoCloseable {
 
   /** Goes through the blocks in order, with one page of the index in memory. */
   final class Walk {
+    private final Window window;
     private int pageNumber;
     private List<Extent> page;
     private int index;
 
-    private Walk(int pageNumber) {
+    private Walk(int pageNumber, int aheadBytes) {
+      this.window = new Window(file, name, aheadBytes);
       this.pageNumber = pageNumber;
       this.page = readPage();
     }
@@ -117,11 +129,14 @@ final class OpenFile implements AutoCloseable {
 
     /** The block's batches. There are none only if it is damaged. */
     List<Batch> batches() {
+      return contents().map(chunk -> getAll(chunk, BatchHeader::getBatch)).orElse(List.of());
+    }
+
+    /** The block's bytes, unless it is damaged. A scan's are good only until it reads again. */
+    Optional<ByteBuffer> contents() {
       Extent block = block();
       return attempt(
-          () -> read(block.offset(), block.length(), SegmentFormat::getBatch),
-          block.edition(),
-          block.edition());
+          () -> window.read(block.offset(), block.length()), block.edition(), block.edition());
     }
 
     void advance() {
@@ -143,9 +158,8 @@ final class OpenFile implements AutoCloseable {
       }
       Extent extent = root.get(pageNumber);
       return attempt(
-          () -> read(extent.offset(), extent.length(), Extent::get),
-          lastBeforePage(),
-          extent.edition());
+              () -> readIndex(extent.offset(), extent.length()), lastBeforePage(), extent.edition())
+          .orElse(List.of());
     }
 
     private EditionId lastBeforePage() {

@@ -1,7 +1,6 @@
 package dev.keel.storage.sorted;
 
 import dev.keel.protocol.segment.Batch;
-import dev.keel.storage.format.Bisection;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,30 +18,38 @@ public final class Reading {
   }
 
   /**
-   * Takes what it needs of the copy's next batches, and says whether it wants more. What lies
-   * before damage is good, so it stops there: the next read will begin at the hole, and fail.
+   * Whether it takes the copy's next batch. What lies before damage is good, so it stops there: the
+   * next read will begin at the hole, and fail.
    */
-  public boolean offer(List<Batch> run) {
-    for (int i = Bisection.firstNearEnd(run, batch -> batch.end() > from); i < run.size(); i++) {
-      Batch batch = run.get(i);
-      bytesLeft -= batch.records().length();
-      long wanted = batches.isEmpty() ? from : batches.getLast().end();
-      if (batch.position() > wanted || (bytesLeft < 0 && !batches.isEmpty())) {
-        return false;
-      }
-      batches.add(batch);
-      if (batch.end() >= until) {
-        return false;
-      }
-    }
-    return !run.isEmpty();
+  public boolean wants(long position, int recordBytes) {
+    return batches.isEmpty()
+        ? position <= from
+        : position == batches.getLast().end() && position < until && recordBytes <= bytesLeft;
+  }
+
+  public void add(Batch batch) {
+    batches.add(batch);
+    bytesLeft -= batch.records().length();
   }
 
   public List<Batch> batches() {
     return batches;
   }
 
-  long from() {
+  public long from() {
     return from;
+  }
+
+  /** Takes what it needs of a block's batches, and says whether it wants more. */
+  boolean offer(List<Batch> block) {
+    for (Batch batch : block) {
+      if (batch.end() > from) {
+        if (!wants(batch.position(), batch.records().length())) {
+          return false;
+        }
+        add(batch);
+      }
+    }
+    return !block.isEmpty() && (batches.isEmpty() || wants(batches.getLast().end(), 0));
   }
 }

@@ -1,43 +1,132 @@
 package dev.keel.storage.sorted;
 
-import dev.keel.protocol.segment.Batch;
 import dev.keel.storage.catalog.Catalog;
+import dev.keel.storage.catalog.Edition;
+import dev.keel.storage.format.BatchHeader;
+import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.EditionId;
+import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.Change;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
-/** The batches that are to be the next sorted file, gathered by edition. */
+/**
+ * The batches on the tape that are to be the next sorted file. They are put in order by counting,
+ * and copied without being looked at, so that fetching one from memory need not wait for the last.
+ */
 public final class Runs {
-  private final long firstAppend;
-  private final Map<EditionId, List<Batch>> byEdition = new HashMap<>();
-  private long weightBytes;
+  private static final class Run {
+    final EditionId edition;
+    final int index;
+    int batches;
+    long bytes;
 
-  public Runs(long firstAppend) {
-    this.firstAppend = firstAppend;
+    Run(EditionId edition, int index) {
+      this.edition = edition;
+      this.index = index;
+    }
   }
 
-  public void add(EditionId edition, Change.Append append) {
-    byEdition.computeIfAbsent(edition, absent -> new ArrayList<>()).add(append.batch());
-    weightBytes += append.weightBytes();
+  private final Tape tape;
+  private final IdentityHashMap<Edition, Run> byEdition = new IdentityHashMap<>();
+  private final List<Run> runs = new ArrayList<>();
+
+  // Each batch's run, its address and its size, in the order of appending.
+  private int[] runOf = new int[1];
+  private long[] addresses = new long[1];
+  private int[] sizes = new int[1];
+  private int count;
+  private long appendedBytes;
+
+  public Runs(Tape tape) {
+    this.tape = tape;
   }
 
-  public long weightBytes() {
-    return weightBytes;
+  /** Takes the broker's next append, which is at {@code address}. */
+  public void add(Edition edition, Change.Append append, long address) {
+    if (count == addresses.length) {
+      runOf = Arrays.copyOf(runOf, 2 * count);
+      addresses = Arrays.copyOf(addresses, 2 * count);
+      sizes = Arrays.copyOf(sizes, 2 * count);
+    }
+    Run run = byEdition.get(edition);
+    if (run == null) {
+      run = new Run(edition.idIn(append.segment()), runs.size());
+      byEdition.put(edition, run);
+      runs.add(run);
+    }
+    run.batches++;
+    run.bytes += append.batch().batchBytes();
+    runOf[count] = run.index;
+    addresses[count] = address + Change.PREFIX_BYTES;
+    sizes[count++] = append.batch().batchBytes();
+    appendedBytes += append.sizeBytes();
   }
 
-  long firstAppend() {
-    return firstAppend;
+  public long appendedBytes() {
+    return appendedBytes;
   }
 
-  /** Those of the editions that are live, in the order of a file. */
-  SortedMap<EditionId, List<Batch>> live(Catalog catalog) {
-    SortedMap<EditionId, List<Batch>> live = new TreeMap<>(byEdition);
-    live.keySet().removeIf(edition -> !catalog.isLive(edition));
-    return live;
+  public void clear() {
+    byEdition.clear();
+    runs.clear();
+    count = 0;
+    appendedBytes = 0;
+  }
+
+  int appends() {
+    return count;
+  }
+
+  long liveBytes(Catalog catalog) {
+    return runs.stream()
+        .filter(run -> catalog.isLive(run.edition))
+        .mapToLong(run -> run.bytes)
+        .sum();
+  }
+
+  void writeLive(Catalog catalog, SortedFileWriter writer, int blockBytes) {
+    List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.edition)).toList();
+    int[] order = orderFor(sorted);
+    int from = 0;
+    for (Run run : sorted) {
+      int end = from + run.batches;
+      while (from < end && catalog.isLive(run.edition)) {
+        from = writeBlock(run.edition, order, from, end, writer, blockBytes);
+      }
+      from = end;
+    }
+  }
+
+  /** The batches' indexes, run by run. */
+  private int[] orderFor(List<Run> sorted) {
+    int[] places = new int[sorted.size()];
+    int place = 0;
+    for (Run run : sorted) {
+      places[run.index] = place;
+      place += run.batches;
+    }
+    int[] order = new int[count];
+    for (int batch = 0; batch < count; batch++) {
+      order[places[runOf[batch]]++] = batch;
+    }
+    return order;
+  }
+
+  /** Returns where in the order the next block begins. */
+  private int writeBlock(
+      EditionId edition, int[] order, int from, int end, SortedFileWriter writer, int blockBytes) {
+    ChunkWriter out = writer.blockOf(edition);
+    int place = from;
+    for (int bytes = 0; place < end && bytes < blockBytes; place++) {
+      tape.copyTo(out, addresses[order[place]], sizes[order[place]]);
+      bytes += sizes[order[place]];
+    }
+    BatchHeader last = BatchHeader.get(tape.view(addresses[order[place - 1]], BatchHeader.BYTES));
+    writer.reached(last.end(), last.timestampMillis());
+    return place;
   }
 }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * often still comes to them all.
  */
 public final class ShelfScrub implements Pass {
+  private static final int WINDOWS_PER_STEP = 8;
+
   private final Disk disk;
   private final Supplier<Shelf> shelf;
   private final Consumer<Damage> onDamage;
@@ -43,10 +45,10 @@ public final class ShelfScrub implements Pass {
         finishFile();
       } else if (walk == null) {
         opened = new OpenFile(disk, file, onDamage);
-        walk = opened.walk();
+        walk = opened.scan(bytes / WINDOWS_PER_STEP);
       } else if (walk.hasBlock()) {
         left -= walk.block().length();
-        var unused = walk.batches();
+        var unused = walk.contents();
         walk.advance();
       } else {
         finishFile();

@@ -2,14 +2,13 @@ package dev.keel.storage.sorted;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.protocol.segment.Batch;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.catalog.Span;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.EditionId;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.SegmentFormat;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,41 +25,44 @@ final class SortedFileWriter {
   private final List<Extent> root = new ArrayList<>();
   private @Nullable EditionId lastEdition;
 
-  /** The last batch of the block being written, or null between blocks. */
-  private @Nullable Batch lastBatch;
+  private boolean inBlock;
+  private long lastEnd;
+  private long lastTimestampMillis;
 
   private long blockOffset;
   private long flushedOffset;
   private long bytes;
   private int segments;
 
-  SortedFileWriter(Disk disk, SortedSettings settings, long number) {
+  SortedFileWriter(Disk disk, SortedSettings settings, long number, ByteBuffer buffer) {
     this.disk = disk;
     this.settings = settings;
     this.number = number;
     this.file = disk.open(FileKind.SORTED.fileName(number));
-    this.out = new ChunkWriter(file, 0, settings.stepBytes() / 4);
+    this.out = new ChunkWriter(file, 0, buffer);
     FileKind.SORTED.writeHeader(out, number);
   }
 
-  void add(EditionId edition, List<Batch> batches) {
-    if (batches.isEmpty()) {
-      return;
-    }
+  /** Where to put an edition's next batches, before saying what they have {@link #reached}. */
+  ChunkWriter blockOf(EditionId edition) {
     if (!edition.equals(lastEdition)) {
       endBlock();
       lastEdition = edition;
       segments++;
     }
-    for (Batch batch : batches) {
-      if (lastBatch == null) {
-        blockOffset = out.offset();
-      }
-      SegmentFormat.putBatch(out, batch);
-      lastBatch = batch;
-      if (out.offset() - blockOffset >= settings.blockBytes()) {
-        endBlock();
-      }
+    if (!inBlock) {
+      inBlock = true;
+      blockOffset = out.offset();
+    }
+    return out;
+  }
+
+  /** Takes the end and the time of the last batch that was put. */
+  void reached(long end, long timestampMillis) {
+    lastEnd = end;
+    lastTimestampMillis = timestampMillis;
+    if (out.offset() - blockOffset >= settings.blockBytes()) {
+      endBlock();
     }
   }
 
@@ -86,16 +88,15 @@ final class SortedFileWriter {
   }
 
   private void endBlock() {
-    if (lastBatch == null) {
+    if (!inBlock) {
       return;
     }
     out.endChunk();
     int length = Math.toIntExact(out.offset() - blockOffset);
     EditionId edition = requireNonNull(lastEdition);
-    page.add(
-        new Extent(edition, lastBatch.end(), lastBatch.timestampMillis(), blockOffset, length));
+    page.add(new Extent(edition, lastEnd, lastTimestampMillis, blockOffset, length));
     bytes += length;
-    lastBatch = null;
+    inBlock = false;
     if (page.size() == settings.pageExtents()) {
       endPage();
     }

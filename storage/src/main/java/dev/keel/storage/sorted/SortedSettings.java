@@ -20,4 +20,9 @@ public record SortedSettings(
     int longRunBytes,
     int smallFileBytes,
     long largestFileBytes,
-    int openFiles) {}
+    int openFiles) {
+  /** How much is handed to the disk in one write, or taken from it in one read ahead. */
+  public int bufferBytes() {
+    return stepBytes / 8;
+  }
+}

@@ -28,7 +28,7 @@ class ReplayTest {
       file.write(bodyOffset, oldContents.position(bodyOffset));
     }
 
-    List<Unit> replayed = new ArrayList<>();
+    List<Replay.Found> replayed = new ArrayList<>();
     FileStart next = Replay.run(disk, new FileStart(1, 0), 0, replayed::add);
 
     assertThat(replayed).isEmpty();
@@ -36,10 +36,10 @@ class ReplayTest {
   }
 
   private void writeOneUnit(String draft, long number, String record) {
-    JournalFile file = JournalFile.create(disk, draft, number, 100 + number, 1_000);
+    JournalFile file = JournalFile.create(disk, draft, number, 100 + number);
     Entry entry = new LedgerWrite(VnodeId.ROOT, false, List.of(Bytes.utf8(record)));
-    file.write(new Unit(new FileStart(number, 0), 0, List.of(entry)), 0);
-    file.flush();
+    file.write(
+        List.of(new Unit(new FileStart(number, 0), 0, List.of(entry))), ByteBuffer.allocate(1_000));
     file.close();
   }
 }

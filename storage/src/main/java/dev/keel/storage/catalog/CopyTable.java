@@ -1,0 +1,74 @@
+package dev.keel.storage.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.segment.SegmentId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a copy by its segment, on the path of every append. The copies are the links of their own
+ * chains, so a look-up touches one slot and the copy, where a map would touch four objects more.
+ */
+final class CopyTable {
+  /** Spreads numbers that lie close together: 2^64 divided by the golden ratio. */
+  private static final long SPREAD = 0x9e3779b97f4a7c15L;
+
+  private @Nullable Copy[] slots = new Copy[16];
+  private int size;
+
+  @Nullable Copy find(SegmentId segment) {
+    long topic = segment.topic().value();
+    Copy copy = slots[slotOf(topic, segment.number())];
+    while (copy != null && (copy.topic != topic || copy.number != segment.number())) {
+      copy = copy.next;
+    }
+    return copy;
+  }
+
+  void add(Copy copy) {
+    if (++size > slots.length / 2) {
+      grow();
+    }
+    link(copy);
+  }
+
+  void remove(SegmentId segment) {
+    Copy gone = find(segment);
+    if (gone != null) {
+      int slot = slotOf(gone.topic, gone.number);
+      slots[slot] = without(requireNonNull(slots[slot]), gone);
+      size--;
+    }
+  }
+
+  private static @Nullable Copy without(Copy chain, Copy gone) {
+    if (chain == gone) {
+      return chain.next;
+    }
+    chain.next = without(requireNonNull(chain.next), gone);
+    return chain;
+  }
+
+  private void grow() {
+    @Nullable Copy[] old = slots;
+    slots = new Copy[2 * old.length];
+    for (Copy first : old) {
+      for (Copy copy = first; copy != null; ) {
+        Copy next = copy.next;
+        link(copy);
+        copy = next;
+      }
+    }
+  }
+
+  private void link(Copy copy) {
+    int slot = slotOf(copy.topic, copy.number);
+    copy.next = slots[slot];
+    slots[slot] = copy;
+  }
+
+  private int slotOf(long topic, long number) {
+    return (int)
+        (((topic * SPREAD + number) * SPREAD) >>> Long.numberOfLeadingZeros(slots.length - 1L));
+  }
+}

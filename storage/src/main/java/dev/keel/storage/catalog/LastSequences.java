@@ -1,0 +1,84 @@
+package dev.keel.storage.catalog;
+
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.storage.format.ChunkWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Each producer's last sequence number in a copy, in the order in which they first wrote. */
+final class LastSequences {
+  /** So few are found sooner by looking at each than through an index. */
+  private static final int FEW = 8;
+
+  private static final long[] NONE = {};
+
+  /** Each producer, followed by its sequence number. */
+  private long[] pairs = NONE;
+
+  private int size;
+  private @Nullable Map<Long, Integer> places;
+
+  void put(long producer, long sequence) {
+    int place = placeOf(producer);
+    if (place == size) {
+      add(producer);
+    }
+    pairs[2 * place + 1] = sequence;
+  }
+
+  void clear() {
+    pairs = NONE;
+    size = 0;
+    places = null;
+  }
+
+  Map<ProducerId, Long> toMap() {
+    Map<ProducerId, Long> map = new LinkedHashMap<>();
+    for (int place = 0; place < size; place++) {
+      map.put(new ProducerId(pairs[2 * place]), pairs[2 * place + 1]);
+    }
+    return map;
+  }
+
+  void writeTo(ChunkWriter out) {
+    out.putInt(size);
+    for (int index = 0; index < 2 * size; index++) {
+      out.putLong(pairs[index]);
+    }
+  }
+
+  void readFrom(ByteBuffer in) {
+    for (int left = in.getInt(); left > 0; left--) {
+      put(in.getLong(), in.getLong());
+    }
+  }
+
+  /** The size, if the producer is new. */
+  private int placeOf(long producer) {
+    if (places != null) {
+      return places.getOrDefault(producer, size);
+    }
+    int place = 0;
+    while (place < size && pairs[2 * place] != producer) {
+      place++;
+    }
+    return place;
+  }
+
+  private void add(long producer) {
+    if (pairs.length == 2 * size) {
+      pairs = Arrays.copyOf(pairs, Math.max(2, 4 * size));
+    }
+    pairs[2 * size++] = producer;
+    if (size > FEW) {
+      places = places == null ? new HashMap<>() : places;
+      for (int place = places.size(); place < size; place++) {
+        places.put(pairs[2 * place], place);
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.keel.storage.format;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.ProducerId;
+import java.nio.ByteBuffer;
+
+/** All of a batch but its records. In every kind of file it lies just before them. */
+public record BatchHeader(
+    long position,
+    int count,
+    long timestampMillis,
+    long producer,
+    long lastSequence,
+    int recordBytes) {
+  public static final int BYTES = 4 * Long.BYTES + 2 * Integer.BYTES;
+
+  public static BatchHeader of(Batch batch) {
+    return new BatchHeader(
+        batch.position(),
+        batch.count(),
+        batch.timestampMillis(),
+        batch.producer().value(),
+        batch.lastSequence(),
+        batch.records().length());
+  }
+
+  public static BatchHeader get(ByteBuffer in) {
+    return new BatchHeader(
+        in.getLong(), in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getInt());
+  }
+
+  /** Takes a header and its records, without copying them. */
+  public static Batch getBatch(ByteBuffer in) {
+    BatchHeader header = get(in);
+    return header.with(Chunks.getBytes(in, header.recordBytes));
+  }
+
+  public void put(ByteBuffer out) {
+    out.putLong(position).putInt(count).putLong(timestampMillis);
+    out.putLong(producer).putLong(lastSequence).putInt(recordBytes);
+  }
+
+  public Batch with(Bytes records) {
+    return new Batch(
+        position, count, timestampMillis, new ProducerId(producer), lastSequence, records);
+  }
+
+  public long end() {
+    return position + count;
+  }
+
+  /** The size of the header and the records together. */
+  public int batchBytes() {
+    return BYTES + recordBytes;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.keel.storage.format;
+
+import dev.keel.runtime.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/** Reads a file's chunks from first to last with few calls, through one buffer. */
+public final class Window {
+  private final DiskFile file;
+  private final String name;
+  private final ByteBuffer buffer;
+  private long start;
+
+  public Window(DiskFile file, String name, int bytes) {
+    this.file = file;
+    this.name = name;
+    this.buffer = ByteBuffer.allocate(bytes).limit(0);
+  }
+
+  /** Does as {@link Chunks#read}, but what it gives is good only until the next call. */
+  public ByteBuffer read(long offset, int chunkBytes) {
+    if (chunkBytes <= buffer.capacity() && !covers(offset, chunkBytes)) {
+      moveTo(offset);
+    }
+    Optional<ByteBuffer> found =
+        covers(offset, chunkBytes)
+            ? Chunks.find(buffer, (int) (offset - start), chunkBytes)
+            : Optional.empty();
+    return found.orElseGet(() -> Chunks.read(file, name, offset, chunkBytes));
+  }
+
+  private boolean covers(long offset, int chunkBytes) {
+    return start <= offset && offset + chunkBytes <= start + buffer.limit();
+  }
+
+  private void moveTo(long offset) {
+    start = offset;
+    try {
+      file.read(offset, buffer.clear());
+      buffer.flip();
+    } catch (UncheckedIOException e) {
+      // The fault may lie beyond the chunk that is wanted, which will be read by itself.
+      buffer.limit(0);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.keel.storage.journal;
+
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.storage.format.BatchHeader;
+import java.nio.ByteBuffer;
+
+/** How a change is laid out, on the tape and in the journal alike. */
+public final class ChangeFormat {
+  private static final byte APPEND = 2;
+  private static final byte ADVANCE = 3;
+  private static final byte DELETE_BELOW = 4;
+  private static final byte DAMAGED = 5;
+
+  private ChangeFormat() {}
+
+  static void put(ByteBuffer out, Change change) {
+    switch (change) {
+      case Change.Append append -> append.batch().put(begin(out, APPEND, append.segment()));
+      case Change.Advance advance ->
+          begin(out, ADVANCE, advance.segment()).put((byte) advance.stage().code());
+      case Change.Damaged damaged -> begin(out, DAMAGED, damaged.segment());
+      case Change.DeleteBelow below -> begin(out, DELETE_BELOW, below.segment());
+    }
+  }
+
+  /** Leaves {@code in} at the change's records, if it has any. */
+  public static Change get(ByteBuffer in) {
+    byte tag = in.get();
+    SegmentId segment = new SegmentId(new TopicId(in.getLong()), in.getLong());
+    return switch (tag) {
+      case APPEND -> new Change.Append(segment, BatchHeader.get(in));
+      case ADVANCE -> new Change.Advance(segment, Stage.ofCode(in.get()));
+      case DAMAGED -> new Change.Damaged(segment);
+      case DELETE_BELOW -> new Change.DeleteBelow(segment);
+      default -> throw new IllegalStateException("No change has the tag " + tag);
+    };
+  }
+
+  private static ByteBuffer begin(ByteBuffer out, byte tag, SegmentId segment) {
+    return out.put(tag).putLong(segment.topic().value()).putLong(segment.number());
+  }
+}

@@ -1,0 +1,24 @@
+package dev.keel.storage.journal;
+
+import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.Tape;
+
+/**
+ * One turn's changes, which lie on a tape just as they will in the journal.
+ *
+ * @param to the address after the last of them
+ * @param appendedBytes how much of that is appends
+ * @param deletes whether any of them deletes a copy
+ */
+public record Changes(Tape tape, long from, long to, long appendedBytes, boolean deletes)
+    implements Entry {
+  @Override
+  public int sizeBytes() {
+    return Math.toIntExact(to - from);
+  }
+
+  @Override
+  public void put(ChunkWriter out) {
+    tape.copyTo(out, from, sizeBytes());
+  }
+}
