@@ -152,7 +152,7 @@ final class DataPlane implements Service {
       case Settle settle -> copies.settle(settle, settle.replyTo(done));
       case Discard discard -> copies.discard(discard, discard.replyTo(done));
       case Copy copy -> copies.copy(copy, copy.replyTo(done));
-      case DropPermits drop -> subscriptions.dropPermits(drop.group(), drop.replyTo(done));
+      case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
       case Seek seek -> copies.seek(seek, seek.replyTo(done));
     }
   }

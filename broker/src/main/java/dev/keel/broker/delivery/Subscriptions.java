@@ -16,6 +16,7 @@ import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.rpc.Caller;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +74,8 @@ public final class Subscriptions {
     find(caller, cancel.stream()).ifPresent(Subscription::cancel);
   }
 
-  public void dropPermits(GroupName group, Callback<Done> done) {
-    permits.drop(group);
+  public void dropPermits(List<GroupName> groups, Callback<Done> done) {
+    groups.forEach(permits::drop);
     done.ok(Done.DONE);
   }
 

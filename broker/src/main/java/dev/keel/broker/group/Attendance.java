@@ -1,6 +1,7 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.Group;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.wire.Notice;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who has been heard from lately. None of this is replicated: a new leader starts everyone's
@@ -45,7 +47,7 @@ final class Attendance {
       heard
           .computeIfAbsent(seat, unused -> new Heard(now, notice -> {}))
           .reply()
-          .accept(new Notice.Nudge(seat));
+          .accept(new Notice.Nudge(seat, null));
       if (member.isRevoking()) {
         askedToRelease.putIfAbsent(seat, now);
       } else {
@@ -54,8 +56,8 @@ final class Attendance {
     }
   }
 
-  void nudgeAll() {
-    heard.forEach((seat, last) -> last.reply().accept(new Notice.Nudge(seat)));
+  void nudgeAll(@Nullable LeaderHint successor) {
+    heard.forEach((seat, last) -> last.reply().accept(new Notice.Nudge(seat, successor)));
   }
 
   void released(Seat seat) {

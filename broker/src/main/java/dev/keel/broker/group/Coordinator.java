@@ -5,7 +5,7 @@ import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.group.state.Reading;
 import dev.keel.broker.raft.Leadership;
-import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Claim;
@@ -45,12 +45,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Coordinates a vnode's groups for one term. */
 public final class Coordinator {
   private static final Duration USE_REPORT_PERIOD = Duration.ofSeconds(10);
 
-  private final DiskId self;
+  private final LeaderHint self;
   private final Leadership<GroupCommand, Done> leadership;
   private final Term term;
   private final Groups groups;
@@ -62,7 +63,7 @@ public final class Coordinator {
 
   public Coordinator(
       Loop loop,
-      DiskId self,
+      LeaderHint self,
       Leadership<GroupCommand, Done> leadership,
       Groups groups,
       Router router,
@@ -73,7 +74,7 @@ public final class Coordinator {
     this.groups = groups;
     this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
     this.layouts = new Layouts(router, groups, writer);
-    this.revocations = new Revocations(leadership, router, groups);
+    this.revocations = new Revocations(leadership, new Summons(loop, router), groups);
     this.timers =
         List.of(
             loop.every(Attendance.TICK, writer::expireOverdue),
@@ -82,10 +83,10 @@ public final class Coordinator {
   }
 
   /** A member that reads by permit would not find out until its next commit or heartbeat. */
-  public void resign() {
+  public void resign(@Nullable LeaderHint successor) {
     timers.forEach(Timer::cancel);
     revocations.resign();
-    attendance.nudgeAll();
+    attendance.nudgeAll(successor);
   }
 
   /**
@@ -133,7 +134,8 @@ public final class Coordinator {
                 switch (groups
                     .findAsMember(claim.seat().group())
                     .then(group -> judge(group, claim))) {
-                  case Result.Failed<Boolean>(var refusal) -> refusals.put(i, refusal);
+                  case Result.Failed<Boolean>(var refusal) ->
+                      refusals.put(i, refusal.givenBy(self));
                   case Result.Ok<Boolean>(var permitted) when !permitted -> withoutPermit.add(i);
                   case Result.Ok<Boolean> permitted -> {}
                 }
@@ -159,6 +161,7 @@ public final class Coordinator {
         .then(
             member -> {
               if (!revocations.isClear(group)) {
+                revocations.begin(group);
                 return Result.refused(ErrorCode.UNAVAILABLE, "The group is changing hands.");
               }
               Reading reading = group.reading(claim.topic());
@@ -295,6 +298,6 @@ public final class Coordinator {
                         reading.topic(), reading.layout().id(), reading.committed()))
             .toList();
     return new GroupDescription(
-        group.name(), self, new Token(term, group.generation()), group.members(), topics);
+        group.name(), self.leader(), new Token(term, group.generation()), group.members(), topics);
   }
 }

@@ -12,9 +12,6 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.wire.TopicRequest.RevokePermits;
-import dev.keel.runtime.rpc.Router;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,12 +25,13 @@ import java.util.Optional;
  * before anyone is shown a new generation or term, or has anything done under it, the vnodes of the
  * group's topics are asked to reach every writer, or else seal its segment. No permit is granted
  * meanwhile, so once they have answered there is none.
+ *
+ * <p>When the first group needs a new term, that is done for all of them, in a few messages.
  */
 final class Revocations {
-  private static final Duration LIMIT = Duration.ofSeconds(4);
 
   private final Leadership<?, ?> leadership;
-  private final Router router;
+  private final Summons summons;
   private final Groups groups;
 
   /** The generation under which a group's permits were granted; NONE for those of earlier terms. */
@@ -41,9 +39,11 @@ final class Revocations {
 
   private final Map<GroupName, List<Callback<Done>>> underWay = new HashMap<>();
 
-  Revocations(Leadership<?, ?> leadership, Router router, Groups groups) {
+  private boolean swept;
+
+  Revocations(Leadership<?, ?> leadership, Summons summons, Groups groups) {
     this.leadership = leadership;
-    this.router = router;
+    this.summons = summons;
     this.groups = groups;
     groups.all().forEach(group -> outstanding.put(group.name(), Generation.NONE));
   }
@@ -72,23 +72,32 @@ final class Revocations {
   /** The same for a caller that has just had a round. If it must wait, it gets another. */
   void clear(GroupName name, Callback<Done> done) {
     if (groups.find(name) instanceof Result.Ok<Group>(var group) && !isClear(group)) {
-      List<Callback<Done>> waiting = underWay.computeIfAbsent(name, unused -> new ArrayList<>());
-      waiting.add(done.after(revoked -> confirmAndClear(name, done)));
-      if (waiting.size() == 1) {
-        revoke(group);
-      }
+      begin(group).add(done.after(revoked -> confirmAndClear(name, done)));
     } else {
       done.ok(Done.DONE);
     }
+  }
+
+  /** Sets about making a group clear, and gives those who wait for that. */
+  List<Callback<Done>> begin(Group group) {
+    if (!swept) {
+      swept = true;
+      groups.all().stream().filter(other -> !isClear(other)).forEach(this::begin);
+    }
+    List<Callback<Done>> waiting = underWay.get(group.name());
+    if (waiting == null) {
+      waiting = new ArrayList<>();
+      underWay.put(group.name(), waiting);
+      revoke(group);
+    }
+    return waiting;
   }
 
   private void revoke(Group group) {
     GroupName name = group.name();
     Gather.<Reading, Done>all(
         group.readings(),
-        (reading, revoked) ->
-            router.call(
-                new RevokePermits(reading.topic(), reading.layout().id(), name), LIMIT, revoked),
+        (reading, revoked) -> summons.revoke(name, reading, revoked),
         Callback.of(
             all -> {
               outstanding.remove(name);

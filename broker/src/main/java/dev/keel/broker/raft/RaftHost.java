@@ -4,6 +4,7 @@ import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Lineup;
 import dev.keel.protocol.cluster.Move;
 import dev.keel.protocol.cluster.Tenure;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one disk's replicas of many Raft groups. It is made and used on the control loop, and is the
@@ -93,6 +95,12 @@ public final class RaftHost {
     }
     Recovery recovery = new Recovery(roster, ledger);
     replicas.put(group, new Replica<>(host, recovery, commands, machine, listener));
+  }
+
+  /** Another broker that leads the group or is about to, as far as the replica here knows. */
+  public @Nullable LeaderHint likelyLeaderOf(VnodeId group) {
+    Replica<?, ?> replica = replicas.get(group);
+    return replica == null ? null : replica.likelyLeader();
   }
 
   public boolean hosts(VnodeId group) {

@@ -45,6 +45,10 @@ final class Replica<C, R> {
     node.start();
   }
 
+  @Nullable LeaderHint likelyLeader() {
+    return node.likelyLeader();
+  }
+
   Roster roster() {
     return roster;
   }

@@ -121,6 +121,21 @@ final class Draft {
     count(group);
   }
 
+  boolean isFirst(VnodeId group, DiskId disk) {
+    return lineup(group).disks().getFirst().equals(disk);
+  }
+
+  /**
+   * Gives the first place of one that has gone to whoever took over, or its stand-in would get it.
+   */
+  void keepLeader(VnodeId group, DiskId gone) {
+    if (isFirst(group, gone)) {
+      view.leaders().stream()
+          .filter(hint -> hint.vnode().equals(group) && isFit(hint.leader()))
+          .forEach(hint -> putFirst(group, hint.leader()));
+    }
+  }
+
   void putFirst(VnodeId group, DiskId leader) {
     lineups.put(group, lineup(group).ledBy(leader));
   }

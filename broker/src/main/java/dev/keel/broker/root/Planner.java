@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica goes to a full disk, and a repair to a limping one, only as a last resort. It goes
  * to the broker with the smallest share, and among equals to one that has the group's other
  * replicas as partners already. It leaves a healthy broker only for one that has at least two
- * fewer, so every such move is a gain and the planning comes to rest.
+ * fewer, so every such move is a gain and the planning comes to rest. A move leaves the leader
+ * where it is if it can, since each change of leader is felt by clients.
  */
 final class Planner {
   /** How many replicas may be on their way to one broker. It bounds the rate of copying. */
@@ -82,7 +83,11 @@ final class Planner {
         bestNewcomer(group, gone, draft::mayJoin)
             .or(() -> bestNewcomer(group, gone, draft::mayStandIn));
     best.filter(in -> draft.arrivals(in) < REPAIRS_AT_ONCE)
-        .ifPresent(in -> draft.move(group, in, gone));
+        .ifPresent(
+            in -> {
+              draft.keepLeader(group, gone);
+              draft.move(group, in, gone);
+            });
     return best.isPresent();
   }
 
@@ -139,6 +144,7 @@ final class Planner {
         .filter(offer -> draft.share(offer.from()) >= draft.share(in) + 2)
         .min(
             Comparator.<Offer>comparingInt(offer -> -draft.share(offer.from()))
-                .thenComparingLong(offer -> draft.newPartners(offer.group(), in, offer.from())));
+                .thenComparingLong(offer -> draft.newPartners(offer.group(), in, offer.from()))
+                .thenComparing(offer -> draft.isFirst(offer.group(), offer.from())));
   }
 }

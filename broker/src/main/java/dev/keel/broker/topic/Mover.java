@@ -85,12 +85,20 @@ final class Mover {
     hasty.clear();
   }
 
-  /** A follower that is stopping will most likely be back before a roll had gained anything. */
+  /**
+   * A follower that is stopping or down will most likely be back, and is then caught up. A roll
+   * would send every client to look again. So its segments wait, as its vnodes do, until it is
+   * lost.
+   */
   private static boolean hasFollowerWorseThan(
       Standing attainable, Placement placement, Standings standings) {
     return placement.followers().stream()
         .map(standings::of)
-        .anyMatch(follower -> follower != Standing.STOPPING && follower.isWorseThan(attainable));
+        .anyMatch(
+            follower ->
+                follower != Standing.STOPPING
+                    && follower != Standing.DOWN
+                    && follower.isWorseThan(attainable));
   }
 
   private void hurry() {

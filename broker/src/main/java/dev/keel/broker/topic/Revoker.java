@@ -7,47 +7,78 @@ import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.DataRequest.DropPermits;
+import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
+import dev.keel.runtime.Bundler;
+import dev.keel.runtime.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a group's permits in a topic. Each writer says that it has dropped them, or its segment is
+ * Ends groups' permits in topics. Each writer says that it has dropped them, or its segment is
  * sealed, after which it can commit nothing more to deliver.
  */
 final class Revoker {
+  /** How long those that have ended wait for the rest of their request, to share an answer. */
+  private static final Duration COMPANY = Duration.ofMillis(30);
+
+  private static final int MOST_IN_ONE = 1_000;
+
+  private record Drop(GroupName group, Callback<Done> done) {}
+
   private final TopicContext context;
   private final Sealer sealer;
+  private final Bundler<DiskId, Drop> drops;
 
   Revoker(TopicContext context, Sealer sealer) {
     this.context = context;
     this.sealer = sealer;
+    this.drops = new Bundler<>(context.loop(), MOST_IN_ONE, this::tell);
   }
 
-  void revoke(Topic topic, GroupName group, Callback<Done> done) {
-    Map<DiskId, List<Range>> byWriter = new LinkedHashMap<>();
-    topic
-        .ranges()
-        .forEach(
-            range ->
-                byWriter.computeIfAbsent(range.writer(), unused -> new ArrayList<>()).add(range));
-    Gather.<Map.Entry<DiskId, List<Range>>, Done>all(
-        List.copyOf(byWriter.entrySet()),
-        (writing, ended) ->
-            context
-                .replicas()
-                .call(
-                    writing.getKey(),
-                    new DropPermits(group),
-                    Callback.of(ended::ok, silent -> sealAll(topic, writing.getValue(), ended))),
+  /** A topic that is stuck holds up no other: the answer goes without it. */
+  void revoke(List<RevokePermits.Readers> all, Callback<RevokePermits.Ended> done) {
+    Answer answer = new Answer(done);
+    Gather.<Integer, Done>all(
+        IntStream.range(0, all.size()).boxed().toList(),
+        (index, settled) ->
+            revoke(
+                all.get(index),
+                settled.after(
+                    ended -> {
+                      answer.add(index);
+                      settled.ok(ended);
+                    })),
+        answer::close);
+  }
+
+  private void revoke(RevokePermits.Readers readers, Callback<Done> done) {
+    Topic topic = context.topics().find(readers.topic());
+    if (topic == null) {
+      done.ok(Done.DONE);
+      return;
+    }
+    Gather.<Range, Done>all(
+        List.copyOf(topic.ranges()),
+        (range, ended) ->
+            drops.add(
+                range.writer(),
+                new Drop(
+                    readers.group(), Callback.of(ended::ok, silent -> seal(topic, range, ended)))),
         done.after(all -> done.ok(Done.DONE)));
   }
 
-  private void sealAll(Topic topic, List<Range> ranges, Callback<Done> done) {
-    Gather.<Range, Done>all(
-        ranges, (range, ended) -> seal(topic, range, ended), done.after(all -> done.ok(Done.DONE)));
+  private void tell(DiskId writer, List<Drop> bundle) {
+    context
+        .replicas()
+        .call(
+            writer,
+            new DropPermits(bundle.stream().map(Drop::group).distinct().toList()),
+            result -> bundle.forEach(drop -> drop.done().complete(result)));
   }
 
   /** A roll also ends when another's attempt has come to nothing, so its word is not enough. */
@@ -56,6 +87,39 @@ final class Revoker {
       sealer.roll(topic, range, done.after(changed -> seal(topic, range, done)));
     } else {
       done.ok(Done.DONE);
+    }
+  }
+
+  /** Given once: soon after the first has ended, or when all have ended or failed. */
+  private final class Answer {
+    private final Callback<RevokePermits.Ended> done;
+    private final List<Integer> ended = new ArrayList<>();
+    private @Nullable Timer due;
+    private boolean given;
+
+    Answer(Callback<RevokePermits.Ended> done) {
+      this.done = done;
+    }
+
+    void add(int index) {
+      ended.add(index);
+      if (due == null) {
+        due = context.loop().schedule(COMPANY, this::give);
+      }
+    }
+
+    void close(Result<List<Done>> outcome) {
+      if (due == null) {
+        done.complete(outcome.map(none -> new RevokePermits.Ended(List.of())));
+      } else if (!given) {
+        due.cancel();
+        give();
+      }
+    }
+
+    private void give() {
+      given = true;
+      done.ok(new RevokePermits.Ended(List.copyOf(ended)));
     }
   }
 }

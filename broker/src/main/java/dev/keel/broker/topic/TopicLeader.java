@@ -28,11 +28,11 @@ import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.TopicRequest.Merge;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
-import dev.keel.protocol.wire.TopicRequest.RevokePermits;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.protocol.wire.TopicRequest.Split;
 import dev.keel.protocol.wire.TopicRequest.Survey;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
+import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
@@ -113,6 +113,10 @@ public final class TopicLeader {
         .confirm(done.after(term -> mender.mend(report.replica(), report.segments(), done)));
   }
 
+  public void revoke(RevokePermits request, Callback<RevokePermits.Ended> done) {
+    context.leadership().confirm(done.after(term -> revoker.revoke(request.readers(), done)));
+  }
+
   public void reportLoad(List<Load> loads) {
     loads.forEach(reshaper::noteLoad);
   }
@@ -144,7 +148,7 @@ public final class TopicLeader {
               topic ->
                   done.<Steps>after(from -> surveyor.lag(topic, from, lag.replyTo(done)))
                       .complete(Cursor.bounded(lag.from())));
-      case RevokePermits revoke -> revoke(revoke, revoke.replyTo(done));
+
       case Survey survey ->
           with(
               survey.topic(),
@@ -195,12 +199,6 @@ public final class TopicLeader {
             topic ->
                 sealer.replace(topic, Plan.DELETE, done.after(changed -> delete(request, done))),
             gone -> done.ok(Done.DONE))
-        .complete(context.topics().find(request.topic(), request.id()));
-  }
-
-  private void revoke(RevokePermits request, Callback<Done> done) {
-    Callback.<Topic>of(
-            topic -> revoker.revoke(topic, request.group(), done), gone -> done.ok(Done.DONE))
         .complete(context.topics().find(request.topic(), request.id()));
   }
 

@@ -25,6 +25,7 @@ import dev.keel.protocol.wire.VnodeRequest.ListTopics;
 import dev.keel.protocol.wire.VnodeRequest.Listing;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.protocol.wire.VnodeRequest.ReportLoad;
+import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -83,7 +84,7 @@ final class VnodeLeader {
     this.coordinator =
         new Coordinator(
             context.loop(),
-            context.self(),
+            self,
             new Part<>(leadership, VnodeCommand.ForGroups::new),
             groups,
             context.router(),
@@ -96,7 +97,7 @@ final class VnodeLeader {
 
   void resign() {
     topicLeader.resign();
-    coordinator.resign();
+    coordinator.resign(raft.likelyLeaderOf(self.vnode()));
   }
 
   void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
@@ -114,6 +115,7 @@ final class VnodeLeader {
               () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
       case Inspect inspect ->
           raft.callRoll(self.vnode(), done.after(whole -> inspect.replyTo(done).ok(status(whole))));
+      case RevokePermits revoke -> topicLeader.revoke(revoke, revoke.replyTo(done));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +64,11 @@ public final class Vnodes {
             });
   }
 
-  public void findLeader(FindLeader request, Callback<LeaderHint> done) {
+  public void findLeader(FindLeader request, Callback<FindLeader.Found> done) {
     if (raft.hosts(request.vnode())) {
-      leaders.find(request, done);
+      leaders.find(
+          request,
+          done.after(leader -> done.ok(new FindLeader.Found(leader, hintsOf(request.alike())))));
     } else {
       done.fail(Failure.notLeader(null));
     }
@@ -103,6 +106,14 @@ public final class Vnodes {
     } else {
       done.fail(Failure.notLeader(null));
     }
+  }
+
+  /** A replica here knows best. Of the other vnodes there is gossip. */
+  private List<LeaderHint> hintsOf(List<VnodeId> vnodes) {
+    return vnodes.stream()
+        .map(vnode -> raft.hosts(vnode) ? leaders.of(vnode) : context.router().lastKnown(vnode))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private void start(VnodeId group, Lineup lineup) {

@@ -19,7 +19,6 @@ import dev.keel.protocol.wire.GroupRequest.Commit;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /**
  * One member's commits and releases. It gives up keys only by its own release, and only once their
@@ -41,18 +40,17 @@ final class Commits {
   private final Inbox inbox;
   private final Seat seat;
   private final Syncing syncing;
-  private final Supplier<Assignment> assignment;
+  private final Stay stay;
   private final Map<TopicId, Steps> issued = new HashMap<>();
   private final Map<TopicId, Steps> committed = new HashMap<>();
   private boolean releasing;
 
-  Commits(
-      Session session, Inbox inbox, Seat seat, Syncing syncing, Supplier<Assignment> assignment) {
+  Commits(Session session, Inbox inbox, Syncing syncing, Stay stay) {
     this.session = session;
     this.inbox = inbox;
-    this.seat = seat;
+    this.seat = stay.seat();
     this.syncing = syncing;
-    this.assignment = assignment;
+    this.stay = stay;
   }
 
   /** A cursor that covers all that the member has been given. */
@@ -64,7 +62,7 @@ final class Commits {
 
   /** Whether keys that are being revoked have records that were given out and not committed. */
   boolean isOwed() {
-    for (Assignment.Share share : assignment.get().shares()) {
+    for (Assignment.Share share : stay.assignment().shares()) {
       KeySet revoking = share.holding().revoking();
       Steps safe = committed.getOrDefault(share.topic(), Steps.NONE);
       if (!revoking.isEmpty()
@@ -87,12 +85,12 @@ final class Commits {
                 attempt(cursor, session.loop().nanoTime() + LIMIT.toNanos(), Outcome.REFUSED, done);
               }
             });
-    checked.complete(cursor.generationIn(seat.group(), token().generation()));
+    checked.complete(cursor.generationIn(seat.group(), stay.assignment().token().generation()));
   }
 
   /** Gives up the keys that are being revoked, unless a commit is owed first. */
   void releaseIfDue() {
-    if (!syncing.isStopped() && !releasing && assignment.get().isRevoking() && !isOwed()) {
+    if (!syncing.isStopped() && !releasing && stay.assignment().isRevoking() && !isOwed()) {
       releasing = true;
       session.call(
           new Commit(seat.group(), seat.member(), token(), cursorAt(Map.of()), true),
@@ -117,30 +115,36 @@ final class Commits {
       done.fail(LOST.withOutcome(soFar));
       return;
     }
+    Token token = token();
     session.call(
-        new Commit(seat.group(), seat.member(), token(), cursor, false),
+        new Commit(seat.group(), seat.member(), token, cursor, false),
         Callback.of(
             ok -> {
               raise(committed, cursor);
+              stay.accepted(token);
               done.ok(ok);
               releaseIfDue();
             },
             failure -> {
               Outcome outcome = failure.isRefusal() ? soFar : Outcome.UNKNOWN;
-              if (session.loop().nanoTime() - deadlineNanos < 0) {
-                syncing.then(() -> attempt(cursor, deadlineNanos, outcome, done));
-              } else {
+              Runnable again = () -> attempt(cursor, deadlineNanos, outcome, done);
+              if (session.loop().nanoTime() - deadlineNanos >= 0) {
                 done.fail(failure.withOutcome(outcome));
+              } else if (token().isAfter(token)) {
+                again.run();
+              } else {
+                syncing.then(again);
               }
             }));
   }
 
   private Token token() {
-    return assignment.get().token();
+    return stay.token();
   }
 
   private Cursor cursorAt(Map<TopicId, Steps> positions) {
-    return new Cursor(positions, new Cursor.Issuer(seat.group(), token().generation()));
+    return new Cursor(
+        positions, new Cursor.Issuer(seat.group(), stay.assignment().token().generation()));
   }
 
   private static void raise(Map<TopicId, Steps> furthest, Cursor cursor) {

@@ -47,7 +47,10 @@ public final class Heartbeats implements Links.Listener {
 
   @Override
   public void hear(DiskId peer, Notice notice) {
-    if (notice instanceof Notice.Nudge(var seat)) {
+    if (notice instanceof Notice.Nudge(var seat, var successor)) {
+      if (successor != null) {
+        session.router().learn(successor);
+      }
       sync(seat);
     }
   }

@@ -100,7 +100,7 @@ final class Participant implements Session.Part, Inbox.Owner {
   @Override
   public Notice.Subscribe.Pass pass() {
     Stay current = requireNonNull(stay, "Only a member reads.");
-    return new Notice.Subscribe.Pass(current.seat(), current.assignment().token());
+    return new Notice.Subscribe.Pass(current.seat(), current.token());
   }
 
   @Override

@@ -2,10 +2,12 @@ package dev.keel.client.group;
 
 import dev.keel.client.read.Inbox;
 import dev.keel.client.session.Session;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Callback;
@@ -13,6 +15,7 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest.Leave;
+import dev.keel.runtime.rpc.Router;
 
 /**
  * One member, from its join until it leaves or loses its place. It keeps the inbox reading the keys
@@ -43,7 +46,7 @@ final class Stay {
     this.onLost = onLost;
     this.syncing =
         new Syncing(session, seat, assignment.token(), Callback.of(this::adopt, gone -> lose()));
-    this.commits = new Commits(session, inbox, seat, syncing, this::assignment);
+    this.commits = new Commits(session, inbox, syncing, this);
   }
 
   void begin() {
@@ -63,6 +66,26 @@ final class Stay {
 
   Assignment assignment() {
     return assignment;
+  }
+
+  /**
+   * A failover changes only the term, which is the vnode's. So the latest that the client has heard
+   * of is worth a try, and spares a question. It is shown to nobody until it has been accepted.
+   */
+  Token token() {
+    Router router = session.router();
+    LeaderHint leader = router.lastKnown(router.ring().ownerOf(seat.group().value()));
+    Token given = assignment.token();
+    return leader != null && leader.term().isAfter(given.term())
+        ? new Token(leader.term(), given.generation())
+        : given;
+  }
+
+  void accepted(Token token) {
+    if (token.term().isAfter(assignment.token().term())
+        && token.generation().equals(assignment.token().generation())) {
+      assignment = new Assignment(assignment.member(), token, assignment.shares());
+    }
   }
 
   Commits commits() {

@@ -36,6 +36,10 @@ final class Feed {
   private final TopicId id;
   private final Map<SegmentId, Inflow> inflows = new LinkedHashMap<>();
   private final List<SegmentId> suspects = new ArrayList<>();
+
+  /** Legs that the coordinator stopped. That says nothing against them, so they need no look-up. */
+  private final List<Leg> stopped = new ArrayList<>();
+
   private Steps unlocated;
 
   /** Keys that were found merged into a range with another member's. */
@@ -101,7 +105,9 @@ final class Feed {
   void ended(Inflow inflow, @Nullable Failure failure) {
     inflows.remove(inflow.leg().segment());
     unlocated = unlocated.max(inflow.reached());
-    if (inflow.leg().isActive() && (failure == null || failure.isTransient())) {
+    if (failure != null && failure.redirect() != null && failure.code() != ErrorCode.NOT_OWNER) {
+      stopped.add(inflow.leg());
+    } else if (inflow.leg().isActive() && (failure == null || failure.isTransient())) {
       suspects.add(inflow.leg().segment());
     }
     // A stream learns of a new token only at its next record, often long after its member has.
@@ -140,6 +146,13 @@ final class Feed {
 
   private void locate() {
     if (closed) {
+      return;
+    }
+    if (!stopped.isEmpty()) {
+      var known = new Locate.Legs(List.copyOf(stopped));
+      stopped.clear();
+      locating = false;
+      located(known);
       return;
     }
     var request = new Locate(topic, id, unlocated, List.copyOf(suspects));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.rpc.Links;
 import java.util.LinkedHashMap;
@@ -43,7 +44,12 @@ public final class Streams implements Links.Listener {
   public void hear(DiskId peer, Notice notice) {
     switch (notice) {
       case Notice.Deliver delivery -> ifOpen(delivery.stream(), inflow -> inflow.receive(delivery));
-      case Notice.End end -> ifOpen(end.stream(), inflow -> inflow.end(end.failure()));
+      case Notice.End(long stream, Failure failure) -> {
+        if (failure != null && failure.redirect() != null) {
+          session.router().learn(failure.redirect());
+        }
+        ifOpen(stream, inflow -> inflow.end(failure));
+      }
       default -> {}
     }
   }

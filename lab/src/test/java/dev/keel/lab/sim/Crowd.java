@@ -10,6 +10,7 @@ import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -28,6 +29,8 @@ final class Crowd {
   private final int topics;
   private final List<Producer> feeds = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
+  private final List<Duration> sendTimes = new ArrayList<>();
+  private Duration longestWait = Duration.ZERO;
   private double perTopicPerSecond;
   private double due;
   private long sent;
@@ -51,7 +54,10 @@ final class Crowd {
         joins.add(client.join("group-" + i, List.of(topic(i % topics)), Start.EARLIEST));
       }
     }
-    joins.stream().map(cluster::await).toList().forEach(consumer -> new Member(consumer).start());
+    List<GroupConsumer> consumers = joins.stream().map(cluster::await).toList();
+    for (int i = 0; i < consumers.size(); i++) {
+      new Member(consumers.get(i), i % topics).start();
+    }
     tick();
   }
 
@@ -61,6 +67,13 @@ final class Crowd {
 
   long delivered() {
     return delivered;
+  }
+
+  /** The longest that a delivery or a commit has taken, of those made since this was last asked. */
+  Duration takeLongestWait() {
+    Duration longest = longestWait;
+    longestWait = Duration.ZERO;
+    return longest;
   }
 
   void sendAt(double recordsPerTopicPerSecond) {
@@ -86,8 +99,13 @@ final class Crowd {
     cluster.world().after(TICK, this::tick);
     for (due += topics * perTopicPerSecond * TICK.toMillis() / 1000; due >= 1; due--) {
       int index = (int) (sent++ % topics);
+      sendTimes.add(cluster.world().now());
       watch(feeds.get(index / PER_CLIENT).send(topic(index), "key", "value"));
     }
+  }
+
+  private void noteWaitSince(Duration start) {
+    longestWait = Collections.max(List.of(longestWait, cluster.world().now().minus(start)));
   }
 
   private void watch(CompletableFuture<?> operation) {
@@ -104,7 +122,11 @@ final class Crowd {
     private final GroupConsumer consumer;
     private @Nullable Cursor uncommitted;
 
-    Member(GroupConsumer consumer) {
+    /** Which of all the records that are sent is the next for this member. */
+    private int next;
+
+    Member(GroupConsumer consumer, int topic) {
+      this.next = topic;
       this.consumer = consumer;
     }
 
@@ -124,6 +146,10 @@ final class Crowd {
               .thenAccept(
                   delivery -> {
                     delivered += delivery.records().size();
+                    if (!delivery.records().isEmpty() && next < sendTimes.size()) {
+                      noteWaitSince(sendTimes.get(next));
+                    }
+                    next += topics * delivery.records().size();
                     restarts += delivery.restarted() ? 1 : 0;
                     uncommitted = delivery.records().isEmpty() ? uncommitted : delivery.cursor();
                     poll();
@@ -133,7 +159,8 @@ final class Crowd {
     private void commit() {
       cluster.world().after(COMMIT_PERIOD, this::commit);
       if (uncommitted != null) {
-        watch(consumer.commit(uncommitted));
+        Duration start = cluster.world().now();
+        watch(consumer.commit(uncommitted).thenRun(() -> noteWaitSince(start)));
         uncommitted = null;
       }
     }

@@ -22,6 +22,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeRequest.Confirm;
 import dev.keel.simulator.Transmission;
 import dev.keel.simulator.World;
@@ -123,7 +124,7 @@ class PermitTest {
     streamWithPermit();
     newGeneration();
     SimBroker coordinator = cluster.coordinatorOf(group);
-    var held = holdNextAnswerTo(TopicRequest.RevokePermits.class);
+    var held = holdNextAnswerTo(VnodeRequest.RevokePermits.class);
     var answer = probe.send(coordinator, new GroupRequest.DescribeGroup(holder.group()));
     cluster.await(held);
 

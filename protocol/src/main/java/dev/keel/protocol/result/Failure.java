@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * Why an operation failed, and whether it may have taken effect all the same.
  *
  * @param message one plain sentence for a person
- * @param redirect where to try next, with {@link ErrorCode#NOT_LEADER}
+ * @param redirect where to try next, with {@link ErrorCode#NOT_LEADER}; or, at the end of a stream,
+ *     the coordinator that refused it
  */
 public record Failure(
     ErrorCode code, Outcome outcome, String message, @Nullable LeaderHint redirect) {
@@ -39,6 +40,10 @@ public record Failure(
       case UNAVAILABLE, OVERLOADED, NOT_LEADER, MOVED, OUT_OF_ORDER, MINORITY, DISK_FULL -> true;
       default -> false;
     };
+  }
+
+  public Failure givenBy(LeaderHint coordinator) {
+    return new Failure(code, outcome, message, coordinator);
   }
 
   public Failure withOutcome(Outcome other) {

@@ -109,6 +109,8 @@ public sealed interface DataRequest<R> extends Request<R> {
     public record Found(long position) {}
   }
 
-  /** Has a writer ask the coordinator again, before it sends a group's members anything more. */
-  record DropPermits(GroupName group) implements DataRequest<Done>, BetweenBrokers {}
+  /**
+   * Has a writer ask the coordinator again, before it sends these groups' members anything more.
+   */
+  record DropPermits(List<GroupName> groups) implements DataRequest<Done>, BetweenBrokers {}
 }

@@ -1,6 +1,7 @@
 package dev.keel.protocol.wire;
 
 import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
@@ -21,8 +22,12 @@ public sealed interface Notice extends Frame {
   /** From a follower to a writer that may not have heard of the fence. */
   record Fenced(SegmentId segment) implements Notice, BetweenBrokers {}
 
-  /** From a coordinator to a member whose assignment has changed. */
-  record Nudge(Seat seat) implements Notice {}
+  /**
+   * From a coordinator to a member whose assignment has changed.
+   *
+   * @param successor who is likely to coordinate next, if the sender has stepped down
+   */
+  record Nudge(Seat seat, @Nullable LeaderHint successor) implements Notice {}
 
   /**
    * Opens a stream of one segment's records.

@@ -28,8 +28,14 @@ public sealed interface Request<R>
         Request.Heartbeat {
   /**
    * Asks a replica who leads. It waits briefly for a leader of a later term than {@code doubted}.
+   *
+   * @param alike the other vnodes that the caller takes the doubted leader to lead
    */
-  record FindLeader(VnodeId vnode, Term doubted) implements Request<LeaderHint> {}
+  record FindLeader(VnodeId vnode, Term doubted, List<VnodeId> alike)
+      implements Request<FindLeader.Found> {
+    /** {@code others} is what the broker has heard of those vnodes. */
+    public record Found(LeaderHint leader, List<LeaderHint> others) {}
+  }
 
   /**
    * From the root's leader to that of a vnode, or to itself. It is sent until the move has ended.

@@ -3,7 +3,6 @@ package dev.keel.protocol.wire;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Done;
@@ -71,11 +70,4 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   /** A coordinator asks for the layout, and says how many of a group share it, and if they lag. */
   record Survey(TopicName topic, int members, boolean lagging)
       implements TopicRequest<Layout>, BetweenBrokers {}
-
-  /**
-   * Answers once no writer of the topic can deliver anything new by a permit that the group has
-   * now.
-   */
-  record RevokePermits(TopicName topic, TopicId id, GroupName group)
-      implements TopicRequest<Done>, BetweenBrokers {}
 }

@@ -5,9 +5,11 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Load;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,7 @@ public sealed interface VnodeRequest<R> extends Request<R>
 
   /** Whether it only looks at what is there, and hands out neither a writer nor an assignment. */
   default boolean isServedInMinority() {
-    return this instanceof Whole
+    return (this instanceof Whole && !(this instanceof RevokePermits))
         || this instanceof TopicRequest.DescribeTopic
         || this instanceof GroupRequest.DescribeGroup;
   }
@@ -47,6 +49,16 @@ public sealed interface VnodeRequest<R> extends Request<R>
       implements Whole<Confirm.Verdicts>, BetweenBrokers {
     /** Claims by their index. All that are not refused stand, and earn a permit unless listed. */
     public record Verdicts(Map<Integer, Failure> refusals, List<Integer> withoutPermit) {}
+  }
+
+  /** Has it seen to that no writer can deliver anything new by a permit that these have now. */
+  record RevokePermits(VnodeId vnode, List<Readers> readers)
+      implements Whole<RevokePermits.Ended>, BetweenBrokers {
+    /** A group, in one of the vnode's topics. */
+    public record Readers(GroupName group, TopicId topic) {}
+
+    /** Those for which that is done, by their index: at least one. The rest must be asked again. */
+    public record Ended(List<Integer> indexes) {}
   }
 
   /** Tells of the segments that are not quiet. */

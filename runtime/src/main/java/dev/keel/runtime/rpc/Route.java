@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Who leads one vnode, as far as this process knows. While that is in doubt, calls wait here and a
- * single look-up goes round the replicas, however many topics and groups the vnode has.
+ * single look-up goes round the replicas, however many topics and groups the vnode has. Its answer
+ * also mends the routes that went to the same broker.
  */
 final class Route {
   private final VnodeId vnode;
   private final Links links;
   private final Retries retries;
-  private final Runnable onLost;
+  private final Router router;
   private final Set<RoutedCall<?>> waiting = new LinkedHashSet<>();
   private List<DiskId> replicas = List.of();
   private @Nullable LeaderHint hint;
@@ -32,8 +33,8 @@ final class Route {
   private boolean searching;
   private int lastAsked;
 
-  Route(VnodeId vnode, Links links, Retries retries, Runnable onLost) {
-    this.onLost = onLost;
+  Route(VnodeId vnode, Links links, Retries retries, Router router) {
+    this.router = router;
     this.vnode = vnode;
     this.links = links;
     this.retries = retries;
@@ -41,6 +42,10 @@ final class Route {
 
   void setReplicas(List<DiskId> current) {
     replicas = current;
+  }
+
+  @Nullable LeaderHint lastKnown() {
+    return hint;
   }
 
   @Nullable LeaderHint leader() {
@@ -122,18 +127,17 @@ final class Route {
       return;
     }
     if (failures >= replicas.size()) {
-      onLost.run();
+      router.reportLost();
     }
     Term doubted = hint == null ? Term.NONE : hint.term();
     DiskId asked = nextReplica();
     links.call(
         asked,
-        new Request.FindLeader(vnode, doubted),
+        new Request.FindLeader(vnode, doubted, hint == null ? List.of() : router.ledAlike(hint)),
         result -> {
-          if (result instanceof Result.Ok<LeaderHint>(var found)
-              && (hint == null || !hint.term().isAfter(found.term()))) {
-            boolean cutOff = links.isDown(found.leader());
-            trust(found, cutOff && links.mayRelayThrough(asked) ? asked : null);
+          if (result instanceof Result.Ok<Request.FindLeader.Found>(var found)) {
+            take(found.leader(), asked);
+            found.others().forEach(router::learn);
           }
           if (waiting.isEmpty()) {
             searching = false;
@@ -141,6 +145,13 @@ final class Route {
             retries.after(failures + 1, () -> search(failures + 1));
           }
         });
+  }
+
+  private void take(LeaderHint found, DiskId asked) {
+    if (hint == null || !hint.term().isAfter(found.term())) {
+      boolean cutOff = links.isDown(found.leader());
+      trust(found, cutOff && links.mayRelayThrough(asked) ? asked : null);
+    }
   }
 
   private DiskId nextReplica() {

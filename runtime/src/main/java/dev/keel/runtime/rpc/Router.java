@@ -15,6 +15,7 @@ import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,18 @@ public final class Router {
               (group, lineup) ->
                   route(group).setReplicas(lineup.hosts().stream().map(Tenure::disk).toList()));
     }
-    view.leaders().forEach(hint -> route(hint.vnode()).learn(hint));
+    view.leaders().forEach(this::learn);
+  }
+
+  /** Takes a hint, if it is newer than what is known. */
+  public void learn(LeaderHint hint) {
+    route(hint.vnode()).learn(hint);
+  }
+
+  /** The latest leader of a vnode that has been heard of, trusted or not. */
+  public @Nullable LeaderHint lastKnown(VnodeId vnode) {
+    Route route = routes.get(vnode);
+    return route == null ? null : route.lastKnown();
   }
 
   /** Names who hears that no replica of a vnode knew its leader. They may all have moved. */
@@ -81,7 +93,21 @@ public final class Router {
     new RoutedCall<>(loop, request, route(vnode), retries, limit, done).attempt();
   }
 
+  /** The other vnodes whose last known leader is the same broker. */
+  List<VnodeId> ledAlike(LeaderHint hint) {
+    return routes.values().stream()
+        .map(Route::lastKnown)
+        .filter(
+            other -> other != null && other.leader().equals(hint.leader()) && !other.equals(hint))
+        .map(LeaderHint::vnode)
+        .toList();
+  }
+
+  void reportLost() {
+    onLost.run();
+  }
+
   private Route route(VnodeId vnode) {
-    return routes.computeIfAbsent(vnode, id -> new Route(id, links, retries, () -> onLost.run()));
+    return routes.computeIfAbsent(vnode, id -> new Route(id, links, retries, this));
   }
 }
