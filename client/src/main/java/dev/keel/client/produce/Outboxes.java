@@ -1,7 +1,5 @@
 package dev.keel.client.produce;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.client.session.Session;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
@@ -12,7 +10,7 @@ import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.runtime.Timer;
+import dev.keel.runtime.Alarm;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,7 +30,7 @@ final class Outboxes implements Session.Part {
           "The producer's buffer is full: wait for room before sending more.");
 
   /** How long after its deadline a record may be failed, so that many share one look. */
-  private static final Duration SLACK = Duration.ofMillis(100);
+  private static final long SLACK_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Waits for the records up to a ticket, of which {@code remaining} have not settled. */
   private static final class Flush {
@@ -54,10 +52,10 @@ final class Outboxes implements Session.Part {
   private final Map<String, Outbox> byTopic = new LinkedHashMap<>();
   private final Deque<Flush> flushes = new ArrayDeque<>();
   private final Deque<Callback<Done>> wantRoom = new ArrayDeque<>();
+  private final Alarm expiry;
   private long tickets;
   private long unsettled;
   private @Nullable Failure refusal;
-  private @Nullable Timer expiry;
 
   Outboxes(
       Session session, Throttles throttles, ProducerOptions options, AtomicLong bufferedBytes) {
@@ -65,6 +63,7 @@ final class Outboxes implements Session.Part {
     this.session = session;
     this.options = options;
     this.bufferedBytes = bufferedBytes;
+    this.expiry = new Alarm(session.loop(), this::expire);
   }
 
   void add(String topic, Outgoing record, boolean fits) {
@@ -73,7 +72,7 @@ final class Outboxes implements Session.Part {
     record.deadlineNanos = record.takenNanos + options.timeout().toNanos();
     if (unsettled++ == 0) {
       session.add(this);
-      expireAt(record.deadlineNanos);
+      expiry.ringBy(record.deadlineNanos + SLACK_NANOS);
     }
     if (refusal != null || !fits) {
       turnAway(record, refusal != null ? refusal : FULL);
@@ -118,7 +117,8 @@ final class Outboxes implements Session.Part {
   @Override
   public void finish(Callback<Done> done) {
     refusal = Session.CLOSED;
-    flush(done);
+    flushes.add(new Flush(tickets, unsettled, done));
+    wakeWaiters();
   }
 
   @Override
@@ -148,13 +148,6 @@ final class Outboxes implements Session.Part {
     return new Outbox(session, throttles, this, new TopicName(topic), id, options.firstSequence());
   }
 
-  private void expireAt(long deadlineNanos) {
-    expiry =
-        session
-            .loop()
-            .schedule(SLACK.plusNanos(deadlineNanos - session.loop().nanoTime()), this::expire);
-  }
-
   private void expire() {
     long now = session.loop().nanoTime();
     long leastLeftNanos = options.timeout().toNanos();
@@ -162,7 +155,7 @@ final class Outboxes implements Session.Part {
       leastLeftNanos = Math.min(leastLeftNanos, outbox.expire(now));
     }
     if (unsettled > 0) {
-      expireAt(now + leastLeftNanos);
+      expiry.ringBy(now + leastLeftNanos + SLACK_NANOS);
     }
   }
 
@@ -175,7 +168,6 @@ final class Outboxes implements Session.Part {
     bufferedBytes.addAndGet(-record.weight());
     if (--unsettled == 0) {
       session.remove(this);
-      requireNonNull(expiry).cancel();
     }
     for (Flush flush : flushes) {
       flush.remaining -= record.ticket <= flush.lastTicket ? 1 : 0;
@@ -185,6 +177,9 @@ final class Outboxes implements Session.Part {
   }
 
   private void wakeWaiters() {
+    if (unsettled == 0 && refusal != null) {
+      expiry.cancel();
+    }
     while (!flushes.isEmpty() && flushes.getFirst().remaining == 0) {
       flushes.removeFirst().done.ok(Done.DONE);
     }

@@ -16,6 +16,7 @@ import dev.keel.protocol.topic.Origin;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.runtime.Alarm;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
@@ -53,6 +54,7 @@ public final class Inbox {
   private final Streams streams;
   private final Owner owner;
   private final Deferred reviewing;
+  private final Alarm alarm;
   private final Backlog backlog = new Backlog();
   private @Nullable Poll poll;
   private @Nullable Failure problem;
@@ -68,6 +70,7 @@ public final class Inbox {
     this.streams = streams;
     this.owner = owner;
     this.reviewing = new Deferred(session.loop(), this::review);
+    this.alarm = new Alarm(session.loop(), this::review);
   }
 
   /**
@@ -86,6 +89,7 @@ public final class Inbox {
 
   public void close() {
     closed = true;
+    alarm.cancel();
     clear();
     report(Session.CLOSED);
   }
@@ -126,8 +130,7 @@ public final class Inbox {
     } else if (poll != null) {
       done.refuse(ErrorCode.CONFLICT, "Wait for one poll to complete before making the next.");
     } else {
-      poll = new Poll(max, abandoned, done);
-      poll.start(session.loop(), wait, this::review);
+      poll = new Poll(max, session.loop().nanoTime(), wait, abandoned, done);
       reviewing.request();
     }
   }
@@ -218,6 +221,7 @@ public final class Inbox {
     if (poll == null) {
       return;
     }
+    long now = session.loop().nanoTime();
     backlog.take(0);
     gathered |= onceCaughtUp || backlog.records() >= poll.max() || problem != null;
     if (problem != null && (recordsBeforeProblem <= 0 || backlog.records() == 0)) {
@@ -227,10 +231,12 @@ public final class Inbox {
       answer(poll, Result.failed(failure));
     } else if ((gathered && backlog.records() > 0)
         || interrupted
-        || (poll.hasWaited() && onceCaughtUp)) {
+        || (poll.hasWaited(now) && onceCaughtUp)) {
       handOut(poll);
-    } else if (poll.isOverdue()) {
+    } else if (poll.isOverdue(now)) {
       answer(poll, Result.failed(Inflow.CUT_OFF));
+    } else {
+      alarm.ringBy(poll.nextDeadlineNanos(now));
     }
   }
 

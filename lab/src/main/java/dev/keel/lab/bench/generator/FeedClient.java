@@ -9,10 +9,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The feeds that share one client. They have a thread and a queue of their own, so if the client
- * blocks, its events wait here with their clocks running and no other client's are held up.
+ * may block, its events wait here with their clocks running and no other client's are held up.
  */
 final class FeedClient implements Stage.Part {
   private record Due(Payloads.Event event, int feed, int bytes) {}
@@ -20,6 +21,9 @@ final class FeedClient implements Stage.Part {
   private final Stage stage;
   private final Map<Integer, Clients.Feed> feeds = new HashMap<>();
   private final BlockingQueue<Due> queue = new LinkedTransferQueue<>();
+
+  /** The events that are queued, or that the thread is offering. */
+  private final AtomicInteger handedOver = new AtomicInteger();
 
   /** When a generator that took no time at all would be back from the library's last call. */
   private long idealNanos = Long.MIN_VALUE;
@@ -35,13 +39,19 @@ final class FeedClient implements Stage.Part {
   void enqueue(Arrivals arrival) {
     var event =
         new Payloads.Event(arrival.id(), arrival.topic(), arrival.key(), arrival.intendedNanos());
-    queue.add(new Due(event, arrival.feed(), arrival.bytes()));
+    if (handedOver.get() == 0 && requireNonNull(feeds.get(arrival.feed())).isReady()) {
+      offer(event, arrival.feed(), arrival.bytes());
+    } else {
+      handedOver.incrementAndGet();
+      queue.add(new Due(event, arrival.feed(), arrival.bytes()));
+    }
   }
 
   @Override
   public void play() throws InterruptedException {
     for (Due next = queue.take(); !stage.isOver(); next = queue.take()) {
       offer(next.event(), next.feed(), next.bytes());
+      handedOver.decrementAndGet();
     }
   }
 

@@ -22,6 +22,12 @@ public final class Generator {
   private static final int AUDITORS = 8;
   private static final int MOST_PLATFORM_FEEDS = 1000;
 
+  /**
+   * Waking costs more than an event does. What this delays is part of the wait, and of the send
+   * lag.
+   */
+  private static final long SHORTEST_NAP_NANOS = 250_000;
+
   private final Stage stage;
   private final Share share;
   private final Map<Integer, FeedClient> feedClients = new HashMap<>();
@@ -132,14 +138,17 @@ public final class Generator {
   }
 
   /** The loop is open: each event is passed on at its time, whatever became of those before it. */
-  private void keepSchedule() throws InterruptedException {
+  private void keepSchedule() {
     Arrivals arrival = new Arrivals(stage.cast);
     FeedClient[] byFeed =
         stage.cast.clientOfFeed().stream().map(feedClients::get).toArray(FeedClient[]::new);
     while (arrival.next()) {
       FeedClient client = byFeed[arrival.feed()];
       if (client != null) {
-        stage.clock.sleepUntil(arrival.intendedNanos());
+        long now = stage.clock.now();
+        if (now < arrival.intendedNanos()) {
+          stage.clock.sleepUntil(Math.max(arrival.intendedNanos(), now + SHORTEST_NAP_NANOS));
+        }
         client.enqueue(arrival);
         stage.due.increment();
         stage.pairsDue.add(stage.cast.topics().get(arrival.topic()).groups().size());

@@ -3,6 +3,7 @@ package dev.keel.lab.bench.generator;
 import dev.keel.lab.bench.system.Answer;
 import dev.keel.lab.bench.system.GroupMember;
 import dev.keel.lab.workload.Cast;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** One member's application, from its join to its exit or the end of the run. */
 final class MemberPart implements Stage.Part, GroupMember.Witness {
   private static final int BATCH = 5000;
-  private static final long LONGEST_POLL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SETUP_POLL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LONGEST_POLL_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** By then a crashed member has timed out, and what it holds in this process can be freed. */
   private static final Duration BURIAL = Duration.ofSeconds(15);
@@ -66,6 +68,7 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
   @Override
   public void play() throws InterruptedException {
     if (member.joinNanos() != Cast.Member.DURING_SETUP) {
+      stage.clock.awaitStart();
       stage.clock.sleepUntil(member.joinNanos());
     }
     List<String> topics =
@@ -83,14 +86,16 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     }
   }
 
-  private void step(GroupMember self, long untilNanos) throws InterruptedException {
+  private void step(GroupMember self, long untilNanos) {
     long now = stage.clock.now();
-    poll(
-        self,
-        Duration.ofNanos(
-            Math.clamp(
-                Math.min(untilNanos, now + LONGEST_POLL_NANOS) - now, 0, LONGEST_POLL_NANOS)));
+    long longestNanos = stage.clock.isStarted() ? LONGEST_POLL_NANOS : SETUP_POLL_NANOS;
+    Duration time = Duration.ofNanos(Math.max(0, Math.min(untilNanos, now + longestNanos) - now));
     boolean afterEachBatch = stage.cast.workload().commitMs() == 0;
+    if (afterEachBatch || group.pace() == Cast.Pace.SLOW) {
+      poll(self, time);
+    } else {
+      self.follow(batch, time, this::take, this::handle);
+    }
     now = stage.clock.now();
     if (afterEachBatch || now >= commits.nextDueNanos()) {
       commitIfWanted(self, afterEachBatch);
@@ -102,12 +107,16 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     }
   }
 
-  private void poll(GroupMember self, Duration wait) throws InterruptedException {
-    self.poll(
-        batch,
-        wait,
-        (topic, key, value) ->
-            Optional.ofNullable(stage.recognise(topic, key, value)).ifPresent(polled::add));
+  private void poll(GroupMember self, Duration wait) {
+    self.poll(batch, wait, this::take);
+    handle();
+  }
+
+  private void take(String topic, ByteBuffer key, ByteBuffer value) {
+    Optional.ofNullable(stage.recognise(topic, key, value)).ifPresent(polled::add);
+  }
+
+  private void handle() {
     long polledNanos = stage.clock.now();
     for (Payloads.Event event : polled) {
       long heldNanos = group.pace() == Cast.Pace.SLOW ? dawdle(event) : polledNanos;
@@ -127,7 +136,7 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
   }
 
   /** Half speed: an event intended for t is handled at 2t, or when the drain begins. */
-  private long dawdle(Payloads.Event event) throws InterruptedException {
+  private long dawdle(Payloads.Event event) {
     stage.clock.sleepUntil(
         Math.min(2 * event.intendedNanos(), stage.cast.workload().lastPhase().toNanos()));
     return stage.clock.now();
@@ -139,7 +148,7 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     }
   }
 
-  private void exit(GroupMember self, Cast.Replacement how) throws InterruptedException {
+  private void exit(GroupMember self, Cast.Replacement how) {
     switch (how.exit()) {
       case LEAVE -> self.commit(true);
       case CRASH -> {

@@ -23,8 +23,12 @@ final class RunClock {
     return isStarted() ? System.nanoTime() - zeroNanoTime : LONG_AGO;
   }
 
-  void sleepUntil(long nanos) throws InterruptedException {
+  void awaitStart() throws InterruptedException {
     known.await();
+  }
+
+  /** The clock must have started. */
+  void sleepUntil(long nanos) {
     for (long left = nanos - now(); left > 0; left = nanos - now()) {
       LockSupport.parkNanos(left);
     }

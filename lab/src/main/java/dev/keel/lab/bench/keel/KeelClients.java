@@ -70,6 +70,11 @@ final class KeelClients implements Clients {
     Producer producer = client("feeds " + client).keel().producer(UNTIL_THE_END);
     return new Feed() {
       @Override
+      public boolean isReady() {
+        return producer.hasRoom();
+      }
+
+      @Override
       public void send(String topic, byte[] key, byte[] value, Consumer<Answer> answered) {
         if (!producer.hasRoom()) {
           producer.room().join();

@@ -2,6 +2,7 @@ package dev.keel.lab.bench.keel;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.identity.Witness;
 import dev.keel.client.group.Delivery;
 import dev.keel.client.group.GroupConsumer;
 import dev.keel.lab.bench.system.Answer;
@@ -38,24 +39,68 @@ final class KeelMember implements GroupMember {
 
   @Override
   public void poll(int max, Duration wait, Clients.Sink sink) {
+    await(poll(max, wait).thenAccept(delivery -> take(delivery, sink)));
+  }
+
+  /** Each poll is chained to the last, so no other thread is woken for a delivery. */
+  @Override
+  public void follow(int max, Duration time, Clients.Sink sink, Runnable handled) {
+    var over = new CompletableFuture<Done>();
+    pollUntil(
+        System.nanoTime() + time.toNanos(),
+        max,
+        delivery -> {
+          take(delivery, sink);
+          handled.run();
+        },
+        over);
+    await(over);
+  }
+
+  private void pollUntil(
+      long deadlineNanos, int max, Consumer<Delivery> taker, CompletableFuture<Done> over) {
+    var unused =
+        poll(max, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+            .thenAccept(
+                delivery -> {
+                  taker.accept(delivery);
+                  if (deadlineNanos - System.nanoTime() > 0) {
+                    pollUntil(deadlineNanos, max, taker, over);
+                  } else {
+                    over.complete(Done.DONE);
+                  }
+                })
+            .exceptionally(
+                thrown -> {
+                  over.completeExceptionally(thrown);
+                  return null;
+                });
+  }
+
+  private CompletableFuture<Delivery> poll(int max, Duration wait) {
     if (last != null && last.revoking() && lastCommit.isDone()) {
       commit(false);
     }
-    Delivery delivery;
-    try {
-      delivery = consumer.poll(max, wait).join();
-    } catch (CompletionException e) {
-      if (KeelClients.isTransient(e)) {
-        return;
-      }
-      throw e;
-    }
+    return consumer.poll(max, wait);
+  }
+
+  private void take(Delivery delivery, Clients.Sink sink) {
     last = delivery;
     if (delivery.restarted()) {
       witness.restarted();
     }
     witness.generation(requireNonNull(delivery.cursor().issuer()).generation().value());
     delivery.records().forEach(record -> KeelClients.pass(record, sink));
+  }
+
+  private static void await(CompletableFuture<?> polling) {
+    try {
+      polling.join();
+    } catch (CompletionException e) {
+      if (!KeelClients.isTransient(e)) {
+        throw e;
+      }
+    }
   }
 
   @Override

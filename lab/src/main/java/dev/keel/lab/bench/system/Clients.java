@@ -11,12 +11,17 @@ public interface Clients extends AutoCloseable {
     void accept(String topic, ByteBuffer key, ByteBuffer value);
   }
 
-  /** One producer. It is used by one thread. */
+  /** One producer. It is used by one thread at a time. */
   interface Feed {
     /**
      * Hands over a record, which the library retries for as long as the run lasts. It may block.
      */
     void send(String topic, byte[] key, byte[] value, Consumer<Answer> answered);
+
+    /** Whether the next {@link #send} is sure not to block. */
+    default boolean isReady() {
+      return false;
+    }
   }
 
   /** Makes a feed. Those with the same client number may share connections, batches and routes. */

@@ -3,9 +3,11 @@ package dev.keel.lab.bench.system;
 import java.time.Duration;
 import java.util.function.Consumer;
 
-/** One member of a group. It is used by one thread, which has handled all that it polled. */
+/**
+ * One member of a group. It is used by one thread at a time, which has handled all that it polled.
+ */
 public interface GroupMember {
-  /** Is told what a history needs to know, on the member's thread. */
+  /** Is told what a history needs to know, by whichever thread is using the member. */
   interface Witness {
     /** The records of the poll that is now returning were given under this generation. */
     void generation(long generation);
@@ -22,6 +24,16 @@ public interface GroupMember {
 
   /** Gives the sink up to {@code max} records, or none once {@code wait} has passed. */
   void poll(int max, Duration wait, Clients.Sink sink);
+
+  /**
+   * Polls at least once, and for no longer than {@code time}, running {@code handled} after each
+   * poll. Neither that nor the sink blocks, so a library that can run them on a thread of its own
+   * may do so.
+   */
+  default void follow(int max, Duration time, Clients.Sink sink, Runnable handled) {
+    poll(max, time, sink);
+    handled.run();
+  }
 
   /** Begins a commit. With {@code await}, it returns only once that has ended. */
   void commit(boolean await);
