@@ -26,15 +26,16 @@ final class Escort {
   }
 
   /**
-   * Decides whether a batch, whose records are fixed, may go.
+   * Whether a batch, whose records are fixed, may go without asking.
    *
    * @param active the segment's range, while it is being written. A permit dies with its writer.
    */
-  void release(@Nullable KeyRange active, Callback<Done> done) {
-    if (active != null && permit.isValid()) {
-      done.ok(Done.DONE);
-      return;
-    }
+  boolean waves(@Nullable KeyRange active) {
+    return active != null && permit.isValid();
+  }
+
+  /** Asks whether it may go. */
+  void ask(@Nullable KeyRange active, Callback<Done> done) {
     permit.ask();
     gate.confirm(
         new Claim(pass.seat(), pass.token(), topic, keys, active),

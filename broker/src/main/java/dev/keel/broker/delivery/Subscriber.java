@@ -104,7 +104,7 @@ final class Subscriber {
 
   /** Lets other work in between two batches of one stream. */
   void resumeSoon(Subscription subscription) {
-    loop.execute(subscription::advanced);
+    loop.execute(subscription::proceed);
   }
 
   /** Serves the stream that has waited longest, if the client is taking what it is sent. */

@@ -67,12 +67,12 @@ final class Subscription implements Tail.Listener {
     if (tail != null) {
       tail.listen(this);
     }
-    advanced();
+    proceed();
   }
 
   void grant(int bytes) {
     credit += bytes;
-    advanced();
+    proceed();
   }
 
   void cancel() {
@@ -87,7 +87,26 @@ final class Subscription implements Tail.Listener {
   }
 
   @Override
-  public void advanced() {
+  public void advanced(List<Batch> fresh) {
+    if (keepingUp && !busy && !ended && followsOn(fresh) && subscriber.hasRoomAtTail()) {
+      release(sieve.sift(fresh), fresh.getLast().end());
+    } else {
+      proceed();
+    }
+  }
+
+  /** Whether these are just what a read would give. */
+  private boolean followsOn(List<Batch> batches) {
+    long bytes = 0;
+    for (Batch batch : batches) {
+      bytes += batch.records().length();
+    }
+    return !batches.isEmpty()
+        && batches.getFirst().position() == next
+        && bytes < Math.min(credit, MAX_READ_BYTES);
+  }
+
+  void proceed() {
     if (busy || ended) {
       return;
     }
@@ -149,18 +168,19 @@ final class Subscription implements Tail.Listener {
     if (!keepingUp) {
       subscriber.spend(weight);
     }
+    KeyRange active = tail != null && isGrowing() ? tail.keys() : null;
+    if (escort == null || escort.waves(active)) {
+      send(delivery, weight);
+      return;
+    }
     busy = true;
     subscriber.hold(weight, keepingUp);
-    Callback<Done> verdict =
+    escort.ask(
+        active,
         result -> {
           subscriber.hold(-weight, keepingUp);
           Callback.<Done>of(allowed -> send(delivery, weight), this::end).complete(result);
-        };
-    if (escort == null) {
-      verdict.ok(Done.DONE);
-    } else {
-      escort.release(tail != null && isGrowing() ? tail.keys() : null, verdict);
-    }
+        });
   }
 
   private void send(Notice.Deliver delivery, int weight) {

@@ -135,13 +135,15 @@ final class Replicator {
   }
 
   private void answered(List<Follower> whose, Replicate request, Replicate.Shortfalls shortfalls) {
+    // Each advances once, when all the answer is known, so that its readers get one delivery.
+    List<Writer> moved = new ArrayList<>(whose.size());
     for (int i = 0; i < whose.size(); i++) {
       Follower follower = whose.get(i);
       Replicate.Shortfall shortfall = shortfalls.byIndex().get(i);
       if (shortfall == null) {
         follower.flushed =
             Math.max(follower.flushed, request.appends().get(i).batches().getLast().end());
-        follower.writer.advance();
+        moved.add(follower.writer);
       } else if (shortfall.fenced()) {
         follower.writer.abandon();
       } else {
@@ -149,6 +151,7 @@ final class Replicator {
         fallBehind(follower);
       }
     }
+    moved.forEach(Writer::advance);
   }
 
   private void lost(List<Follower> whose) {

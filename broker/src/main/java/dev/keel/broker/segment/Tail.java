@@ -1,12 +1,17 @@
 package dev.keel.broker.segment;
 
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.Batch;
+import java.util.List;
 
 /** The growing end of an active segment, as readers may see it. */
 public interface Tail {
   interface Listener {
-    /** More is committed, or the writer has stopped with all that it took committed. */
-    void advanced();
+    /**
+     * More is committed, or the writer has stopped with all that it took committed. {@code fresh}
+     * is all that has just been committed, so a listener that had the rest need read nothing.
+     */
+    void advanced(List<Batch> fresh);
 
     /** The writer has given up. Only the topic's vnode can now say where the segment ends. */
     void abandoned();

@@ -22,11 +22,8 @@ import dev.keel.protocol.wire.TopicRequest.Roll;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The one writer that a segment ever has. Because no other may append, and this one never resumes
@@ -45,11 +42,13 @@ final class Writer implements Tail {
   private final Writers owner;
   private final TopicName topic;
   private final Segment segment;
+  private final int majority;
   private final Intake intake;
   private final Meter meter = new Meter();
   private final List<Follower> followers = new ArrayList<>();
   private final Deque<Waiting> waiting = new ArrayDeque<>(2);
-  private final Set<Listener> listeners = new LinkedHashSet<>();
+  private final Deque<Batch> uncommitted = new ArrayDeque<>(2);
+  private final Audience audience = new Audience();
   private TopicSettings settings;
   private long end;
   private long flushedHere;
@@ -66,6 +65,7 @@ final class Writer implements Tail {
     this.owner = owner;
     this.topic = open.topic();
     this.segment = open.segment();
+    this.majority = segment.placement().majority();
     this.settings = open.settings();
     this.intake =
         new Intake(segment.keys(), open.producers(), maxRecordBytes, context.loop().wallMillis());
@@ -135,7 +135,7 @@ final class Writer implements Tail {
     while (!waiting.isEmpty()) {
       answer(waiting.removeFirst(), Result.failed(GONE.withOutcome(Outcome.UNKNOWN)));
     }
-    List.copyOf(listeners).forEach(Listener::abandoned);
+    audience.abandoned();
     if (followers.stream().anyMatch(follower -> follower.flushed < end)) {
       insistOnRoll();
     }
@@ -149,7 +149,7 @@ final class Writer implements Tail {
       anyFull |= follower.replicator.isFull();
       others += follower.replicator.takesRecords() ? 1 : 0;
     }
-    return anyFull && 1 + others < segment.placement().majority();
+    return anyFull && 1 + others < majority;
   }
 
   /** Gives up if what it has taken can never be committed, so that its producers are not kept. */
@@ -168,27 +168,42 @@ final class Writer implements Tail {
     if (closed) {
       return;
     }
-    long before = committed;
     committed = flushedOnMajority();
+    List<Batch> fresh = takeCommitted();
     while (!waiting.isEmpty() && waiting.getFirst().end() <= committed) {
       answer(waiting.removeFirst(), Result.ok(Done.DONE));
     }
     if (stopping && waiting.isEmpty()) {
       close();
     }
-    if (committed > before || closed) {
-      List.copyOf(listeners).forEach(Listener::advanced);
+    if (!fresh.isEmpty() || closed) {
+      audience.advanced(fresh);
     }
   }
 
-  private long flushedOnMajority() {
-    long[] flushed = new long[followers.size() + 1];
-    for (int i = 0; i < followers.size(); i++) {
-      flushed[i] = followers.get(i).flushed;
+  private List<Batch> takeCommitted() {
+    List<Batch> fresh = new ArrayList<>(2);
+    while (!uncommitted.isEmpty() && uncommitted.getFirst().end() <= committed) {
+      fresh.add(uncommitted.removeFirst());
     }
-    flushed[followers.size()] = flushedHere;
-    Arrays.sort(flushed);
-    return flushed[flushed.length - segment.placement().majority()];
+    return fresh;
+  }
+
+  private long flushedOnMajority() {
+    long reached = isOnMajority(flushedHere) ? flushedHere : segment.start();
+    for (Follower follower : followers) {
+      reached =
+          follower.flushed > reached && isOnMajority(follower.flushed) ? follower.flushed : reached;
+    }
+    return reached;
+  }
+
+  private boolean isOnMajority(long position) {
+    int holders = flushedHere >= position ? 1 : 0;
+    for (Follower follower : followers) {
+      holders += follower.flushed >= position ? 1 : 0;
+    }
+    return holders >= majority;
   }
 
   private void append(ProducerId producer, Intake.Fresh fresh) {
@@ -204,6 +219,7 @@ final class Writer implements Tail {
             fresh.records());
     end = batch.end();
     bytes += batch.records().length();
+    uncommitted.add(batch);
     context.store().append(segment.id(), batch);
     context
         .store()
@@ -285,11 +301,11 @@ final class Writer implements Tail {
 
   @Override
   public void listen(Listener listener) {
-    listeners.add(listener);
+    audience.add(listener);
   }
 
   @Override
   public void forget(Listener listener) {
-    listeners.remove(listener);
+    audience.remove(listener);
   }
 }
