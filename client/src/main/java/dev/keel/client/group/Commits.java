@@ -64,9 +64,10 @@ final class Commits {
   boolean isOwed() {
     for (Assignment.Share share : stay.assignment().shares()) {
       KeySet revoking = share.holding().revoking();
-      Steps safe = committed.getOrDefault(share.topic(), Steps.NONE);
       if (!revoking.isEmpty()
-          && revoking.select(inbox.handedOut(share.topic())).exceeds(safe.max(share.committed()))) {
+          && revoking
+              .select(inbox.handedOut(share.topic()))
+              .exceeds(committed.getOrDefault(share.topic(), Steps.NONE).max(share.committed()))) {
         return true;
       }
     }

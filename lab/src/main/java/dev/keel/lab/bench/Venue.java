@@ -1,8 +1,11 @@
 package dev.keel.lab.bench;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
 import dev.keel.lab.bench.crew.Crew;
 import dev.keel.lab.bench.system.Contender;
 import dev.keel.lab.workload.Cast;
+import dev.keel.lab.workload.Phase;
 import dev.keel.protocol.cluster.Address;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -25,6 +28,9 @@ public record Venue(
   private static final int CONNECTIONS_A_PROCESS = 8000;
 
   private static final int CORES_A_PROCESS = 8;
+  private static final int LEAST_MIB = 256;
+  private static final int MEMBERS_A_MIB = 8;
+  private static final int EVENTS_A_MIB = 50;
 
   Crew.Source crewFor(Contender contender, Cast cast) {
     int cores = Runtime.getRuntime().availableProcessors();
@@ -38,8 +44,7 @@ public record Venue(
     if (listen != null) {
       return new Crew.Source.Remote(count, listen);
     }
-    // A generator's own pauses would be charged to the system, so it gets the collector that has
-    // none.
+
     List<String> command =
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
@@ -47,12 +52,11 @@ public record Venue(
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
             .filter(flag -> flag.startsWith("-D") || flag.startsWith("--"))
             .toList());
+    command.addAll(memoryFlags(cast, count));
     command.addAll(
         List.of(
-            "-XX:+UseZGC",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+PerfDisableSharedMem",
-            "-XX:MaxRAMPercentage=" + Math.max(1, 50 / Math.max(2, count)),
             "-XX:ActiveProcessorCount=" + Math.max(2, cores / count),
             "-cp",
             System.getProperty("java.class.path"),
@@ -61,5 +65,46 @@ public record Venue(
             "--scratch",
             scratch.toString()));
     return new Crew.Source.Local(count, command);
+  }
+
+  /**
+   * A generator's own pauses would be charged to the system. So it gets a collector that has none,
+   * and memory that has been touched before the run, in huge pages if they can be had.
+   */
+  private static List<String> memoryFlags(Cast cast, int count) {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long mostMib = (system.getTotalMemorySize() >> 20) / 2 / Math.max(2, count);
+    double peakRate = cast.workload().phases().stream().mapToDouble(Phase::rate).max().orElse(0);
+    long wantedMib =
+        LEAST_MIB
+            + (cast.members().size() / MEMBERS_A_MIB + (long) peakRate / EVENTS_A_MIB) / count;
+    long usualMib = Math.min(wantedMib, mostMib);
+    List<String> flags =
+        new ArrayList<>(
+            List.of(
+                "-Xms" + usualMib + "m",
+                "-XX:SoftMaxHeapSize=" + usualMib + "m",
+                "-Xmx" + mostMib + "m",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages"));
+    flags.addAll(
+        hasGenerationalShenandoah()
+            ? List.of(
+                "-XX:+UseShenandoahGC",
+                "-XX:ShenandoahGCMode=generational",
+                "-XX:+UseCompactObjectHeaders")
+            : List.of("-XX:+UseZGC"));
+    return flags;
+  }
+
+  /** ZGC's heap is shared memory, for which Linux seldom gives huge pages. */
+  private static boolean hasGenerationalShenandoah() {
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .getVMOption("ShenandoahGCMode");
+      return Runtime.version().feature() >= 25;
+    } catch (IllegalArgumentException notBuiltIn) {
+      return false;
+    }
   }
 }

@@ -11,6 +11,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +31,13 @@ final class RealConnection implements Connection {
   private final RealLoop loop;
   private final RealLoop socketLoop;
   private final FrameReader reader = new FrameReader();
-  private final FrameWriter writer = new FrameWriter();
+  private final Outlet outlet = new Outlet();
   private @Nullable Handler handler;
-  private @Nullable Channel channel;
+
+  /** The frames of this turn, which are handed to the kernel together. */
+  private @Nullable List<Bytes> unsent;
+
+  private long sentBytes;
   private volatile boolean closed;
   private boolean silenced;
 
@@ -49,14 +55,19 @@ final class RealConnection implements Connection {
     if (frame.length() > Network.MAX_FRAME_BYTES || backlogBytes() > MAX_BACKLOG_BYTES) {
       shut();
       abandon();
-    } else if (writer.add(frame)) {
+      return;
+    }
+    if (unsent == null) {
+      unsent = new ArrayList<>(2);
       loop.writeLater(this::write);
     }
+    unsent.add(frame);
+    sentBytes += Outlet.sizeOf(frame);
   }
 
   @Override
   public long backlogBytes() {
-    return writer.backlogBytes();
+    return closed ? 0 : sentBytes - outlet.writtenBytes();
   }
 
   @Override
@@ -73,7 +84,6 @@ final class RealConnection implements Connection {
   }
 
   void attach(Channel socket) {
-    channel = socket;
     if (closed || !socket.isActive()) {
       socket.close();
       lost();
@@ -83,7 +93,7 @@ final class RealConnection implements Connection {
     AdaptiveRecvByteBufAllocator reads = socket.config().getRecvByteBufAllocator();
     reads.maxMessagesPerRead(READS_PER_TURN);
     socket.config().setAutoRead(true);
-    socketLoop.post(loop, () -> loop.writeLater(this::write));
+    outlet.attach(socket);
   }
 
   void receive(ByteBuf bytes) {
@@ -131,17 +141,17 @@ final class RealConnection implements Connection {
   }
 
   private void write() {
-    if (channel != null && !closed) {
-      loop.post(socketLoop, writer.writingTo(channel));
+    List<Bytes> frames = unsent;
+    unsent = null;
+    if (frames != null) {
+      loop.post(socketLoop, () -> outlet.write(frames));
     }
   }
 
   private void shut() {
     closed = true;
-    writer.discard();
-    if (channel != null) {
-      loop.post(socketLoop, channel::close);
-    }
+    unsent = null;
+    loop.post(socketLoop, outlet::close);
   }
 
   private final class Events extends SimpleChannelInboundHandler<ByteBuf> {

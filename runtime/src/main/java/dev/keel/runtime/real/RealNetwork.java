@@ -65,8 +65,10 @@ final class RealNetwork implements Network {
     dialing.addListener(
         done -> {
           if (done.isSuccess()) {
-            dialing.channel().write(Preamble.of(plane));
-            loop.run(() -> connection.attach(dialing.channel()));
+            dialing
+                .channel()
+                .writeAndFlush(Preamble.of(plane))
+                .addListener(said -> loop.run(() -> connection.attach(dialing.channel())));
           } else {
             connection.abandon();
           }

@@ -75,8 +75,19 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
         group.topics().stream().map(topic -> stage.cast.topics().get(topic).name()).toList();
     GroupMember self = stage.clients.join(member.client(), group.name(), topics, this);
     long exitNanos = replacement == null ? Long.MAX_VALUE : replacement.atNanos();
-    while (!stage.isOver() && stage.clock.now() < exitNanos) {
-      step(self, Math.min(exitNanos, commits.nextDueNanos()));
+    while (waitBefore(exitNanos).isPresent()) {
+      if (stage.clock.isStarted() && group.pace() != Cast.Pace.SLOW && !commitsEachBatch()) {
+        self.follow(
+            batch,
+            () -> {
+              handle();
+              commitIfDue(self);
+              return waitBefore(exitNanos);
+            },
+            this::take);
+      } else {
+        step(self, waitBefore(exitNanos).orElse(Duration.ZERO));
+      }
     }
     if (replacement != null) {
       exit(self, replacement);
@@ -86,21 +97,33 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     }
   }
 
-  private void step(GroupMember self, long untilNanos) {
+  /** How long the next poll may wait, unless the member is to poll no more. */
+  private Optional<Duration> waitBefore(long exitNanos) {
     long now = stage.clock.now();
     long longestNanos = stage.clock.isStarted() ? LONGEST_POLL_NANOS : SETUP_POLL_NANOS;
-    Duration time = Duration.ofNanos(Math.max(0, Math.min(untilNanos, now + longestNanos) - now));
-    boolean afterEachBatch = stage.cast.workload().commitMs() == 0;
-    if (afterEachBatch || group.pace() == Cast.Pace.SLOW) {
-      poll(self, time);
-    } else {
-      self.follow(batch, time, this::take, this::handle);
-    }
-    now = stage.clock.now();
-    if (afterEachBatch || now >= commits.nextDueNanos()) {
-      commitIfWanted(self, afterEachBatch);
+    long until = Math.min(Math.min(exitNanos, commits.nextDueNanos()), now + longestNanos);
+    return stage.isOver() || now >= exitNanos
+        ? Optional.empty()
+        : Optional.of(Duration.ofNanos(Math.max(0, until - now)));
+  }
+
+  private boolean commitsEachBatch() {
+    return stage.cast.workload().commitMs() == 0;
+  }
+
+  private void commitIfDue(GroupMember self) {
+    long now = stage.clock.now();
+    if (commitsEachBatch() || now >= commits.nextDueNanos()) {
+      if (commits.isWanted(ordinal)) {
+        self.commit(commitsEachBatch());
+      }
       commits.passDueTimes(now);
     }
+  }
+
+  private void step(GroupMember self, Duration wait) {
+    poll(self, wait);
+    commitIfDue(self);
     if (!stage.clock.isStarted() && assigned != self.isAssigned()) {
       assigned = !assigned;
       stage.unassigned.add(assigned ? -1 : 1);
@@ -140,12 +163,6 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     stage.clock.sleepUntil(
         Math.min(2 * event.intendedNanos(), stage.cast.workload().lastPhase().toNanos()));
     return stage.clock.now();
-  }
-
-  private void commitIfWanted(GroupMember self, boolean await) {
-    if (commits.isWanted(ordinal)) {
-      self.commit(await);
-    }
   }
 
   private void exit(GroupMember self, Cast.Replacement how) {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A member on Keel's own consumer, written as its documents tell an application to. */
@@ -44,31 +45,28 @@ final class KeelMember implements GroupMember {
 
   /** Each poll is chained to the last, so no other thread is woken for a delivery. */
   @Override
-  public void follow(int max, Duration time, Clients.Sink sink, Runnable handled) {
+  public void follow(int max, Supplier<Optional<Duration>> nextWait, Clients.Sink sink) {
     var over = new CompletableFuture<Done>();
-    pollUntil(
-        System.nanoTime() + time.toNanos(),
-        max,
-        delivery -> {
-          take(delivery, sink);
-          handled.run();
-        },
-        over);
+    follow(max, nextWait, sink, over);
     await(over);
   }
 
-  private void pollUntil(
-      long deadlineNanos, int max, Consumer<Delivery> taker, CompletableFuture<Done> over) {
+  private void follow(
+      int max,
+      Supplier<Optional<Duration>> nextWait,
+      Clients.Sink sink,
+      CompletableFuture<Done> over) {
+    Optional<Duration> wait = nextWait.get();
+    if (wait.isEmpty()) {
+      over.complete(Done.DONE);
+      return;
+    }
     var unused =
-        poll(max, Duration.ofNanos(deadlineNanos - System.nanoTime()))
+        poll(max, wait.get())
             .thenAccept(
                 delivery -> {
-                  taker.accept(delivery);
-                  if (deadlineNanos - System.nanoTime() > 0) {
-                    pollUntil(deadlineNanos, max, taker, over);
-                  } else {
-                    over.complete(Done.DONE);
-                  }
+                  take(delivery, sink);
+                  follow(max, nextWait, sink, over);
                 })
             .exceptionally(
                 thrown -> {

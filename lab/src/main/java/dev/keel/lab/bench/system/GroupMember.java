@@ -1,7 +1,9 @@
 package dev.keel.lab.bench.system;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One member of a group. It is used by one thread at a time, which has handled all that it polled.
@@ -26,13 +28,14 @@ public interface GroupMember {
   void poll(int max, Duration wait, Clients.Sink sink);
 
   /**
-   * Polls at least once, and for no longer than {@code time}, running {@code handled} after each
-   * poll. Neither that nor the sink blocks, so a library that can run them on a thread of its own
+   * Polls again and again, each time waiting as long as {@code nextWait} says, until that gives
+   * nothing. Neither it nor the sink blocks, so a library that can run them on a thread of its own
    * may do so.
    */
-  default void follow(int max, Duration time, Clients.Sink sink, Runnable handled) {
-    poll(max, time, sink);
-    handled.run();
+  default void follow(int max, Supplier<Optional<Duration>> nextWait, Clients.Sink sink) {
+    for (var wait = nextWait.get(); wait.isPresent(); wait = nextWait.get()) {
+      poll(max, wait.get(), sink);
+    }
   }
 
   /** Begins a commit. With {@code await}, it returns only once that has ended. */
