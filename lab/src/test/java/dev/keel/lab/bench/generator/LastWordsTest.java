@@ -49,10 +49,6 @@ class LastWordsTest {
   @Test
   void anAcknowledgmentAfterTheDrainDoesNotAccuseTheAuditOfALoss() throws InterruptedException {
     FeedClient client = new FeedClient(stage);
-    Arrivals arrival = new Arrivals(CAST);
-    for (int i = 0; i < 3 && arrival.next(); i++) {
-      client.enqueue(arrival);
-    }
     client.addFeed(
         0,
         (topic, key, value, answered) -> {
@@ -62,6 +58,10 @@ class LastWordsTest {
           answered.accept(Answer.OK);
         });
 
+    Arrivals arrival = new Arrivals(CAST);
+    for (int i = 0; i < 3 && arrival.next(); i++) {
+      client.enqueue(arrival);
+    }
     client.play();
 
     assertThat(judge().violations())
