@@ -192,7 +192,7 @@ public final class BrokerNode {
 
   /** A client has one connection, which the data loop owns. Its other requests cross over here. */
   private <R> void passToControlPlane(Caller caller, Request<R> request, Callback<R> done) {
-    Consumer<Notice> reply = notice -> dataLoop.execute(() -> caller.tell(notice));
+    Consumer<Notice> reply = new WayBack(dataLoop, caller);
     Callback<R> answer = result -> dataLoop.execute(() -> done.complete(result));
     controlLoop.execute(() -> control.get().admit(caller, request, reply, answer));
   }

@@ -5,13 +5,15 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +25,49 @@ final class Attendance {
 
   private static final long TIMEOUT_TICKS = Member.TIMEOUT.dividedBy(TICK);
 
-  /** When and how a member was last heard. */
-  private record Heard(long tick, Consumer<Notice> reply) {}
+  /** A member's entry. Hearing from it writes no reference, which the collector would follow. */
+  private static final class Entry {
+    Consumer<Notice> reply = notice -> {};
+    long generation;
+    long heardTick;
+    long committedNanos;
+  }
 
-  // Both are in order of time, so finding who is overdue costs nothing for those who are not.
-  private final SequencedMap<Seat, Heard> heard = new LinkedHashMap<>();
+  private final Loop loop;
+  private final Map<Seat, Entry> entries = new LinkedHashMap<>();
+
+  /** In order of time, so finding who is overdue costs nothing for those who are not. */
   private final SequencedMap<Seat, Long> askedToRelease = new LinkedHashMap<>();
+
   private long now;
+
+  /** Nobody was last heard before this, so most ticks need look at nobody. */
+  private long earliestHeard;
+
+  Attendance(Loop loop) {
+    this.loop = loop;
+  }
 
   /** Notes a sign of life, if this is a member. {@code reply} reaches its client. */
   void hear(Seat seat, Consumer<Notice> reply) {
-    if (heard.containsKey(seat)) {
-      heard.putLast(seat, new Heard(now, reply));
+    heard(seat, reply);
+  }
+
+  /** The same, and says whether it is a member that seems to be up to date. */
+  boolean hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
+    Entry entry = heard(beat.seat(), reply);
+    return entry != null && entry.generation == beat.generation().value();
+  }
+
+  /** The same, and gives the nanoseconds since its last commit, or since it became known here. */
+  long hearCommit(Seat seat, Consumer<Notice> reply) {
+    Entry entry = heard(seat, reply);
+    if (entry == null) {
+      return 0;
     }
+    long last = entry.committedNanos;
+    entry.committedNanos = loop.nanoTime();
+    return entry.committedNanos - last;
   }
 
   /**
@@ -44,10 +76,9 @@ final class Attendance {
   void update(Group group) {
     for (Member member : group.members()) {
       Seat seat = new Seat(group.name(), member.id());
-      heard
-          .computeIfAbsent(seat, unused -> new Heard(now, notice -> {}))
-          .reply()
-          .accept(new Notice.Nudge(seat, null));
+      Entry entry = entries.computeIfAbsent(seat, unused -> newcomer());
+      entry.generation = group.generation().value();
+      entry.reply.accept(new Notice.Nudge(seat, null));
       if (member.isRevoking()) {
         askedToRelease.putIfAbsent(seat, now);
       } else {
@@ -57,7 +88,7 @@ final class Attendance {
   }
 
   void nudgeAll(@Nullable LeaderHint successor) {
-    heard.forEach((seat, last) -> last.reply().accept(new Notice.Nudge(seat, successor)));
+    entries.forEach((seat, entry) -> entry.reply.accept(new Notice.Nudge(seat, successor)));
   }
 
   void released(Seat seat) {
@@ -65,22 +96,49 @@ final class Attendance {
   }
 
   void forget(Seat seat) {
-    heard.remove(seat);
+    entries.remove(seat);
     askedToRelease.remove(seat);
   }
 
   /** Moves time on, and gives those who have been silent, or slow to release, for too long. */
-  List<Seat> tick() {
+  Set<Seat> tick() {
     now++;
-    Stream<Seat> silent =
-        heard.entrySet().stream()
-            .takeWhile(entry -> isOverdue(entry.getValue().tick()))
-            .map(Map.Entry::getKey);
-    Stream<Seat> slow =
-        askedToRelease.entrySet().stream()
-            .takeWhile(entry -> isOverdue(entry.getValue()))
-            .map(Map.Entry::getKey);
-    return Stream.concat(silent, slow).distinct().toList();
+    Set<Seat> overdue = new LinkedHashSet<>();
+    if (isOverdue(earliestHeard)) {
+      earliestHeard = now;
+      entries.forEach(
+          (seat, entry) -> {
+            earliestHeard = Math.min(earliestHeard, entry.heardTick);
+            if (isOverdue(entry.heardTick)) {
+              overdue.add(seat);
+            }
+          });
+    }
+    for (Map.Entry<Seat, Long> asked : askedToRelease.entrySet()) {
+      if (!isOverdue(asked.getValue())) {
+        break;
+      }
+      overdue.add(asked.getKey());
+    }
+    return overdue;
+  }
+
+  private @Nullable Entry heard(Seat seat, Consumer<Notice> reply) {
+    Entry entry = entries.get(seat);
+    if (entry != null) {
+      entry.heardTick = now;
+      if (!reply.equals(entry.reply)) {
+        entry.reply = reply;
+      }
+    }
+    return entry;
+  }
+
+  private Entry newcomer() {
+    Entry entry = new Entry();
+    entry.heardTick = now;
+    entry.committedNanos = loop.nanoTime();
+    return entry;
   }
 
   private boolean isOverdue(long since) {

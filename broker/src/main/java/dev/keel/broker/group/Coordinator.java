@@ -55,7 +55,8 @@ public final class Coordinator {
   private final Leadership<GroupCommand, Done> leadership;
   private final Term term;
   private final Groups groups;
-  private final Attendance attendance = new Attendance();
+  private final Attendance attendance;
+  private final Pacer pacer;
   private final GroupWriter writer;
   private final Layouts layouts;
   private final Revocations revocations;
@@ -72,6 +73,8 @@ public final class Coordinator {
     this.leadership = leadership;
     this.term = leadership.term();
     this.groups = groups;
+    this.attendance = new Attendance(loop);
+    this.pacer = new Pacer(loop);
     this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
     this.layouts = new Layouts(router, groups, writer);
     this.revocations = new Revocations(leadership, new Summons(loop, router), groups);
@@ -85,6 +88,7 @@ public final class Coordinator {
   /** A member that reads by permit would not find out until its next commit or heartbeat. */
   public void resign(@Nullable LeaderHint successor) {
     timers.forEach(Timer::cancel);
+    pacer.release();
     revocations.resign();
     attendance.nudgeAll(successor);
   }
@@ -97,20 +101,30 @@ public final class Coordinator {
    * @param reply carries later notices to the client
    */
   public void handle(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
-    // A leave shows no token, and others should not wait on the topics for its keys.
-    if (request instanceof Leave leave) {
-      leadership.confirm(done.after(stands -> serve(leave, reply, done)));
-    } else {
-      revocations.confirmAndClear(
-          request.group(), done.after(clear -> serve(request, reply, done)));
+    switch (request) {
+      case Commit commit -> {
+        long since = attendance.hearCommit(new Seat(commit.group(), commit.member()), reply);
+        // Another member is waiting for the keys that a release gives up.
+        pacer.admit(commit.release() ? 0 : since, () -> serveWhenClear(commit, reply, done));
+      }
+      // A leave shows no token, and others should not wait on the topics for its keys.
+      case Leave leave -> {
+        pacer.release();
+        leadership.confirm(done.after(stands -> serve(leave, reply, done)));
+      }
+      default -> serveWhenClear(request, reply, done);
     }
+  }
+
+  private void serveWhenClear(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
+    revocations.confirmAndClear(request.group(), done.after(clear -> serve(request, reply, done)));
   }
 
   private void serve(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
       case Join join -> join(join, reply, join.replyTo(done));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
-      case Commit commit -> commit(commit, reply, commit.replyTo(done));
+      case Commit commit -> commit(commit, commit.replyTo(done));
       case Leave leave ->
           writer.write(new GroupCommand.Remove(leave.group(), leave.member()), leave.replyTo(done));
       case ReportLag lag ->
@@ -146,9 +160,7 @@ public final class Coordinator {
 
   /** Takes a heartbeat, and says whether the member seems to be up to date. */
   public boolean hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
-    attendance.hear(beat.seat(), reply);
-    return groups.find(beat.seat().group()) instanceof Result.Ok<Group>(var group)
-        && group.generation().equals(beat.generation());
+    return attendance.hear(beat, reply);
   }
 
   /**
@@ -243,8 +255,7 @@ public final class Coordinator {
    * A trial run here spares the log what would be refused or change nothing. It decides nothing
    * else.
    */
-  private void commit(Commit request, Consumer<Notice> reply, Callback<Done> done) {
-    attendance.hear(new Seat(request.group(), request.member()), reply);
+  private void commit(Commit request, Callback<Done> done) {
     var command =
         new GroupCommand.Advance(
             request.group(),
@@ -262,9 +273,7 @@ public final class Coordinator {
               }
             });
     tried.complete(
-        groups
-            .findAsMember(request.group())
-            .then(group -> group.advance(command, term).map(next -> !next.equals(group))));
+        groups.findAsMember(request.group()).then(group -> group.isChangedBy(command, term)));
   }
 
   /**

@@ -45,7 +45,7 @@ sealed interface Operation {
 
     @Override
     public Object forLog() {
-      return new Commands(term, encoded.stream().map(each -> Bytes.wrap(each.toArray())).toList());
+      return new Commands(term, new PackedCommands(encoded));
     }
   }
 

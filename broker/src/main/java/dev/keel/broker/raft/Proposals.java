@@ -68,7 +68,8 @@ final class Proposals<R> {
         bytes += next.command().length();
       }
       queuedBytes -= bytes;
-      logged.add(new Logged<>(node.replicate(new Commands(term, commands)), waiting));
+      logged.add(
+          new Logged<>(node.replicate(new Commands(term, new PackedCommands(commands))), waiting));
     }
   }
 

@@ -23,6 +23,7 @@ final class Replica<C, R> {
   private final Node node;
   private final Mailroom mailroom;
   private final Precedence precedence;
+  private final Reminders reminders;
   private @Nullable LeaderHint announced;
   private @Nullable Reign<C, R> reign;
   private boolean stopped;
@@ -42,6 +43,7 @@ final class Replica<C, R> {
     this.node = new Node(host, recovery, unflushed, new Applier<>(codec, machine), settling);
     this.mailroom = new Mailroom(host, roster, unflushed, node);
     this.precedence = new Precedence(roster, host.clock(), node);
+    this.reminders = new Reminders(host.clock());
     node.start();
   }
 
@@ -156,7 +158,7 @@ final class Replica<C, R> {
   }
 
   private void send(Tenure to, Message message) {
-    if (precedence.letsOut(message)) {
+    if (precedence.letsOut(message) && reminders.letsOut(to, message)) {
       mailroom.send(to, message);
     }
   }

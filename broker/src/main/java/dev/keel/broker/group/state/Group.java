@@ -1,7 +1,6 @@
 package dev.keel.broker.group.state;
 
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
@@ -25,8 +24,9 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group, as a value: each change gives another. Any change to who is in it, or to who holds or
- * must release which keys, is a new generation.
+ * One group. Each change gives another, and spends this one: the two share their {@link Committed}
+ * positions, which a commit raises in place. Any change to who is in it, or to who holds or must
+ * release which keys, is a new generation.
  *
  * @param members in the order in which they joined
  */
@@ -49,7 +49,8 @@ public record Group(
   /** The member, if {@code token} is the group's current one under a leader of {@code term}. */
   public Result<Member> member(MemberId id, Token token, Term term) {
     Failure stale = token.refusalAgainst(new Token(term, generation));
-    return member(id).then(member -> stale == null ? Result.ok(member) : Result.failed(stale));
+    Result<Member> member = member(id);
+    return stale != null && member instanceof Result.Ok ? Result.failed(stale) : member;
   }
 
   public Optional<Member> memberWithNonce(long nonce) {
@@ -115,7 +116,7 @@ public record Group(
       if (reading(layout.topic()).isPresent()) {
         next = next.learn(layout);
       } else if (subscription.start() != null) {
-        next = next.with(new Reading(layout, subscription.start()));
+        next = next.with(Reading.from(layout, subscription.start()));
       } else {
         return Result.refused(
             ErrorCode.UNAVAILABLE, "The group was deleted while the member was joining.");
@@ -127,16 +128,13 @@ public record Group(
     return Result.ok(next.with(joined).reassignedSince(this));
   }
 
-  public Result<Group> advance(GroupCommand.Advance commit, Term term) {
-    return member(commit.member(), commit.token(), term)
-        .then(
-            member ->
-                commit(member, commit.cursor())
-                    .map(
-                        next ->
-                            commit.release() && member.isRevoking()
-                                ? next.release(member.id()).reassignedSince(this)
-                                : next));
+  /** Whether a commit would change anything, or why it would be refused. */
+  public Result<Boolean> isChangedBy(GroupCommand.Advance commit, Term term) {
+    return Advancing.plan(this, commit, term).map(Advancing::changesAnything);
+  }
+
+  Result<Group> advance(GroupCommand.Advance commit, Term term) {
+    return Advancing.plan(this, commit, term).map(this::carryOut);
   }
 
   Result<Group> remove(MemberId id) {
@@ -166,40 +164,21 @@ public record Group(
       return this;
     }
     if (known.layout().id().equals(layout.id())) {
-      return with(new Reading(layout, known.committed()));
+      return with(new Reading(layout, known.cursor()));
     }
-    return with(new Reading(layout, Steps.ZERO))
+    return with(Reading.from(layout, Steps.ZERO))
         .giveUp(
             (member, holding) -> holding.topic().equals(layout.topic()) ? KeySet.ALL : KeySet.NONE);
   }
 
-  private Result<Group> commit(Member member, Cursor cursor) {
-    return cursor
-        .generationIn(name, generation)
-        .then(
-            issued -> {
-              Result<Group> next = Result.ok(this);
-              for (var topic : cursor.positions().entrySet()) {
-                next =
-                    next.then(
-                        group -> group.commit(member, issued, topic.getKey(), topic.getValue()));
-              }
-              return next;
-            });
-  }
-
-  /** A commit is a pointwise maximum, so it cannot move anything back. */
-  private Result<Group> commit(Member member, Generation issued, TopicId topic, Steps positions) {
-    Reading reading = reading(topic);
-    Holding holding = reading == null ? null : member.holding(reading.topic());
-    if (reading == null || holding == null) {
-      return Result.refused(
-          ErrorCode.INVALID_CURSOR,
-          "The cursor is for a topic that the member does not read, or that has been deleted.");
+  private Group carryOut(Advancing plan) {
+    Group next = this;
+    for (Advancing.Rise rise : plan.rises()) {
+      if (!rise.reading().cursor().overwrite(rise.to())) {
+        next = next.with(Reading.from(rise.reading().layout(), rise.to()));
+      }
     }
-    Steps spokenFor = holding.heldSince(issued).select(positions);
-    return Cursor.bounded(reading.committed().max(spokenFor))
-        .map(committed -> with(new Reading(reading.layout(), committed)));
+    return plan.releases() ? next.release(plan.member()).reassignedSince(this) : next;
   }
 
   private Group release(MemberId id) {

@@ -49,14 +49,26 @@ public final class Groups {
               byName
                   .getOrDefault(name, new Group(name, highestDissolved, List.of(), List.of()))
                   .admit(admit));
-      case GroupCommand.Advance commit ->
-          keep(findAsMember(name).then(group -> group.advance(commit, term)));
+      case GroupCommand.Advance commit -> advance(commit, term);
       case GroupCommand.Remove remove ->
           keep(findAsMember(name).then(group -> group.remove(remove.member())));
       case GroupCommand.Relayout relayout ->
           keep(find(name).map(group -> group.relayout(relayout.layout())));
       case GroupCommand.Dissolve dissolve -> dissolve(name, dissolve.generation());
     };
+  }
+
+  /** Most commits leave the same group in place, and so write nothing to the map. */
+  @SuppressWarnings("ReferenceEquality")
+  private Result<Done> advance(GroupCommand.Advance commit, Term term) {
+    Group group = byName.get(commit.group());
+    if (group == null) {
+      return Result.failed(Group.unknownMember(commit.group()));
+    }
+    Result<Group> next = group.advance(commit, term);
+    return next instanceof Result.Ok<Group>(var same) && same == group
+        ? Result.ok(Done.DONE)
+        : keep(next);
   }
 
   private Result<Done> keep(Result<Group> changed) {

@@ -7,8 +7,16 @@ import dev.keel.protocol.topic.TopicName;
 /**
  * A topic that a group reads: its layout as last heard, and the committed position of every key.
  */
-public record Reading(Layout layout, Steps committed) {
+public record Reading(Layout layout, Committed cursor) {
+  static Reading from(Layout layout, Steps start) {
+    return new Reading(layout, Committed.of(start));
+  }
+
   public TopicName topic() {
     return layout.topic();
+  }
+
+  public Steps committed() {
+    return cursor.steps();
   }
 }

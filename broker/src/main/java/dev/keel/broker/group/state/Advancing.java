@@ -1,0 +1,63 @@
+package dev.keel.broker.group.state;
+
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** What one commit does to a group, worked out in full before anything is changed. */
+record Advancing(MemberId member, List<Rise> rises, boolean releases) {
+  record Rise(Reading reading, Steps to) {}
+
+  private static final Failure NOT_READ =
+      Failure.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor is for a topic that the member does not read, or that has been deleted.");
+
+  static Result<Advancing> plan(Group group, GroupCommand.Advance commit, Term term) {
+    return switch (group.member(commit.member(), commit.token(), term)) {
+      case Result.Failed<Member>(var refusal) -> Result.failed(refusal);
+      case Result.Ok<Member>(var member) ->
+          commit
+              .cursor()
+              .generationIn(group.name(), group.generation())
+              .then(issued -> plan(group, member, issued, commit));
+    };
+  }
+
+  boolean changesAnything() {
+    return releases || !rises.isEmpty();
+  }
+
+  /** A commit is a pointwise maximum, so it cannot move anything back. */
+  private static Result<Advancing> plan(
+      Group group, Member member, Generation issued, GroupCommand.Advance commit) {
+    List<Rise> rises = new ArrayList<>(commit.cursor().positions().size());
+    for (Map.Entry<TopicId, Steps> topic : commit.cursor().positions().entrySet()) {
+      Reading reading = group.reading(topic.getKey());
+      Holding holding = reading == null ? null : member.holding(reading.topic());
+      if (reading == null || holding == null) {
+        return Result.failed(NOT_READ);
+      }
+      Steps before = reading.committed();
+      Steps after = before.max(holding.heldSince(issued).select(topic.getValue()));
+      if (Cursor.bounded(after) instanceof Result.Failed<Steps>(var refusal)) {
+        return Result.failed(refusal);
+      }
+      if (!after.equals(before)) {
+        rises.add(new Rise(reading, after));
+      }
+    }
+    return Result.ok(new Advancing(member.id(), rises, commit.release() && member.isRevoking()));
+  }
+}
