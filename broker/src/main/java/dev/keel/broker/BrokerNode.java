@@ -11,22 +11,17 @@ import dev.keel.broker.identity.Identity;
 import dev.keel.broker.identity.Witness;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.Condition;
-import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.wire.Notice;
-import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Caller;
 import dev.keel.storage.Storage;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.space.ReservedDisk;
 import java.time.Duration;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +105,7 @@ public final class BrokerNode {
                     identity,
                     witness.dataMarks(),
                     storage.segments(),
-                    this::passToControlPlane));
+                    new Crossing(dataLoop, controlLoop, control::get)::pass));
   }
 
   /**
@@ -188,12 +183,5 @@ public final class BrokerNode {
   private void showDataPlane(ClusterView view) {
     inMinority = view.inMinority();
     dataLoop.execute(() -> data.get().update(view));
-  }
-
-  /** A client has one connection, which the data loop owns. Its other requests cross over here. */
-  private <R> void passToControlPlane(Caller caller, Request<R> request, Callback<R> done) {
-    Consumer<Notice> reply = new WayBack(dataLoop, caller);
-    Callback<R> answer = result -> dataLoop.execute(() -> done.complete(result));
-    controlLoop.execute(() -> control.get().admit(caller, request, reply, answer));
   }
 }

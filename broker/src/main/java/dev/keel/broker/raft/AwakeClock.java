@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>It leaves out time for which the loop was stalled. A broker that wakes from a long collection
  * has heard nothing because it was not listening, and must read its sockets before it blames
- * anyone. Timers fire together on a tick, so that many groups' heartbeats share one write to a
- * peer.
+ * anyone. Timers fire together on a tick, and all groups' heartbeats on the same one, so that they
+ * share one write to each peer.
  */
 final class AwakeClock extends Clock {
   private static final Duration TICK = Duration.ofMillis(20);
@@ -45,7 +45,11 @@ final class AwakeClock extends Clock {
   }
 
   void schedule(long delayMillis, Runnable task) {
-    alarms.add(new Alarm(millis() + Math.max(1, delayMillis), alarmsSet++, task));
+    long dueMillis = millis() + Math.max(1, delayMillis);
+    if (delayMillis == Node.HEARTBEAT_MILLIS) {
+      dueMillis -= dueMillis % Node.HEARTBEAT_MILLIS;
+    }
+    alarms.add(new Alarm(dueMillis, alarmsSet++, task));
   }
 
   private void tick() {

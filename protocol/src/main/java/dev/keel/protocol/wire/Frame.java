@@ -17,6 +17,8 @@ public sealed interface Frame
         Frame.Answer,
         Frame.Refusal,
         Frame.Ping,
+        Frame.Vigil,
+        Frame.Alive,
         Frame.Hearing,
         Frame.Flushed,
         Notice {
@@ -42,6 +44,12 @@ public sealed interface Frame
 
   /** Asks for a sign of life, and is echoed as one. */
   record Ping() implements Frame {}
+
+  /** Says whether a client wants {@link Alive} from now on, to spare it from pinging. */
+  record Vigil(boolean wanted) implements Frame {}
+
+  /** A sign of life that was not asked for just now, and so does not show that the sender hears. */
+  record Alive() implements Frame {}
 
   /** A sign of life for a caller whose ping is held up behind a frame that is slow to arrive. */
   record Hearing() implements Frame {}

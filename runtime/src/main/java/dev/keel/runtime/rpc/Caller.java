@@ -31,6 +31,7 @@ public final class Caller implements Connection.Handler {
 
   private static final Duration HEARING_GAP = Duration.ofMillis(100);
   private static final long MAX_BACKLOG_BYTES = 128 << 20;
+  private static final Bytes ALIVE = Frame.CODEC.encode(new Frame.Alive());
   private static final Failure ANSWER_TOO_LARGE =
       Failure.unknown(ErrorCode.TOO_LARGE, "The answer is too large to send.");
 
@@ -40,6 +41,7 @@ public final class Caller implements Connection.Handler {
   private final Marks marks;
   private final Service service;
   private final Callers callers;
+  private final Vigils.Vigil vigil;
   private Frame.@Nullable Hello hello;
   private @Nullable Mark told;
   private long openBytes;
@@ -57,13 +59,15 @@ public final class Caller implements Connection.Handler {
       DiskId self,
       Marks marks,
       Service service,
-      Callers callers) {
+      Callers callers,
+      Vigils vigils) {
     this.loop = loop;
     this.connection = connection;
     this.self = self;
     this.marks = marks;
     this.service = service;
     this.callers = callers;
+    this.vigil = vigils.of(() -> send(ALIVE));
   }
 
   /** The disk of the broker that is calling, or null if it is a client. */
@@ -97,6 +101,7 @@ public final class Caller implements Connection.Handler {
     switch (frame) {
       case Frame.Hello first when hello == null -> greet(first);
       case Frame.Ping ping when hello != null -> send(bytes);
+      case Frame.Vigil asked when hello != null -> vigil.want(asked.wanted());
       case Frame.Call call when mayAsk(call.request()) ->
           serve(call.id(), call.request(), bytes.length() + CALL_OVERHEAD_BYTES);
       case Frame.Flushed flushed when mayAsk(flushed) -> marks.hear(flushed.mark());
@@ -123,6 +128,7 @@ public final class Caller implements Connection.Handler {
     if (!closed) {
       closed = true;
       connection.close();
+      vigil.want(false);
       callers.remove(this);
       service.closed(this);
     }
@@ -190,6 +196,7 @@ public final class Caller implements Connection.Handler {
       told = marks.tellIfMoved(connection, told);
     }
     quietSinceNanos = OptionalLong.empty();
+    vigil.noteSent();
     connection.send(frame);
     callers.buffered(frame.length());
   }

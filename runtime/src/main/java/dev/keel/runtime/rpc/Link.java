@@ -34,6 +34,7 @@ final class Link implements Connection.Handler {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
+  private static final int LATE_SIGN_TICKS = 2;
   private static final long NEVER = Long.MAX_VALUE;
   private static final Failure REQUEST_TOO_LARGE =
       Failure.refused(ErrorCode.TOO_LARGE, "The request is too large to send.");
@@ -79,6 +80,12 @@ final class Link implements Connection.Handler {
 
   /** Whether something was sent since the peer was last heard. */
   private boolean expecting;
+
+  /** Whether the peer was asked for a sign of life since it was last heard. */
+  private boolean pinged;
+
+  /** Whether the peer is sending signs of life by itself. */
+  private boolean vigil;
 
   private boolean wentSilent;
 
@@ -152,9 +159,8 @@ final class Link implements Connection.Handler {
         fail();
       } else if (connection == null) {
         connect();
-      } else if (state == State.UP
-          && (silence == patience.ticksToPing() || now - lastSent > patience.ticksIn(CALL_LIMIT))) {
-        send(new Frame.Ping());
+      } else if (state == State.UP && isPingDue()) {
+        ping();
       }
     }
   }
@@ -178,8 +184,13 @@ final class Link implements Connection.Handler {
       fail();
       return;
     }
+    if (frame instanceof Frame.Alive) {
+      hearSign();
+      return;
+    }
     suspicion.heardAfter(silence, now);
     silence = 0;
+    pinged = false;
     expecting = false;
     partSince = NEVER;
     switch (frame) {
@@ -189,6 +200,8 @@ final class Link implements Connection.Handler {
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
       case Frame.Flushed flushed -> shared.marks().hear(flushed.mark());
       case Frame.Ping echo -> {}
+      case Frame.Alive sign -> {}
+      case Frame.Vigil vigil -> fail();
       case Frame.Hearing slow -> noteSlowLine();
       case Frame.Hello hello -> fail();
       case Frame.Call call -> fail();
@@ -198,6 +211,7 @@ final class Link implements Connection.Handler {
   @Override
   public void onPartOfFrame(int soFarBytes) {
     silence = 0;
+    pinged = false;
     partSince = Math.min(partSince, now);
     if (now - partSince > 1) {
       noteSlowLine();
@@ -208,6 +222,37 @@ final class Link implements Connection.Handler {
   public void onClosed() {
     wentSilent &= state != State.UP;
     fail();
+  }
+
+  private boolean isWaiting() {
+    return expecting || !calls.isEmpty();
+  }
+
+  private boolean isPingDue() {
+    Patience patience = shared.patience();
+    int ticks = patience.ticksToPing() + (vigil && !isWaiting() ? LATE_SIGN_TICKS : 0);
+    return (silence >= ticks && !pinged) || now - lastSent > patience.ticksIn(CALL_LIMIT);
+  }
+
+  /** Clients are many, and mostly only watch, so each asks for the signs to come as well. */
+  private void ping() {
+    pinged = true;
+    send(new Frame.Ping());
+    if (shared.self() == null
+        && watchers > 0
+        && (!vigil || silence > shared.patience().ticksToPing())) {
+      send(new Frame.Vigil(true));
+    }
+  }
+
+  /** It does not show that the peer hears, so it is no excuse for a missing answer. */
+  private void hearSign() {
+    vigil = watchers > 0;
+    if (!vigil) {
+      send(new Frame.Vigil(false));
+    } else if (!isWaiting()) {
+      silence = 0;
+    }
   }
 
   private void noteSlowLine() {
@@ -270,6 +315,7 @@ final class Link implements Connection.Handler {
   private void drop(State next) {
     State was = state;
     state = next;
+    vigil = false;
     unsent.clear();
     if (connection != null) {
       connection.close();

@@ -14,19 +14,21 @@ public final class Server {
   private final Marks marks;
   private final Service service;
   private final Callers callers;
+  private final Vigils vigils;
 
   /** Call this on {@code loop}, and give {@link #accept} to the network. */
   public Server(Loop loop, DiskId self, Marks marks, Service service) {
     this.loop = loop;
     this.marks = marks;
     this.callers = new Callers(loop);
+    this.vigils = new Vigils(loop);
     this.self = self;
     this.service = service;
     loop.every(SWEEP, callers::closeTheSilent);
   }
 
   public Connection.Handler accept(Connection connection) {
-    Caller caller = new Caller(loop, connection, self, marks, service, callers);
+    Caller caller = new Caller(loop, connection, self, marks, service, callers, vigils);
     callers.add(caller);
     return caller;
   }
