@@ -18,6 +18,15 @@ public interface Disk {
   /** Opens a file, making an empty one if there is none. */
   DiskFile open(String name);
 
+  /**
+   * Does as {@link #open}, for one loop at a time that moves bytes which nobody will read again
+   * soon. They pass the system's cache by, if it allows that. A write may put zeros over the few
+   * kilobytes that follow it, and lengthen the file by as much.
+   */
+  default DiskFile openUncached(String name) {
+    return open(name);
+  }
+
   /** Renames in one step, replacing any file named {@code to}. */
   void rename(String from, String to);
 

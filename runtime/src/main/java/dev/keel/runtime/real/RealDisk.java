@@ -9,8 +9,10 @@ import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -20,6 +22,17 @@ import java.util.stream.Stream;
 
 /** A directory that this process has to itself until it closes it, or dies. */
 public final class RealDisk implements Disk, AutoCloseable {
+  /**
+   * The JDK moves a heap buffer through a direct one as large, and the thread then keeps that for
+   * good. So it is never shown more than this at a time.
+   */
+  private static final int TRANSFER_BYTES = 256 << 10;
+
+  /**
+   * Linux caches a file in pieces as large as its first writes, and each flush dirties a whole one.
+   */
+  private static final int SMALL_TRANSFER_BYTES = 16 << 10;
+
   private final Path directory;
   private final FileStore device;
   private final DirectoryLock lock;
@@ -56,11 +69,21 @@ public final class RealDisk implements Disk, AutoCloseable {
 
   @Override
   public DiskFile open(String name) {
+    return openCached(pathOf(name), TRANSFER_BYTES);
+  }
+
+  @Override
+  public DiskFile openUncached(String name) {
     Path path = pathOf(name);
-    var channel = Io.grow("open", path, () -> Uninterruptible.open(path, CREATE, READ, WRITE));
-    DiskFile file = new RealFile(path, channel, openFiles::remove);
-    openFiles.add(file);
-    return file;
+    try {
+      if (DirectFile.BLOCK_BYTES % device.getBlockSize() == 0) {
+        var channel = Uninterruptible.open(path, CREATE, READ, WRITE, directOption());
+        return new DirectFile(opened(path, channel, Integer.MAX_VALUE));
+      }
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
+      // This system has no direct I/O. Any other failure will come again.
+    }
+    return openCached(path, SMALL_TRANSFER_BYTES);
   }
 
   @Override
@@ -95,6 +118,23 @@ public final class RealDisk implements Disk, AutoCloseable {
       openFiles.forEach(DiskFile::close);
       Io.run("unlock", directory, lock::release);
     }
+  }
+
+  /** It is no part of the Java standard, so a runtime may lack it. */
+  private static OpenOption directOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  }
+
+  private RealFile openCached(Path path, int transferBytes) {
+    var channel = Io.grow("open", path, () -> Uninterruptible.open(path, CREATE, READ, WRITE));
+    return opened(path, channel, transferBytes);
+  }
+
+  private RealFile opened(Path path, AsynchronousFileChannel channel, int transferBytes) {
+    RealFile file = new RealFile(path, channel, transferBytes, openFiles::remove);
+    openFiles.add(file);
+    return file;
   }
 
   private List<String> names() throws IOException {

@@ -11,19 +11,18 @@ import java.util.function.Consumer;
 
 /** An open file. It has no position of its own, so threads share it without a lock. */
 final class RealFile implements DiskFile {
-  /**
-   * The JDK moves a heap buffer through a direct one as large, and the thread then keeps that for
-   * good. So it is never shown more than this at a time.
-   */
-  private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
   private final Path path;
   private final AsynchronousFileChannel channel;
+  private final int transferBytes;
   private final Consumer<DiskFile> onClose;
 
-  RealFile(Path path, AsynchronousFileChannel channel, Consumer<DiskFile> onClose) {
+  /** No call to the system moves more than {@code transferBytes}. */
+  RealFile(
+      Path path, AsynchronousFileChannel channel, int transferBytes, Consumer<DiskFile> onClose) {
     this.path = path;
     this.channel = channel;
+    this.transferBytes = transferBytes;
     this.onClose = onClose;
   }
 
@@ -65,12 +64,17 @@ final class RealFile implements DiskFile {
     Io.run("close", path, channel::close);
   }
 
-  private static void transfer(
+  /** One call to the system, which may stop short. */
+  void readOnce(long offset, ByteBuffer into) {
+    Io.run("read", path, () -> Uninterruptible.resultOf(channel.read(into, offset)));
+  }
+
+  private void transfer(
       long offset, ByteBuffer buffer, BiFunction<ByteBuffer, Long, Future<Integer>> move)
       throws IOException {
     long next = offset;
     while (buffer.hasRemaining()) {
-      int length = Math.min(buffer.remaining(), MAX_TRANSFER_BYTES);
+      int length = Math.min(buffer.remaining(), transferBytes);
       int moved =
           Uninterruptible.resultOf(move.apply(buffer.slice(buffer.position(), length), next));
       if (moved < 0) {

@@ -43,6 +43,45 @@ class RealDiskTest {
   }
 
   @Test
+  void anUncachedFileTakesWritesAndReadsOfAnySizeAnywhere() {
+    var random = new SplittableRandom(1);
+    byte[] model = new byte[3 << 20];
+    try (RealDisk disk = RealDisk.open(root);
+        DiskFile file = disk.openUncached("a")) {
+      int end = 0;
+      for (int step = 0; step < 200; step++) {
+        int offset = random.nextInt(4) == 0 ? random.nextInt(end + 1) : end;
+        byte[] bytes =
+            new byte[random.nextInt(Math.min(model.length - offset, 1 << random.nextInt(22)) + 1)];
+        random.nextBytes(bytes);
+        file.write(offset, ByteBuffer.wrap(bytes));
+        System.arraycopy(bytes, 0, model, offset, bytes.length);
+        end = offset + bytes.length;
+
+        int from = random.nextInt(end + 1);
+        ByteBuffer read = ByteBuffer.allocate(end - from);
+        file.read(from, read);
+        assertThat(read.flip()).isEqualTo(ByteBuffer.wrap(model, from, end - from));
+      }
+      assertThat(disk.readAll("a").orElseThrow().slice(0, end))
+          .isEqualTo(Bytes.wrap(model, 0, end));
+    }
+  }
+
+  @Test
+  void anUncachedReadStopsAtTheEndOfTheFile() {
+    try (RealDisk disk = RealDisk.open(root)) {
+      disk.replace("a", Bytes.utf8("short"));
+      ByteBuffer read = ByteBuffer.allocate(10_000);
+      try (DiskFile file = disk.openUncached("a")) {
+        file.read(1, read);
+      }
+
+      assertThat(read.flip()).isEqualTo(Bytes.utf8("hort").buffer());
+    }
+  }
+
+  @Test
   void filesOutliveTheDiskThatWroteThem() throws IOException {
     Path directory = root.resolve("not/yet/made");
     try (RealDisk disk = RealDisk.open(directory)) {

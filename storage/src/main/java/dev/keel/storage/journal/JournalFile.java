@@ -27,7 +27,7 @@ final class JournalFile {
    * real name only once its header is flushed, so a bad header is always damage.
    */
   static JournalFile create(Disk disk, String draft, long number, long salt) {
-    JournalFile created = new JournalFile(number, salt, disk.open(draft));
+    JournalFile created = new JournalFile(number, salt, disk.openUncached(draft));
     try {
       ChunkWriter out =
           new ChunkWriter(created.file, 0, ByteBuffer.allocate(FileKind.HEADER_BYTES));

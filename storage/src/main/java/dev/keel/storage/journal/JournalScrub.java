@@ -59,7 +59,7 @@ public final class JournalScrub implements Pass {
   /** Says whether it came to the file's end. */
   private boolean checkSome(Filled filled, int bytes) {
     String name = FileKind.JOURNAL.fileName(filled.file().number());
-    try (DiskFile file = disk.open(name)) {
+    try (DiskFile file = disk.openUncached(name)) {
       long salt = FileKind.JOURNAL.readHeader(file, name);
       ByteBuffer window = Chunks.readUnchecked(file, name, offset, bytes);
       for (int at = 0; filled.file().unit() + checkedUnits < filled.endUnit(); checkedUnits++) {

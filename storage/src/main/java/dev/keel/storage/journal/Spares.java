@@ -19,11 +19,6 @@ public final class Spares {
   /** With room for fewer files than this, a spare is not filled in advance. */
   private static final int FILES_OF_ROOM_TO_FILL = 4;
 
-  /**
-   * Linux caches a file in pieces as large as its first writes, and each flush dirties a whole one.
-   */
-  private static final int FILL_BYTES = 16 << 10;
-
   private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
 
   private final Disk disk;
@@ -79,12 +74,11 @@ public final class Spares {
 
   /** Flushes as it goes, so that the journal's own flush never waits behind much. */
   private void fill(String name) {
-    try (DiskFile file = disk.open(name)) {
-      ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_BYTES, settings.bufferBytes()));
-      for (long size = file.size(); size < settings.fileBytes(); file.flush()) {
-        for (long end = size + settings.bufferBytes(); size < end; size += zeros.capacity()) {
-          file.write(size, zeros.clear());
-        }
+    try (DiskFile file = disk.openUncached(name)) {
+      ByteBuffer zeros = ByteBuffer.allocate(settings.bufferBytes());
+      for (long size = file.size(); size < settings.fileBytes(); size += zeros.capacity()) {
+        file.write(size, zeros.clear());
+        file.flush();
       }
     }
   }

@@ -177,7 +177,7 @@ public final class Archive {
 
   private long deadBytesIn(SortedFile file) {
     long deadBytes = 0;
-    try (OpenFile opened = new OpenFile(disk, file, onDamage)) {
+    try (OpenFile opened = new OpenFile(disk::openUncached, file, onDamage)) {
       for (OpenFile.Walk walk = opened.walk(); walk.hasBlock(); walk.advance()) {
         deadBytes += catalog.isLive(walk.block().edition()) ? 0 : walk.block().length();
       }

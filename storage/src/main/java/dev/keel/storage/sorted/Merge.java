@@ -40,7 +40,7 @@ final class Merge {
   /** Goes through about {@code bytes} of the inputs, and says whether that was the last of them. */
   boolean step(Catalog catalog, long bytes) {
     while (opened.size() < inputs.size()) {
-      opened.add(new OpenFile(disk, inputs.get(opened.size()), onDamage));
+      opened.add(new OpenFile(disk::openUncached, inputs.get(opened.size()), onDamage));
       walks.add(opened.getLast().scan(settings.bufferBytes()));
     }
     for (long left = bytes; left > 0; ) {

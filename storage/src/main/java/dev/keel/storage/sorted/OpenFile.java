@@ -3,7 +3,6 @@ package dev.keel.storage.sorted;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.segment.Batch;
-import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.catalog.Hole;
 import dev.keel.storage.format.BatchHeader;
@@ -33,11 +32,11 @@ final class OpenFile implements AutoCloseable {
   private final Consumer<Damage> onDamage;
   private final List<Extent> root;
 
-  OpenFile(Disk disk, SortedFile sorted, Consumer<Damage> onDamage) {
+  OpenFile(Function<String, DiskFile> open, SortedFile sorted, Consumer<Damage> onDamage) {
     this.sorted = sorted;
     this.name = sorted.name();
     this.onDamage = onDamage;
-    this.file = disk.open(name);
+    this.file = open.apply(name);
     this.root = attempt(this::readRoot, EditionId.LOWEST, EditionId.HIGHEST).orElse(List.of());
   }
 

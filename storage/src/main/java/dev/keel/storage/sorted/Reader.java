@@ -95,7 +95,7 @@ public final class Reader {
       if (open.size() == maxOpenFiles) {
         open.pollFirstEntry().getValue().close();
       }
-      opened = new OpenFile(disk, file, onDamage);
+      opened = new OpenFile(disk::open, file, onDamage);
     }
     open.putLast(file.number(), opened);
     return opened;

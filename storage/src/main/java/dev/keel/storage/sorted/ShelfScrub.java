@@ -44,7 +44,7 @@ public final class ShelfScrub implements Pass {
       if (!shelf.get().has(file)) {
         finishFile();
       } else if (walk == null) {
-        opened = new OpenFile(disk, file, onDamage);
+        opened = new OpenFile(disk::openUncached, file, onDamage);
         walk = opened.scan(bytes / WINDOWS_PER_STEP);
       } else if (walk.hasBlock()) {
         left -= walk.block().length();

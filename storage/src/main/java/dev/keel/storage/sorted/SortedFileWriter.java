@@ -38,7 +38,7 @@ final class SortedFileWriter {
     this.disk = disk;
     this.settings = settings;
     this.number = number;
-    this.file = disk.open(FileKind.SORTED.fileName(number));
+    this.file = disk.openUncached(FileKind.SORTED.fileName(number));
     this.out = new ChunkWriter(file, 0, buffer);
     FileKind.SORTED.writeHeader(out, number);
   }

@@ -57,6 +57,11 @@ public final class ReservedDisk implements Disk {
   }
 
   @Override
+  public DiskFile openUncached(String name) {
+    return new ReservedFile(name, insist(name, 0, () -> disk.openUncached(name)));
+  }
+
+  @Override
   public void rename(String from, String to) {
     var unused =
         insist(
