@@ -3,6 +3,7 @@ package dev.keel.broker;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
+import dev.keel.broker.group.Pacer;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.vnode.ControlContext;
@@ -80,7 +81,7 @@ final class ControlPlane implements Service {
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =
         new Vnodes(
-            new ControlContext(loop, self, replicas, router, retries, this::view),
+            new ControlContext(loop, self, replicas, router, retries, new Pacer(loop), this::view),
             raft,
             membership,
             root);

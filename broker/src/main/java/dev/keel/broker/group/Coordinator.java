@@ -68,13 +68,14 @@ public final class Coordinator {
       Leadership<GroupCommand, Done> leadership,
       Groups groups,
       Router router,
+      Pacer pacer,
       BooleanSupplier inMinority) {
     this.self = self;
     this.leadership = leadership;
     this.term = leadership.term();
     this.groups = groups;
     this.attendance = new Attendance(loop);
-    this.pacer = new Pacer(loop);
+    this.pacer = pacer;
     this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
     this.layouts = new Layouts(router, groups, writer);
     this.revocations = new Revocations(leadership, new Summons(loop, router), groups);

@@ -1,68 +1,64 @@
 package dev.keel.broker.group;
 
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
- * Holds commits for a moment, so that many share a round, an entry and a flush.
+ * Holds a broker's commits for a moment, so that many share a round, an entry and a flush.
  *
- * <p>A member gives up at most a sixty-fourth of the time since its last commit, so one that
- * commits every batch and waits for the answer is not held at all. Nor is anyone on a quiet vnode,
- * where no company would come. Waits end on whole multiples of their length, so all the vnodes of a
- * broker go together, and share their writes too.
+ * <p>A member gives up at most a thirty-second of the time since its last commit, so one that
+ * commits every batch and waits for the answer is not held at all. Nor is anyone on a quiet broker,
+ * where no company would come. Waits end on whole multiples of their length, which is a power of
+ * two, so the shorter end together with the longer.
  */
-final class Pacer {
+public final class Pacer {
   private static final long SHORTEST_NANOS = 1 << 20;
-  private static final long LONGEST_NANOS = 1 << 24;
-  private static final int SHARE = 64;
-  private static final int MAX_HELD = 256;
+  private static final long LONGEST_NANOS = 1 << 25;
+  private static final int SHARE = 32;
+
+  /** More than this would make for long turns, and gain next to nothing. */
+  private static final int MAX_HELD = 512;
 
   private final Loop loop;
-  private List<Runnable> held = new ArrayList<>();
-  private @Nullable Timer timer;
-  private long dueNanos;
+  private final NavigableMap<Long, List<Runnable>> byPeriod = new TreeMap<>();
   private long lastArrivalNanos;
 
-  Pacer(Loop loop) {
+  public Pacer(Loop loop) {
     this.loop = loop;
     this.lastArrivalNanos = loop.nanoTime() - LONGEST_NANOS;
   }
 
-  /** Runs {@code commit} soon, after those that came before it. */
+  /** Runs {@code commit} now or soon. */
   void admit(long nanosSinceMembersLast, Runnable commit) {
     long now = loop.nanoTime();
     long period = Long.highestOneBit(Math.min(nanosSinceMembersLast / SHARE, LONGEST_NANOS));
-    boolean quiet = now - lastArrivalNanos >= LONGEST_NANOS;
+    boolean quiet = now - lastArrivalNanos >= period;
     lastArrivalNanos = now;
-    held.add(commit);
-    if (quiet || period < SHORTEST_NANOS || held.size() == MAX_HELD) {
-      release();
+    if (quiet || period < SHORTEST_NANOS) {
+      commit.run();
       return;
     }
-    long waitNanos = period - Math.floorMod(now, period);
-    if (timer == null || now + waitNanos - dueNanos < 0) {
-      cancelTimer();
-      dueNanos = now + waitNanos;
-      timer = loop.schedule(Duration.ofNanos(waitNanos), this::release);
+    List<Runnable> held = byPeriod.computeIfAbsent(period, unused -> new ArrayList<>());
+    held.add(commit);
+    if (held.size() == 1) {
+      loop.schedule(Duration.ofNanos(period - Math.floorMod(now, period)), () -> release(period));
+    } else if (held.size() == MAX_HELD) {
+      release(period);
     }
   }
 
   /** Lets go now of all that are held. */
   void release() {
-    cancelTimer();
-    List<Runnable> due = held;
-    held = new ArrayList<>();
-    due.forEach(Runnable::run);
+    release(LONGEST_NANOS);
   }
 
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
+  private void release(long longestPeriod) {
+    while (!byPeriod.isEmpty() && byPeriod.firstKey() <= longestPeriod) {
+      byPeriod.pollFirstEntry().getValue().forEach(Runnable::run);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.vnode;
 
+import dev.keel.broker.group.Pacer;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.runtime.Loop;
@@ -20,4 +21,5 @@ public record ControlContext(
     Links replicas,
     Router router,
     Retries retries,
+    Pacer pacer,
     Supplier<ClusterView> view) {}

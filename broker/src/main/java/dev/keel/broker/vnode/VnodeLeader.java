@@ -88,6 +88,7 @@ final class VnodeLeader {
             new Part<>(leadership, VnodeCommand.ForGroups::new),
             groups,
             context.router(),
+            context.pacer(),
             () -> context.view().get().inMinority());
   }
 
