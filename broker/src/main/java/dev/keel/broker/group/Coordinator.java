@@ -60,6 +60,7 @@ public final class Coordinator {
   private final GroupWriter writer;
   private final Layouts layouts;
   private final Revocations revocations;
+  private final Commits commits;
   private final List<Timer> timers;
 
   public Coordinator(
@@ -79,6 +80,7 @@ public final class Coordinator {
     this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
     this.layouts = new Layouts(router, groups, writer);
     this.revocations = new Revocations(leadership, new Summons(loop, router), groups);
+    this.commits = new Commits(loop, term, groups, writer, revocations);
     this.timers =
         List.of(
             loop.every(Attendance.TICK, writer::expireOverdue),
@@ -95,9 +97,9 @@ public final class Coordinator {
   }
 
   /**
-   * Every request waits for a quorum round, those that will write too. So a leader that has been
-   * deposed finds out before it proposes, and can refuse for certain where it would have had to say
-   * "unknown".
+   * A request waits for a quorum round, even if it will write. So a leader that has been deposed
+   * finds out before it proposes, and can refuse for certain. {@link Commits} has the one
+   * exception.
    *
    * @param reply carries later notices to the client
    */
@@ -106,7 +108,7 @@ public final class Coordinator {
       case Commit commit -> {
         long since = attendance.hearCommit(new Seat(commit.group(), commit.member()), reply);
         // Another member is waiting for the keys that a release gives up.
-        pacer.admit(commit.release() ? 0 : since, () -> serveWhenClear(commit, reply, done));
+        pacer.admit(commit.release() ? 0 : since, () -> commit(commit, reply, done));
       }
       // A leave shows no token, and others should not wait on the topics for its keys.
       case Leave leave -> {
@@ -125,7 +127,7 @@ public final class Coordinator {
     switch (request) {
       case Join join -> join(join, reply, join.replyTo(done));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
-      case Commit commit -> commit(commit, commit.replyTo(done));
+      case Commit commit -> commits.take(commit, commit.replyTo(done));
       case Leave leave ->
           writer.write(new GroupCommand.Remove(leave.group(), leave.member()), leave.replyTo(done));
       case ReportLag lag ->
@@ -252,29 +254,10 @@ public final class Coordinator {
                     group.member(seat.member()).map(member -> group.assignment(member, term))));
   }
 
-  /**
-   * A trial run here spares the log what would be refused or change nothing. It decides nothing
-   * else.
-   */
-  private void commit(Commit request, Callback<Done> done) {
-    var command =
-        new GroupCommand.Advance(
-            request.group(),
-            request.member(),
-            request.token(),
-            request.cursor(),
-            request.release());
-    Callback<Boolean> tried =
-        done.after(
-            changes -> {
-              if (changes) {
-                writer.write(command, done);
-              } else {
-                done.ok(Done.DONE);
-              }
-            });
-    tried.complete(
-        groups.findAsMember(request.group()).then(group -> group.isChangedBy(command, term)));
+  private void commit(Commit request, Consumer<Notice> reply, Callback<?> done) {
+    if (!commits.takeUnconfirmed(request, request.replyTo(done))) {
+      serveWhenClear(request, reply, done);
+    }
   }
 
   /**

@@ -38,7 +38,7 @@ class CommitCostTest {
   }
 
   @Test
-  void aCommitCostsLessThanOneRaftMessage() {
+  void aCommitCostsLessThanHalfARaftMessage() {
     cluster
         .world()
         .tap(sent -> raftFrames += Frame.CODEC.decode(sent.frame()) instanceof Notice.Raft ? 1 : 0);
@@ -47,7 +47,7 @@ class CommitCostTest {
     runForAPeriod();
 
     System.out.printf("%d commits took %d Raft messages.%n", commits, raftFrames);
-    assertThat(commits).isGreaterThan(GROUPS * 9 / 10).isGreaterThan(raftFrames);
+    assertThat(commits).isGreaterThan(GROUPS * 9 / 10).isGreaterThan(2 * raftFrames);
   }
 
   @Test

@@ -66,6 +66,29 @@ class GroupsTest {
     assertThat(fetch(seat, null).records()).hasSize(ALPHABET.length);
   }
 
+  /** It was taking commits with no round until the moment that it stopped. */
+  @Test
+  void aBusyCoordinatorThatWakesCutOffStillRefusesForCertain() {
+    var seat = join(Start.EARLIEST);
+    var token = heartbeat(seat).token();
+    var sleeper = cluster.coordinatorOf("billing");
+    var probe = new Probe(cluster);
+    cluster.publish("arrivals", "a1");
+    var first = fetch(seat, null).cursor();
+    cluster.publish("arrivals", "a2");
+    var second = fetch(seat, first).cursor();
+    cluster.await(
+        probe.send(sleeper, new Commit(seat.group(), seat.member(), token, first, false)));
+
+    sleeper.machine().pause();
+    cluster.isolate(sleeper);
+    var commit = probe.send(sleeper, new Commit(seat.group(), seat.member(), token, second, false));
+    cluster.runFor(Duration.ofMillis(300));
+    sleeper.machine().resume();
+
+    assertThat(cluster.awaitFailure(commit).outcome()).isEqualTo(Outcome.REFUSED);
+  }
+
   @Test
   void aWaitingStreamGetsNothingPublishedAfterItsTokenWentStale() {
     var seat = join(Start.EARLIEST);
