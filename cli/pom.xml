@@ -103,8 +103,12 @@
                   <fileset dir="${java.home}/lib" includes="classlist"/>
                   <string value="${classes}"/>
                 </concat>
+                <!-- As bin/keel has it, or the archive would not fit. -->
+                <condition property="headers" value="-XX:+UseCompactObjectHeaders" else="">
+                  <javaversion atleast="25"/>
+                </condition>
                 <exec executable="${java.home}/bin/java" output="${out}/classlist.log">
-                  <arg line="-Xshare:dump --enable-native-access=ALL-UNNAMED"/>
+                  <arg line="-Xshare:dump --enable-native-access=ALL-UNNAMED ${headers}"/>
                   <arg value="-XX:SharedClassListFile=${out}/classlist"/>
                   <arg value="-XX:SharedArchiveFile=${out}/keel-${java.specification.version}.jsa"/>
                   <arg value="-cp"/>

@@ -74,7 +74,7 @@ final class Arrival extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void moveTo(Plane plane) {
     Acceptor acceptor = requireNonNull(acceptors.get(plane));
-    RealLoop next = plane == Plane.CLIENTS ? porters.next() : (RealLoop) acceptor.loop();
+    RealLoop next = plane == Plane.CLIENTS ? porters.assign(channel) : (RealLoop) acceptor.loop();
     channel
         .deregister()
         .addListener(

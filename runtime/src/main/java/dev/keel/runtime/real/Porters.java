@@ -1,27 +1,55 @@
 package dev.keel.runtime.real;
 
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Loops that do nothing but read and write clients' sockets. With many small streams, those system
  * calls are a third of all a broker's work, and would otherwise fall to its busiest loop.
+ *
+ * <p>A porter that is busy writes more with each call, so one costs less than two. Its turn can
+ * grow only to a call for each of its connections, so those decide how many there are.
  */
 final class Porters {
   private static final int CORES_FOR_EACH = 8;
-  private static final int MOST = 2;
+  private static final int CONNECTIONS_FOR_EACH = 1000;
 
-  private final List<RealLoop> loops;
-  private int next;
+  private static final class Porter {
+    final RealLoop loop;
+    final AtomicInteger connections = new AtomicInteger();
+
+    Porter(RealLoop loop) {
+      this.loop = loop;
+    }
+  }
+
+  private final RealHost host;
+  private final int most = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_FOR_EACH);
+  private final List<Porter> porters = new ArrayList<>();
 
   Porters(RealHost host) {
-    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_FOR_EACH, 1, MOST);
-    this.loops = IntStream.range(0, count).mapToObj(i -> host.newPorter("porter-" + i)).toList();
+    this.host = host;
+    hire();
   }
 
   /** Only the listener's loop may call this. */
-  RealLoop next() {
-    next = (next + 1) % loops.size();
-    return loops.get(next);
+  @SuppressWarnings("FutureReturnValueIgnored")
+  RealLoop assign(Channel channel) {
+    Porter least =
+        Collections.min(porters, Comparator.comparingInt(porter -> porter.connections.get()));
+    Porter chosen =
+        least.connections.get() >= CONNECTIONS_FOR_EACH && porters.size() < most ? hire() : least;
+    chosen.connections.incrementAndGet();
+    channel.closeFuture().addListener(closed -> chosen.connections.decrementAndGet());
+    return chosen.loop;
+  }
+
+  private Porter hire() {
+    porters.add(new Porter(host.newPorter("porter-" + porters.size())));
+    return porters.getLast();
   }
 }
