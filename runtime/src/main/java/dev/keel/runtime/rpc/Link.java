@@ -33,6 +33,7 @@ final class Link implements Connection.Handler {
 
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
+  private static final Duration UNWANTED_REDIAL = Duration.ofSeconds(2);
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
   private static final int LATE_SIGN_TICKS = 2;
   private static final long NEVER = Long.MAX_VALUE;
@@ -73,7 +74,7 @@ final class Link implements Connection.Handler {
   private long now;
   private long lastUsed;
   private long lastSent;
-  private long nextDial;
+  private long failedAt;
   private long slowUntil;
   private long partSince = NEVER;
   private int silence;
@@ -146,7 +147,7 @@ final class Link implements Connection.Handler {
     if (watchers == 0 && now - lastUsed > patience.ticksIn(IDLE_LIMIT)) {
       close();
     } else if (state == State.DOWN && connection == null) {
-      if (now >= nextDial) {
+      if (now - failedAt >= ticksToRedial()) {
         dial();
       }
     } else if (state != State.UP || expecting || watchers > 0 || !calls.isEmpty()) {
@@ -259,6 +260,16 @@ final class Link implements Connection.Handler {
     slowUntil = now + shared.patience().ticksIn(CALL_LIMIT);
   }
 
+  /** Thousands of clients that have no use for a dead broker should not all keep knocking. */
+  private long ticksToRedial() {
+    Patience patience = shared.patience();
+    boolean wanted =
+        shared.self() != null || watchers > 0 || now - lastUsed <= patience.ticksIn(LONGEST_REDIAL);
+    return wanted
+        ? Math.min(failures, patience.ticksIn(LONGEST_REDIAL))
+        : patience.ticksIn(UNWANTED_REDIAL);
+  }
+
   private void dial() {
     silence = 0;
     expecting = true;
@@ -308,7 +319,7 @@ final class Link implements Connection.Handler {
 
   private void fail() {
     failures++;
-    nextDial = now + Math.min(failures, shared.patience().ticksIn(LONGEST_REDIAL));
+    failedAt = now;
     drop(State.DOWN);
   }
 

@@ -59,7 +59,7 @@ final class KeelClients implements Clients {
               Runtime.getRuntime().halt(1);
             });
     this.loops =
-        IntStream.range(0, Math.max(1, threads / 2))
+        IntStream.range(0, Math.max(1, threads * 3 / 4))
             .mapToObj(i -> host.newLoop("loop-" + i))
             .toList();
     this.totals = new Wiretap.Totals(brokers);
