@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Disk;
 import dev.keel.storage.journal.Changes;
 import dev.keel.storage.journal.Entry;
+import dev.keel.storage.journal.FileMap;
 import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.journal.Journal;
 import dev.keel.storage.journal.JournalScrub;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -22,7 +24,7 @@ import java.util.function.Consumer;
  * flushed changes to the sorter, and asks owners to replace old ledgers. It is on the journal's
  * loop.
  */
-final class Backlog {
+final class Backlog implements Journal.Follower {
   /** The part of one file that must hold records before an idle journal is worth emptying. */
   private static final int WORTH_EMPTYING_DIVISOR = 32;
 
@@ -47,6 +49,7 @@ final class Backlog {
   private long handedEnd;
   private long unmeasuredBytes;
   private long units;
+  private FileMap map = new FileMap(-1);
   private FileStart newest;
   private FileStart keptFrom;
 
@@ -87,22 +90,38 @@ final class Backlog {
     }
   }
 
-  void onFlushed(Unit unit) {
+  @Override
+  public void onFlushed(Unit unit) {
+    if (unit.file().number() != map.number()) {
+      if (map.isWorthKeeping()) {
+        handOver(true, Optional.of(map));
+      }
+      map = new FileMap(unit.file().number());
+    }
+    map.add(unit);
     note(unit);
     if (unit.number() == unit.file().unit()) {
       askForOldLedgers();
     }
     boolean justEmptied = keptFrom.number() < emptiedBelow && keepFrom().number() >= emptiedBelow;
-    if (justEmptied || flushedEnd - handedEnd >= settings.sortBytes()) {
-      handOver(!justEmptied);
+    if (justEmptied || flushedEnd - handedEnd >= sortBytes()) {
+      handOver(!justEmptied, Optional.empty());
     } else if (unmeasuredBytes >= settings.headroomBytes() / MEASURE_DIVISOR) {
       unmeasuredBytes = 0;
       sorter.measureSoon();
     }
   }
 
+  @Override
+  public boolean awaitsFile() {
+    return map.isWorthKeeping();
+  }
+
   /** Memory has all that the file held, so it is made needless before a recovery can meet it. */
   void onDamaged(long file, Journal journal) {
+    if (file == map.number()) {
+      map.onDamaged();
+    }
     if (file >= emptiedBelow) {
       empty(journal);
     }
@@ -113,7 +132,7 @@ final class Backlog {
     // One more after the last records lets the sorter see that it is idle, and free its spares.
     boolean justIdle = wasBusy && !appendedSinceTick;
     if (justIdle || checkpointOwed || flushedEnd > handedEnd || !keepFrom().equals(keptFrom)) {
-      handOver(false);
+      handOver(false, Optional.empty());
     }
     if (isWorthEmptying()) {
       empty(journal);
@@ -173,13 +192,20 @@ final class Backlog {
         });
   }
 
-  private void handOver(boolean checkpointMayWait) {
+  /** A file can be kept only when it is finished, which is worth waiting for. */
+  private long sortBytes() {
+    return map.isWorthKeeping()
+        ? Math.min(2 * settings.sortBytes(), settings.overloadBytes())
+        : settings.sortBytes();
+  }
+
+  private void handOver(boolean checkpointMayWait, Optional<FileMap> finished) {
     keptFrom = keepFrom();
     endUnits.keySet().removeIf(file -> file.number() < keptFrom.number());
     wasBusy = flushedEnd > handedEnd;
     checkpointOwed = checkpointMayWait;
     handedEnd = flushedEnd;
-    sorter.submit(handedEnd, units, keptFrom, checkpointMayWait);
+    sorter.submit(handedEnd, units, keptFrom, checkpointMayWait, finished);
   }
 
   private FileStart keepFrom() {

@@ -78,6 +78,7 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
   void deleteStrays(Disk disk) {
     Set<String> needed = new HashSet<>(List.of(NAME));
     shelf.files().forEach(file -> needed.add(file.name()));
+    shelf.annexes().forEach(annex -> needed.add(annex.name()));
     FileKind.JOURNAL.numbers(disk).stream()
         .filter(number -> number >= keepFrom.number())
         .forEach(number -> needed.add(FileKind.JOURNAL.fileName(number)));

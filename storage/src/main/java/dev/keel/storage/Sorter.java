@@ -7,8 +7,10 @@ import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.Change;
 import dev.keel.storage.journal.ChangeFormat;
+import dev.keel.storage.journal.FileMap;
 import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.journal.Spares;
+import dev.keel.storage.sorted.Annex;
 import dev.keel.storage.sorted.Archive;
 import dev.keel.storage.sorted.Runs;
 import dev.keel.storage.sorted.Shelf;
@@ -18,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The background work, on a loop of its own. Flushed changes become a sorted file and a checkpoint,
@@ -71,12 +74,13 @@ final class Sorter {
     this.archive =
         new Archive(
             disk, settings.sorted(), from.shelf(), catalog, this::retire, alarms::sortedFile);
-    this.runs = new Runs(tape);
+    this.runs = new Runs(tape, settings.sorted());
     this.tape = tape;
     this.buffer = ByteBuffer.allocateDirect(settings.sorted().bufferBytes());
     this.keepFrom = from.keepFrom();
     this.sortedUnits = from.sortedUnits();
     this.savedUnits = sortedUnits;
+    from.shelf().annexes().forEach(this::keep);
     alarms.onSortedFile(loop, archive::condemn);
   }
 
@@ -94,8 +98,14 @@ final class Sorter {
    *
    * @param end the address after the changes in the journal's first {@code units} units
    * @param needed the oldest journal file that will be needed once they are sorted
+   * @param finished the file in which those units end, if it is full and may be worth keeping
    */
-  void submit(long end, long units, FileStart needed, boolean checkpointMayWait) {
+  void submit(
+      long end,
+      long units,
+      FileStart needed,
+      boolean checkpointMayWait,
+      Optional<FileMap> finished) {
     loop.execute(
         () -> {
           long bytes = end - appliedEnd;
@@ -103,7 +113,7 @@ final class Sorter {
           boolean idle = runs.appendedBytes() == 0;
           sortedUnits = units;
           keepFrom = needed;
-          sort(!checkpointMayWait || isCheckpointDue());
+          sort(!checkpointMayWait || isCheckpointDue(), finished);
           if (idle) {
             spares.discard();
           }
@@ -128,14 +138,14 @@ final class Sorter {
 
   /** Writes what has not been sorted yet, and then a checkpoint. */
   void save() {
-    sort(true);
+    sort(true, Optional.empty());
   }
 
-  private void sort(boolean withCheckpoint) {
+  private void sort(boolean withCheckpoint, Optional<FileMap> finished) {
     unsaved = true;
     long sortedBytes = 0;
     try {
-      archive.add(runs, buffer);
+      archive.add(runs, finished, buffer).flatMap(SortedFile::annex).ifPresent(this::keep);
       sortedBytes = runs.appendedBytes();
       runs.clear();
       if (withCheckpoint) {
@@ -185,11 +195,17 @@ final class Sorter {
     List<SortedFile> gone = List.copyOf(retired);
     retired.clear();
     holdings.publish(
-        archive.shelf(),
-        appliedEnd,
-        gone,
-        () -> loop.execute(() -> gone.forEach(file -> disk.delete(file.name()))));
+        archive.shelf(), appliedEnd, gone, () -> loop.execute(() -> gone.forEach(this::delete)));
     spares.releaseBelow(keepFrom.number());
+  }
+
+  private void keep(Annex annex) {
+    spares.keep(annex.number());
+  }
+
+  private void delete(SortedFile file) {
+    disk.delete(file.name());
+    file.annex().ifPresent(annex -> spares.giveUp(annex.number()));
   }
 
   private void review() {

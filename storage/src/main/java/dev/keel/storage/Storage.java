@@ -40,7 +40,7 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     Alarms alarms = new Alarms();
     Readers readers = new Readers(host, disk, data, settings, alarms);
     Tape tape = settings.newTape();
-    Recorder recorder = new Recorder(tape);
+    Recorder recorder = new Recorder(tape, settings.sorted().largeBatchBytes());
     Holdings holdings = new Holdings(data, settings, checkpoint, tape, recorder, readers);
     Spares spares = new Spares(disk, sorterLoop, settings.journal(), keepFrom.number());
     // A second reading gives the sorter a catalog of its own.
@@ -56,8 +56,7 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     recovered.accept(next.unit());
     checkpoint.deleteStrays(disk);
 
-    Journal journal =
-        new Journal(disk, journalLoop, settings.journal(), spares, next, backlog::onFlushed);
+    Journal journal = new Journal(disk, journalLoop, settings.journal(), spares, next, backlog);
     JournalledSegments segments =
         new JournalledSegments(holdings, new Turns(data, journal, next.unit(), recorder::cut));
     alarms.onSortedFile(data, segments::setAside);

@@ -26,29 +26,41 @@ class CrashTest {
     return LongStream.range(0, Long.getLong("keel.seeds", 100));
   }
 
+  static LongStream someSeeds() {
+    return seeds().filter(seed -> seed % 5 == 0);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void whatWasFlushedSurvivesAndTheRestIsAPrefixOfWholeTurns(long seed) {
-    liveAndCrash(new Rig(seed), () -> {});
+    var rig = new Rig(seed);
+    liveAndCrash(rig, new SegmentTraffic(rig, 100), () -> {});
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void theSameHoldsWhileOthersFillTheDevice(long seed) {
     var rig = new Rig(seed).reserving();
-    Drive drive = rig.machine.drive();
-    RandomGenerator random = rig.world.random();
-    liveAndCrash(
-        rig,
-        () -> {
-          if (random.nextInt(20) == 0) {
-            drive.limitTo(Math.max(0, drive.usedBytes() + random.nextLong(-300_000, 100_000)));
-          }
-        });
+    liveAndCrash(rig, new SegmentTraffic(rig, 100), () -> othersFillTheDevice(rig));
   }
 
-  private static void liveAndCrash(Rig rig, Runnable betweenTurns) {
-    var segments = new SegmentTraffic(rig);
+  @ParameterizedTest
+  @MethodSource("someSeeds")
+  void theSameHoldsForAFirehoseWhoseBatchesStayInTheJournalsFiles(long seed) {
+    var rig = new Rig(seed).reserving();
+    liveAndCrash(
+        rig, new SegmentTraffic(rig, 3), seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(rig));
+  }
+
+  private static void othersFillTheDevice(Rig rig) {
+    Drive drive = rig.machine.drive();
+    RandomGenerator random = rig.world.random();
+    if (random.nextInt(20) == 0) {
+      drive.limitTo(Math.max(0, drive.usedBytes() + random.nextLong(-300_000, 100_000)));
+    }
+  }
+
+  private static void liveAndCrash(Rig rig, SegmentTraffic segments, Runnable betweenTurns) {
     var ledgers = new LedgerTraffic(rig);
     RandomGenerator random = rig.world.random();
 

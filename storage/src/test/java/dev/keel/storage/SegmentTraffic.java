@@ -25,12 +25,14 @@ final class SegmentTraffic {
   private static final int SEGMENTS_IN_USE = 6;
 
   private final Rig rig;
+  private final int batchesPerLargeOne;
   private final RandomGenerator random;
   private final History<Map<SegmentId, ModelCopy>> history = new History<>(LinkedHashMap::new);
   private int turns;
   private int unanswered;
 
-  SegmentTraffic(Rig rig) {
+  SegmentTraffic(Rig rig, int batchesPerLargeOne) {
+    this.batchesPerLargeOne = batchesPerLargeOne;
     this.rig = rig;
     this.random = rig.world.random();
   }
@@ -112,7 +114,7 @@ final class SegmentTraffic {
         tally.lastTimestampMillis() + random.nextInt(3),
         new ProducerId(random.nextInt(3)),
         random.nextLong(),
-        rig.randomBytes(random.nextInt(random.nextInt(100) == 0 ? 20_000 : 300)));
+        rig.randomBytes(random.nextInt(random.nextInt(batchesPerLargeOne) == 0 ? 20_000 : 300)));
   }
 
   private void checkRead(SegmentId segment) {

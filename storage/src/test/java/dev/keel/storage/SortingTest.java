@@ -46,9 +46,28 @@ class SortingTest {
     List<Batch> batches = rig.fill(TEN, 150, 100);
     rig.idle();
 
-    // 1,500 batches of this size are sorted about 25 times.
+    // 1,500 batches of this size are sorted about 14 times.
     assertThat(rig.files(FileKind.SORTED)).hasSizeBetween(2, 7);
     assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+  }
+
+  @Test
+  void aLargeCatalogIsNotWrittenAfterEverySortAndARecoverySortsAgain() {
+    LongStream.range(0, 500).forEach(number -> rig.segments().fence(segment(2, number)));
+    rig.idle();
+    rig.world.runFor(StorageSettings.TINY.sortPeriod().dividedBy(4));
+    String checkpoint = FileKind.CHECKPOINT.fileName(0);
+    Bytes before = rig.contents(checkpoint);
+
+    List<Batch> batches = rig.fill(List.of(FIRST), 40, 1_000);
+
+    assertThat(rig.files(FileKind.SORTED)).isNotEmpty();
+    assertThat(rig.contents(checkpoint)).isEqualTo(before);
+    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+    rig.cutPowerAndRestart();
+    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+    rig.idle();
+    assertThat(rig.contents(checkpoint)).isNotEqualTo(before);
   }
 
   @Test

@@ -11,7 +11,10 @@ import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.journal.JournalSettings;
+import dev.keel.storage.sorted.SortedSettings;
 import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,21 +25,46 @@ class OverloadTest {
   private static final NewRecord LARGE = NewRecord.of("a", "a".repeat(10_000));
 
   /** A sixteenth of the usual, so that it is soon overloaded. */
-  private static final StorageSettings SMALL =
-      new StorageSettings(
-          new JournalSettings(1 << 20, 8, 1 << 20),
-          StorageSettings.DEFAULT.sorted(),
-          2 << 20,
-          Duration.ofSeconds(10),
-          2 << 20,
-          8 << 20,
-          64 << 10,
-          StorageSettings.DEFAULT.scrubBytesPerSecond(),
-          2);
+  private static StorageSettings small(int largeBatchBytes) {
+    SortedSettings usual = StorageSettings.DEFAULT.sorted();
+    return new StorageSettings(
+        new JournalSettings(1 << 20, 8, 1 << 20),
+        new SortedSettings(
+            usual.blockBytes(),
+            usual.pageExtents(),
+            usual.stepBytes(),
+            usual.mergeWidth(),
+            usual.longRunBytes(),
+            usual.smallFileBytes(),
+            usual.largestFileBytes(),
+            largeBatchBytes,
+            usual.openFiles()),
+        2 << 20,
+        Duration.ofSeconds(10),
+        2 << 20,
+        8 << 20,
+        64 << 10,
+        StorageSettings.DEFAULT.scrubBytesPerSecond(),
+        2);
+  }
 
   @Test
   void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain() {
-    SimCluster cluster = new SimCluster(1, 3, SMALL);
+    int noBatchIsLarge = Integer.MAX_VALUE;
+    assertThat(fussOfSlowDisks(small(noBatchIsLarge))).contains("OVERLOADED");
+  }
+
+  @Test
+  void withLargeBatchesTheSorterKeepsUpWithEvenASlowJournal() {
+    assertThat(fussOfSlowDisks(small(StorageSettings.DEFAULT.sorted().largeBatchBytes())))
+        .isEmpty();
+  }
+
+  /**
+   * Offers far more than they can take, sees that they keep their pace, and says what was refused.
+   */
+  private static Set<String> fussOfSlowDisks(StorageSettings settings) {
+    SimCluster cluster = new SimCluster(1, 3, settings);
     Fuss fuss = new Fuss(cluster);
     cluster.createTopic(
         "arrivals",
@@ -56,11 +84,11 @@ class OverloadTest {
     assertThat(farBeyond).isGreaterThan(atTheLimit * 3 / 4);
     assertThat(feed.machine().bytesSent() - sentBefore)
         .isLessThan(farBeyond * LARGE.size() * 3 / 2);
-    assertThat(fuss.byKind().keySet())
-        .contains("OVERLOADED")
-        .isSubsetOf("OVERLOADED", "OUT_OF_ORDER");
+    Set<String> kinds = new TreeSet<>(fuss.byKind().keySet());
+    assertThat(kinds).isSubsetOf("OVERLOADED", "OUT_OF_ORDER");
     storedOf(cluster, producer, 100);
     assertThat(storedOf(cluster, producer, 100)).isGreaterThan(90 * A_WHILE.toSeconds());
+    return kinds;
   }
 
   /** Each task takes half a millisecond, so the brokers can carry this only in large batches. */

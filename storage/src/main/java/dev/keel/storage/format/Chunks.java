@@ -19,9 +19,7 @@ public final class Chunks {
     if (length < 0 || chunkBytes > bytes.limit() - offset) {
       return Optional.empty();
     }
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.slice(offset, length));
-    return (int) checksum.getValue() == bytes.getInt(offset + length)
+    return checksumOf(bytes.slice(offset, length)) == bytes.getInt(offset + length)
         ? Optional.of(bytes.slice(offset, length))
         : Optional.empty();
   }
@@ -30,6 +28,15 @@ public final class Chunks {
   public static ByteBuffer read(DiskFile file, String name, long offset, int chunkBytes) {
     return find(readUnchecked(file, name, offset, chunkBytes), 0, chunkBytes)
         .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
+  }
+
+  /** Bytes that are known to have been flushed, and whose checksum is kept elsewhere. */
+  public static ByteBuffer read(DiskFile file, String name, long offset, int length, int checksum) {
+    ByteBuffer bytes = readUnchecked(file, name, offset, length);
+    if (bytes.limit() < length || checksumOf(bytes.slice()) != checksum) {
+      throw new DamageException(name, "is damaged at byte " + offset);
+    }
+    return bytes;
   }
 
   /** Bytes in which to {@link #find} chunks. There are fewer if the file ends first. */
@@ -49,5 +56,11 @@ public final class Chunks {
     Bytes bytes = Bytes.wrap(chunk.array(), chunk.arrayOffset() + chunk.position(), length);
     chunk.position(chunk.position() + length);
     return bytes;
+  }
+
+  private static int checksumOf(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
   }
 }

@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 /** The kinds of file. Each begins with a chunk that holds its kind, its version and one number. */
 public enum FileKind {
   JOURNAL("journal", 0x4b4a4e4c, 1),
-  SORTED("sorted", 0x4b535254, 2),
-  CHECKPOINT("checkpoint", 0x4b43504b, 2);
+  SORTED("sorted", 0x4b535254, 3),
+  CHECKPOINT("checkpoint", 0x4b43504b, 3);
 
   public static final int HEADER_BYTES = 20;
 

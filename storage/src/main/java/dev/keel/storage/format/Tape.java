@@ -5,6 +5,7 @@ import static dev.keel.protocol.Invariant.check;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.zip.CRC32C;
 
 /**
  * An endless run of bytes in memory, of which only the newest stretch is kept. It lies outside the
@@ -82,6 +83,17 @@ public final class Tape {
       out.put(page(at), within(at), part);
       done += part;
     }
+  }
+
+  public int checksum(long address, int length) {
+    CRC32C checksum = new CRC32C();
+    for (int done = 0; done < length; ) {
+      long at = address + done;
+      int part = Math.min(length - done, restOfPage(at));
+      checksum.update(view(at, part));
+      done += part;
+    }
+    return (int) checksum.getValue();
   }
 
   public void releaseBelow(long address) {

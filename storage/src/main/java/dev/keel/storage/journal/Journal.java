@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +30,22 @@ public final class Journal {
 
   private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(250);
 
+  /** Follows what is flushed, on the journal's loop. */
+  public interface Follower {
+    /** Hears of every unit, in order, before its writer does. */
+    void onFlushed(Unit unit);
+
+    /** Whether records wait in memory for the file that is being written to be finished. */
+    boolean awaitsFile();
+  }
+
   private record Submission(List<Entry> entries, LongConsumer flushed) {}
 
   private final Disk disk;
   private final Loop loop;
   private final JournalSettings settings;
   private final Spares spares;
-  private final Consumer<Unit> onFlushed;
+  private final Follower follower;
   private final Deferred commit;
   private final ByteBuffer buffer;
   private final List<Submission> waiting = new ArrayList<>();
@@ -50,23 +58,19 @@ public final class Journal {
   private boolean witnessDue;
   private boolean awaitingRoom;
 
-  /**
-   * Carries on from where a replay ended.
-   *
-   * @param onFlushed hears of every unit, in order, on {@code loop}, before its writer does
-   */
+  /** Carries on from where a replay ended. */
   public Journal(
       Disk disk,
       Loop loop,
       JournalSettings settings,
       Spares spares,
       FileStart next,
-      Consumer<Unit> onFlushed) {
+      Follower follower) {
     this.disk = disk;
     this.loop = loop;
     this.settings = settings;
     this.spares = spares;
-    this.onFlushed = onFlushed;
+    this.follower = follower;
     this.commit = new Deferred(loop, this::commit);
     this.buffer = ByteBuffer.allocateDirect(settings.bufferBytes());
     this.nextFile = next.number();
@@ -123,7 +127,7 @@ public final class Journal {
     }
     awaitingRoom = false;
     flushedUnits += group.size();
-    group.forEach(onFlushed);
+    group.forEach(follower::onFlushed);
     waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
     waiting.clear();
     arrangeWitness(group);
@@ -157,10 +161,13 @@ public final class Journal {
     }
   }
 
-  /** Never waits: until the spare is ready, the full file grows. */
+  /** Until the spare is ready, the full file grows, unless it is awaited. */
   private void rollIfFull(JournalFile file) {
-    if (spare != null && file.usedBytes() >= settings.fileBytes()) {
+    boolean full = file.usedBytes() >= settings.fileBytes();
+    if (full && spare != null) {
       moveTo(spare);
+    } else if (full && follower.awaitsFile()) {
+      var unused = startAfresh();
     } else if (!spareOrdered && file.usedBytes() >= settings.fileBytes() / 2) {
       spareOrdered = true;
       spares.order(nextFile++, newSalt(), ready -> loop.execute(() -> takeSpare(ready)));

@@ -35,7 +35,9 @@ public final class JournalScrub implements Pass {
     this.onDamage = onDamage;
     // A recovery reads the header even of a file that has no units.
     for (long number : FileKind.JOURNAL.numbers(disk)) {
-      files.put(number, new Filled(new FileStart(number, 0), 0));
+      if (!spares.isReleased(number)) {
+        files.put(number, new Filled(new FileStart(number, 0), 0));
+      }
     }
     filled.forEach(each -> files.put(each.file().number(), each));
   }

@@ -12,11 +12,14 @@ import java.util.List;
 public final class Recorder {
   private final Tape tape;
   private final ByteBuffer scratch = ByteBuffer.allocate(Change.LONGEST_BYTES);
+  private final int largeBatchBytes;
   private long from;
+  private long largeBytes;
   private long appendedBytes;
   private boolean deletes;
 
-  public Recorder(Tape tape) {
+  public Recorder(Tape tape, int largeBatchBytes) {
+    this.largeBatchBytes = largeBatchBytes;
     this.tape = tape;
   }
 
@@ -33,7 +36,11 @@ public final class Recorder {
   /** Counts a change that takes room in the journal, whether or not the tape needs it. */
   public void count(Change change) {
     switch (change) {
-      case Change.Append append -> appendedBytes += append.sizeBytes();
+      case Change.Append append -> {
+        int bytes = append.batch().batchBytes();
+        appendedBytes += append.sizeBytes();
+        largeBytes += bytes >= largeBatchBytes ? bytes : 0;
+      }
       case Change.Advance advance -> deletes |= advance.stage() == Stage.DELETED;
       case Change.Damaged damaged -> {}
       case Change.DeleteBelow below -> deletes = true;
@@ -42,10 +49,11 @@ public final class Recorder {
 
   /** Takes all the changes since the last cut, as an entry, unless there are none. */
   public List<Entry> cut() {
-    Changes changes = new Changes(tape, from, tape.end(), appendedBytes, deletes);
+    Changes changes = new Changes(tape, from, tape.end(), appendedBytes, largeBytes, deletes);
     boolean none = changes.sizeBytes() == 0 && appendedBytes == 0 && !deletes;
     from = tape.end();
     appendedBytes = 0;
+    largeBytes = 0;
     deletes = false;
     return none ? List.of() : List.of(changes);
   }

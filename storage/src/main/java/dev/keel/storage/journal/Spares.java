@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -19,12 +21,19 @@ public final class Spares {
   /** With room for fewer files than this, a spare is not filled in advance. */
   private static final int FILES_OF_ROOM_TO_FILL = 4;
 
+  /** While files are being kept, filling the next would write as much as its records do. */
+  private static final int FILES_LOOKED_BACK = 4;
+
   private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
 
   private final Disk disk;
   private final Loop loop;
   private final JournalSettings settings;
   private final Deque<String> reusable = new ArrayDeque<>();
+
+  /** The files that hold records for good, whether or not the journal still needs them. */
+  private final NavigableSet<Long> annexes = new TreeSet<>();
+
   private long firstKept;
 
   public Spares(Disk disk, Loop loop, JournalSettings settings, long firstKept) {
@@ -37,9 +46,23 @@ public final class Spares {
   /** Takes back the files below {@code number}, which a checkpoint has made needless. */
   public void releaseBelow(long number) {
     for (; firstKept < number; firstKept++) {
-      reusable.add(FileKind.JOURNAL.fileName(firstKept));
+      if (!annexes.contains(firstKept)) {
+        reusable.add(FileKind.JOURNAL.fileName(firstKept));
+      }
     }
     keepAtMost(settings.filesKept());
+  }
+
+  /** Sees that a file is neither reused nor deleted until it is given up. */
+  public void keep(long number) {
+    annexes.add(number);
+  }
+
+  public void giveUp(long number) {
+    annexes.remove(number);
+    if (isReleased(number)) {
+      disk.delete(FileKind.JOURNAL.fileName(number));
+    }
   }
 
   boolean isReleased(long number) {
@@ -62,7 +85,8 @@ public final class Spares {
     }
     String draft = reusable.isEmpty() ? FileKind.JOURNAL.draftName(number) : reusable.remove();
     try {
-      if (disk.freeBytes() / FILES_OF_ROOM_TO_FILL >= settings.fileBytes()) {
+      boolean likelyKept = annexes.ceiling(number - FILES_LOOKED_BACK) != null;
+      if (!likelyKept && disk.freeBytes() / FILES_OF_ROOM_TO_FILL >= settings.fileBytes()) {
         fill(draft);
       }
       ready.accept(JournalFile.create(disk, draft, number, salt));

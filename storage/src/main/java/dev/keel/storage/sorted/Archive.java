@@ -1,10 +1,13 @@
 package dev.keel.storage.sorted;
 
 import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.catalog.Edition;
 import dev.keel.storage.catalog.Span;
+import dev.keel.storage.format.FileKind;
+import dev.keel.storage.journal.FileMap;
 import dev.keel.storage.space.Space;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -74,20 +77,27 @@ public final class Archive {
   }
 
   /** Writes the newest file, which covers the catalog's last appends, or leaves none. */
-  public void add(Runs runs, ByteBuffer buffer) {
+  public Optional<SortedFile> add(Runs runs, Optional<FileMap> finished, ByteBuffer buffer) {
     long liveBytes = runs.liveBytes(catalog);
     if (liveBytes == 0) {
-      return;
+      return Optional.empty();
     }
+    long largeBytes = finished.map(map -> runs.liveLargeBytesIn(map, catalog)).orElse(0L);
+    Optional<Annex> annex =
+        finished
+            .map(this::annexOf)
+            .filter(file -> largeBytes > 0 && FileMap.isWorthKeeping(largeBytes, file.sizeBytes()));
     // Trying in vain would use up the room that the journal needs.
-    if (liveBytes > disk.freeBytes()) {
+    if (liveBytes - (annex.isPresent() ? largeBytes : 0) > disk.freeBytes()) {
       throw new DiskFullException("There is no room for a sorted file.");
     }
     Span span = new Span(catalog.appends() - runs.appends(), catalog.appends());
     SortedFileWriter writer = newWriter(buffer);
     try {
-      runs.writeLive(catalog, writer, settings.blockBytes());
-      shelf = shelf.with(span, writer.finish(0, span).stream().toList());
+      runs.writeLive(catalog, writer, finished.filter(map -> annex.isPresent()));
+      Optional<SortedFile> added = writer.finish(0, span, annex);
+      shelf = shelf.with(span, added.stream().toList());
+      return added;
     } catch (DiskFullException e) {
       writer.abandon();
       throw e;
@@ -129,6 +139,12 @@ public final class Archive {
     } catch (DiskFullException e) {
       abandonMerge();
       return false;
+    }
+  }
+
+  private Annex annexOf(FileMap map) {
+    try (DiskFile file = disk.open(FileKind.JOURNAL.fileName(map.number()))) {
+      return new Annex(map.number(), file.size());
     }
   }
 

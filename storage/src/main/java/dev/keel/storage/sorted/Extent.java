@@ -5,13 +5,24 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.EditionId;
 import java.nio.ByteBuffer;
+import java.util.OptionalInt;
 
 /**
  * An entry of the index: where a block or a page is in its file, and the last batch under it.
  *
  * @param end the position after that batch
+ * @param annexChecksum present if it is a batch in the {@link Annex}, where no checksum follows it
  */
-record Extent(EditionId edition, long end, long lastTimestampMillis, long offset, int length) {
+record Extent(
+    EditionId edition,
+    long end,
+    long lastTimestampMillis,
+    long offset,
+    int length,
+    OptionalInt annexChecksum) {
+  Extent(EditionId edition, long end, long lastTimestampMillis, long offset, int length) {
+    this(edition, end, lastTimestampMillis, offset, length, OptionalInt.empty());
+  }
 
   /** An entry for the page that ends with this one. */
   Extent forPage(long pageOffset, int pageLength) {
@@ -25,15 +36,18 @@ record Extent(EditionId edition, long end, long lastTimestampMillis, long offset
     out.putLong(end);
     out.putLong(lastTimestampMillis);
     out.putLong(offset);
-    out.putInt(length);
+    out.putInt(annexChecksum.isPresent() ? -length : length);
+    annexChecksum.ifPresent(out::putInt);
   }
 
   static Extent get(ByteBuffer in) {
-    return new Extent(
-        new EditionId(new SegmentId(new TopicId(in.getLong()), in.getLong()), in.getInt()),
-        in.getLong(),
-        in.getLong(),
-        in.getLong(),
-        in.getInt());
+    var edition =
+        new EditionId(new SegmentId(new TopicId(in.getLong()), in.getLong()), in.getInt());
+    long end = in.getLong();
+    long lastTimestampMillis = in.getLong();
+    long offset = in.getLong();
+    int length = in.getInt();
+    OptionalInt checksum = length < 0 ? OptionalInt.of(in.getInt()) : OptionalInt.empty();
+    return new Extent(edition, end, lastTimestampMillis, offset, Math.abs(length), checksum);
   }
 }

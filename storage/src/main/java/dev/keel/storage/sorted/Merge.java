@@ -61,7 +61,7 @@ final class Merge {
   Optional<SortedFile> finish() {
     opened.forEach(OpenFile::close);
     int tier = inputs.getFirst().tier();
-    return output.finish(inputs.size() > 1 ? tier + 1 : tier, span());
+    return output.finish(inputs.size() > 1 ? tier + 1 : tier, span(), Optional.empty());
   }
 
   void abandon() {

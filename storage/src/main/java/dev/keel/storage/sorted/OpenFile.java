@@ -27,6 +27,7 @@ import java.util.function.Supplier;
  */
 final class OpenFile implements AutoCloseable {
   private final DiskFile file;
+  private final Optional<DiskFile> annex;
   private final SortedFile sorted;
   private final String name;
   private final Consumer<Damage> onDamage;
@@ -37,6 +38,7 @@ final class OpenFile implements AutoCloseable {
     this.name = sorted.name();
     this.onDamage = onDamage;
     this.file = open.apply(name);
+    this.annex = sorted.annex().map(Annex::name).map(open);
     this.root = attempt(this::readRoot, EditionId.LOWEST, EditionId.HIGHEST).orElse(List.of());
   }
 
@@ -65,6 +67,7 @@ final class OpenFile implements AutoCloseable {
   @Override
   public void close() {
     file.close();
+    annex.ifPresent(DiskFile::close);
   }
 
   private List<Extent> readRoot() {
@@ -134,13 +137,23 @@ final class OpenFile implements AutoCloseable {
     /** The block's bytes, unless it is damaged. A scan's are good only until it reads again. */
     Optional<ByteBuffer> contents() {
       Extent block = block();
-      return attempt(
-          () -> window.read(block.offset(), block.length()), block.edition(), block.edition());
+      return attempt(() -> read(block), block.edition(), block.edition());
     }
 
     void advance() {
       index++;
       skipDamagedPages();
+    }
+
+    private ByteBuffer read(Extent block) {
+      return block.annexChecksum().isEmpty()
+          ? window.read(block.offset(), block.length())
+          : Chunks.read(
+              annex.orElseThrow(),
+              sorted.annex().orElseThrow().name(),
+              block.offset(),
+              block.length(),
+              block.annexChecksum().getAsInt());
     }
 
     private void skipDamagedPages() {

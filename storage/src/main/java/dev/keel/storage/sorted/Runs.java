@@ -7,11 +7,16 @@ import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.EditionId;
 import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.Change;
+import dev.keel.storage.journal.FileMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The batches on the tape that are to be the next sorted file. They are put in order by counting,
@@ -31,6 +36,7 @@ public final class Runs {
   }
 
   private final Tape tape;
+  private final SortedSettings settings;
   private final IdentityHashMap<Edition, Run> byEdition = new IdentityHashMap<>();
   private final List<Run> runs = new ArrayList<>();
 
@@ -41,7 +47,8 @@ public final class Runs {
   private int count;
   private long appendedBytes;
 
-  public Runs(Tape tape) {
+  public Runs(Tape tape, SortedSettings settings) {
+    this.settings = settings;
     this.tape = tape;
   }
 
@@ -88,17 +95,50 @@ public final class Runs {
         .sum();
   }
 
-  void writeLive(Catalog catalog, SortedFileWriter writer, int blockBytes) {
+  long liveLargeBytesIn(FileMap map, Catalog catalog) {
+    return IntStream.range(0, count)
+        .filter(batch -> isLargeIn(map, batch) && catalog.isLive(runs.get(runOf[batch]).edition))
+        .mapToLong(batch -> sizes[batch])
+        .sum();
+  }
+
+  /** The large batches that are in the annex are not written, but only pointed to. */
+  void writeLive(Catalog catalog, SortedFileWriter writer, Optional<FileMap> annex) {
+    IntPredicate stays = batch -> annex.isPresent() && isLargeIn(annex.get(), batch);
     List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.edition)).toList();
     int[] order = orderFor(sorted);
     int from = 0;
     for (Run run : sorted) {
       int end = from + run.batches;
       while (from < end && catalog.isLive(run.edition)) {
-        from = writeBlock(run.edition, order, from, end, writer, blockBytes);
+        if (stays.test(order[from])) {
+          writer.point(extentIn(annex.orElseThrow(), run.edition, order[from++]));
+        } else {
+          from = writeBlock(run.edition, order, from, end, writer, stays);
+        }
       }
       from = end;
     }
+  }
+
+  private boolean isLargeIn(FileMap map, int batch) {
+    return sizes[batch] >= settings.largeBatchBytes() && map.holds(addresses[batch]);
+  }
+
+  private Extent extentIn(FileMap map, EditionId edition, int batch) {
+    long address = addresses[batch];
+    BatchHeader header = header(batch);
+    return new Extent(
+        edition,
+        header.end(),
+        header.timestampMillis(),
+        map.offsetOf(address),
+        sizes[batch],
+        OptionalInt.of(tape.checksum(address, sizes[batch])));
+  }
+
+  private BatchHeader header(int batch) {
+    return BatchHeader.get(tape.view(addresses[batch], BatchHeader.BYTES));
   }
 
   /** The batches' indexes, run by run. */
@@ -118,14 +158,21 @@ public final class Runs {
 
   /** Returns where in the order the next block begins. */
   private int writeBlock(
-      EditionId edition, int[] order, int from, int end, SortedFileWriter writer, int blockBytes) {
+      EditionId edition,
+      int[] order,
+      int from,
+      int end,
+      SortedFileWriter writer,
+      IntPredicate stays) {
     ChunkWriter out = writer.blockOf(edition);
     int place = from;
-    for (int bytes = 0; place < end && bytes < blockBytes; place++) {
+    for (int bytes = 0;
+        place < end && bytes < settings.blockBytes() && !stays.test(order[place]);
+        place++) {
       tape.copyTo(out, addresses[order[place]], sizes[order[place]]);
       bytes += sizes[order[place]];
     }
-    BatchHeader last = BatchHeader.get(tape.view(addresses[order[place - 1]], BatchHeader.BYTES));
+    BatchHeader last = header(order[place - 1]);
     writer.reached(last.end(), last.timestampMillis());
     return place;
   }

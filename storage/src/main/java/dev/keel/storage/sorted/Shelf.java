@@ -21,6 +21,10 @@ public record Shelf(List<SortedFile> files) {
     return files.stream().mapToLong(SortedFile::sizeBytes).max().orElse(0);
   }
 
+  public List<Annex> annexes() {
+    return files.stream().flatMap(file -> file.annex().stream()).toList();
+  }
+
   boolean has(SortedFile file) {
     return during(file.span()).stream().anyMatch(each -> each.number() == file.number());
   }

@@ -26,6 +26,7 @@ public final class ShelfScrub implements Pass {
   private final Deque<SortedFile> files;
   private @Nullable OpenFile opened;
   private OpenFile.@Nullable Walk walk;
+  private long unreadBytes;
 
   public ShelfScrub(
       Disk disk, Supplier<Shelf> shelf, RandomGenerator random, Consumer<Damage> onDamage) {
@@ -46,11 +47,15 @@ public final class ShelfScrub implements Pass {
       } else if (walk == null) {
         opened = new OpenFile(disk::openUncached, file, onDamage);
         walk = opened.scan(bytes / WINDOWS_PER_STEP);
+        unreadBytes = file.bytes();
       } else if (walk.hasBlock()) {
         left -= walk.block().length();
+        unreadBytes -= walk.block().length();
         var unused = walk.contents();
         walk.advance();
       } else {
+        // Blocks that a damaged index hides count too, so that alarms come no faster than reads.
+        left -= unreadBytes;
         finishFile();
       }
     }

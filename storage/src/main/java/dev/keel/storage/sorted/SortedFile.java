@@ -4,12 +4,13 @@ import dev.keel.storage.catalog.Span;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * All that memory and the checkpoint hold of a sorted file.
  *
  * @param tier how many merges its records have been through
- * @param bytes the size of its blocks
+ * @param bytes the size of its blocks, with those in its annex
  * @param segments how many segments have records in it
  * @param deadBytesAtMost a bound on how much of {@code bytes} belongs to dead editions
  * @param damaged whether some part of it has been found unreadable
@@ -23,7 +24,8 @@ public record SortedFile(
     long rootOffset,
     int rootLength,
     long deadBytesAtMost,
-    boolean damaged) {
+    boolean damaged,
+    Optional<Annex> annex) {
 
   public String name() {
     return FileKind.SORTED.fileName(number);
@@ -31,7 +33,7 @@ public record SortedFile(
 
   /** The whole of it, index and all. */
   long sizeBytes() {
-    return rootOffset + rootLength;
+    return rootOffset + rootLength + annex.map(Annex::sizeBytes).orElse(0L);
   }
 
   SortedFile withDeadBytesAtMost(long bound) {
@@ -44,12 +46,13 @@ public record SortedFile(
         rootOffset,
         rootLength,
         Math.min(bound, bytes),
-        damaged);
+        damaged,
+        annex);
   }
 
   SortedFile asDamaged() {
     return new SortedFile(
-        number, tier, span, bytes, segments, rootOffset, rootLength, deadBytesAtMost, true);
+        number, tier, span, bytes, segments, rootOffset, rootLength, deadBytesAtMost, true, annex);
   }
 
   void put(ChunkWriter out) {
@@ -63,6 +66,12 @@ public record SortedFile(
     out.putInt(rootLength);
     out.putLong(deadBytesAtMost);
     out.putByte(damaged ? 1 : 0);
+    out.putByte(annex.isPresent() ? 1 : 0);
+    annex.ifPresent(
+        kept -> {
+          out.putLong(kept.number());
+          out.putLong(kept.sizeBytes());
+        });
   }
 
   static SortedFile get(ByteBuffer in) {
@@ -75,6 +84,7 @@ public record SortedFile(
         in.getLong(),
         in.getInt(),
         in.getLong(),
-        in.get() == 1);
+        in.get() == 1,
+        in.get() == 1 ? Optional.of(new Annex(in.getLong(), in.getLong())) : Optional.empty());
   }
 }

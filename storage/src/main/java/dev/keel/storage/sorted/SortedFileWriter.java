@@ -45,11 +45,7 @@ final class SortedFileWriter {
 
   /** Where to put an edition's next batches, before saying what they have {@link #reached}. */
   ChunkWriter blockOf(EditionId edition) {
-    if (!edition.equals(lastEdition)) {
-      endBlock();
-      lastEdition = edition;
-      segments++;
-    }
+    moveTo(edition);
     if (!inBlock) {
       inBlock = true;
       blockOffset = out.offset();
@@ -66,8 +62,15 @@ final class SortedFileWriter {
     }
   }
 
+  /** Takes a batch that stays in the annex. */
+  void point(Extent batch) {
+    moveTo(batch.edition());
+    endBlock();
+    index(batch);
+  }
+
   /** Makes the file durable, or leaves none if nothing was added. */
-  Optional<SortedFile> finish(int tier, Span span) {
+  Optional<SortedFile> finish(int tier, Span span, Optional<Annex> annex) {
     if (segments == 0) {
       abandon();
       return Optional.empty();
@@ -79,12 +82,29 @@ final class SortedFileWriter {
     file.close();
     disk.flushDirectory();
     return Optional.of(
-        new SortedFile(number, tier, span, bytes, segments, top.offset(), top.length(), 0, false));
+        new SortedFile(
+            number, tier, span, bytes, segments, top.offset(), top.length(), 0, false, annex));
   }
 
   void abandon() {
     file.close();
     disk.delete(FileKind.SORTED.fileName(number));
+  }
+
+  private void moveTo(EditionId edition) {
+    if (!edition.equals(lastEdition)) {
+      endBlock();
+      lastEdition = edition;
+      segments++;
+    }
+  }
+
+  private void index(Extent block) {
+    page.add(block);
+    bytes += block.length();
+    if (page.size() == settings.pageExtents()) {
+      endPage();
+    }
   }
 
   private void endBlock() {
@@ -94,12 +114,8 @@ final class SortedFileWriter {
     out.endChunk();
     int length = Math.toIntExact(out.offset() - blockOffset);
     EditionId edition = requireNonNull(lastEdition);
-    page.add(new Extent(edition, lastEnd, lastTimestampMillis, blockOffset, length));
-    bytes += length;
+    index(new Extent(edition, lastEnd, lastTimestampMillis, blockOffset, length));
     inBlock = false;
-    if (page.size() == settings.pageExtents()) {
-      endPage();
-    }
     // One large flush at the end would hold up the journal's.
     if (out.offset() - flushedOffset >= settings.stepBytes()) {
       out.flush();

@@ -10,6 +10,7 @@ package dev.keel.storage.sorted;
  * @param longRunBytes how much of each segment a file must hold, on average, to need no merging
  * @param smallFileBytes the size under which files are merged however long their runs are
  * @param largestFileBytes the size beyond which files are not merged
+ * @param largeBatchBytes the size from which a batch may stay in the journal's file
  * @param openFiles how many files each reader keeps open
  */
 public record SortedSettings(
@@ -20,6 +21,7 @@ public record SortedSettings(
     int longRunBytes,
     int smallFileBytes,
     long largestFileBytes,
+    int largeBatchBytes,
     int openFiles) {
   /** How much is handed to the disk in one write, or taken from it in one read ahead. */
   public int bufferBytes() {

@@ -1,0 +1,99 @@
+package dev.keel.storage;
+
+import static dev.keel.storage.Rig.segment;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.storage.format.FileKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Large batches stay where the journal put them. */
+class AnnexTest {
+  private static final SegmentId FIRST = segment(1, 0);
+  private static final SegmentId SECOND = segment(1, 1);
+  private static final SegmentId QUIET = segment(2, 0);
+
+  private final Rig rig = new Rig(1).start();
+  private final Map<SegmentId, List<Batch>> written = new LinkedHashMap<>();
+
+  @BeforeEach
+  void pour() {
+    for (int round = 0; round < 100; round++) {
+      append(FIRST, round % 10 == 0 ? 50 : 3_000);
+      append(QUIET, 20);
+      append(SECOND, 3_000);
+      rig.flush();
+      rig.world.runFor(Duration.ofMillis(5));
+    }
+    rig.idle();
+  }
+
+  @Test
+  void theyAreNotWrittenAgainAndAreReadInOrderWithTheSmallOnes() {
+    rig.cutPowerAndRestart();
+    rig.idle();
+
+    assertThat(bytesIn(FileKind.SORTED)).isLessThan(100_000);
+    assertThat(rig.diskBytes()).isBetween(570_000L, 700_000L);
+    written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
+  }
+
+  @Test
+  void theirFilesAreNotReusedByTheJournal() {
+    rig.cutPowerAndRestart();
+    rig.fill(List.of(segment(3, 0)), 300, 1_000);
+    rig.idle();
+
+    written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
+  }
+
+  @Test
+  void theirSpaceComesBackWhenTheyAreDeleted() {
+    rig.segments().delete(SECOND);
+    rig.idle();
+    assertThat(rig.diskBytes()).isLessThan(350_000);
+    assertThat(rig.readOn(FIRST, 0)).isEqualTo(written.get(FIRST));
+
+    rig.segments().delete(FIRST);
+    rig.idle();
+    assertThat(rig.diskBytes()).isLessThan(15_000);
+    assertThat(rig.readOn(QUIET, 0)).isEqualTo(written.get(QUIET));
+  }
+
+  @ParameterizedTest
+  @EnumSource(ScrubTest.Harm.class)
+  void harmToThemIsFoundByTheScrubNeverServedAndGoneOnceMended(ScrubTest.Harm harm) {
+    String file = rig.files(FileKind.JOURNAL).get(5);
+    harm.befall(rig, file, 5_000);
+    rig.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(written.keySet()).anyMatch(rig::isDamaged);
+    assertThat(rig.isDamaged(QUIET)).isFalse();
+    written.forEach(
+        (segment, batches) -> {
+          List<Batch> served = rig.readOn(segment, 0);
+          assertThat(served).isEqualTo(batches.subList(0, served.size()));
+          rig.mend(segment, batches);
+        });
+    rig.idle();
+    assertThat(rig.files(FileKind.JOURNAL)).doesNotContain(file);
+    written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
+  }
+
+  private void append(SegmentId segment, int bytes) {
+    written.computeIfAbsent(segment, absent -> new ArrayList<>()).add(rig.append(segment, bytes));
+  }
+
+  private long bytesIn(FileKind kind) {
+    return rig.files(kind).stream().mapToLong(rig.machine.drive()::sizeOf).sum();
+  }
+}
