@@ -14,7 +14,8 @@ records with their own types (`Term`, `DiskId`) and sealed interfaces to `switch
   record's constructor checks all that arrives. Old readers skip new fields by that format's usual rules.
 
 **What it costs.** Reordering a record's components, or renaming a variant, silently changes the format. `Codec.schema()`
-prints the layout so that a test can pin it. Primitives are boxed on their way through the method handles.
+prints the layout so that a test can pin it. Primitives were boxed on their way through method handles, until
+[the codec was compiled](compiled-codec.md), which also replaced the two walks below.
 
 **Choices within it.**
 
