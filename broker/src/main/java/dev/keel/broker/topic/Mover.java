@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rolls the active segments that would be better off elsewhere. Nothing is copied: the successor is
@@ -38,6 +39,9 @@ final class Mover {
     }
   }
 
+  /** What a sweep that found nothing to move was made of. */
+  private record Calm(long revision, Standings standings) {}
+
   private final TopicContext context;
   private final Placer placer;
   private final Sealer sealer;
@@ -45,6 +49,7 @@ final class Mover {
   private int hastyUnderWay;
   private List<DiskId> lastBest = List.of();
   private int quietRounds;
+  private @Nullable Calm calm;
 
   Mover(TopicContext context, Placer placer, Sealer sealer) {
     this.context = context;
@@ -52,7 +57,25 @@ final class Mover {
     this.sealer = sealer;
   }
 
+  /** Looks at every range, but only if a topic or a broker has changed since all was well. */
   void runRound(Standings standings) {
+    if (calm != null
+        && calm.revision() == context.topics().revision()
+        && standings.isSameAs(calm.standings())) {
+      quietRounds++;
+    } else {
+      sweep(standings);
+    }
+    if (quietRounds >= QUIET_ROUNDS_TO_EVEN_OUT) {
+      evenOut(lastBest);
+    }
+  }
+
+  void resign() {
+    hasty.clear();
+  }
+
+  private void sweep(Standings standings) {
     Standing bestWriter = standings.atRank(0);
     Standing bestLastCopy = standings.atRank(Placer.COPIES - 1);
 
@@ -71,18 +94,12 @@ final class Mover {
     boolean quiet = hasty.isEmpty() && leisurely.isEmpty() && best.equals(lastBest);
     quietRounds = quiet ? quietRounds + 1 : 0;
     lastBest = best;
+    calm = quiet ? new Calm(context.topics().revision(), standings) : null;
 
     placer.recount();
 
     hurry();
     leisurely.stream().limit(LEISURELY_A_ROUND).forEach(move -> roll(move, Callback.ignore()));
-    if (quietRounds >= QUIET_ROUNDS_TO_EVEN_OUT) {
-      evenOut(best);
-    }
-  }
-
-  void resign() {
-    hasty.clear();
   }
 
   /**

@@ -61,6 +61,13 @@ final class Standings {
         : of(placement.writer());
   }
 
+  /** Whether every question here has the same answer as it had then. */
+  boolean isSameAs(Standings earlier) {
+    return reputed.equals(earlier.reputed)
+        && offered.equals(earlier.offered)
+        && offered.keySet().stream().allMatch(disk -> bootOf(disk).equals(earlier.bootOf(disk)));
+  }
+
   Boot bootOf(DiskId disk) {
     Presence seen = view.presence().get(disk);
     return seen == null ? new Boot(0) : seen.boot();

@@ -36,6 +36,7 @@ public final class Topics {
   private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
   private final Map<TopicId, Topic> byId = new HashMap<>();
   private final Chores chores = new Chores();
+  private long revision;
 
   /** Shared by the topics, so that one made again has a higher version than its namesake had. */
   private long layoutVersion;
@@ -86,7 +87,13 @@ public final class Topics {
         && topic.rangeAt(range.keys().from()).id().equals(range.id());
   }
 
+  /** Rises whenever anything may have changed. It is this replica's own count. */
+  public long revision() {
+    return revision;
+  }
+
   public Result<Done> apply(TopicCommand command) {
+    revision++;
     return switch (command) {
       case TopicCommand.Create create -> create(create);
       case TopicCommand.Alter alter ->
