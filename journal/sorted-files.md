@@ -1,5 +1,8 @@
 # Sorted files, found by span and merged in tiers
 
+Sorting, checkpoints and the width of a merge have since changed: see [batches-as-bytes.md](batches-as-bytes.md) and
+[writing-once.md](writing-once.md).
+
 ## The problem
 
 In the journal, a quiet segment's records are scattered among everyone else's, so they must be moved

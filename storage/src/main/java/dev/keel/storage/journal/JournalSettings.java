@@ -5,6 +5,6 @@ package dev.keel.storage.journal;
  *
  * @param fileBytes the size at which the journal moves on to its next file
  * @param filesKept how many files back a ledger may begin before its owner is asked to replace it
- * @param bufferBytes the most that is handed to the disk in one write
+ * @param bufferBytes the most that is handed to the disk in one write; a power of two
  */
 public record JournalSettings(int fileBytes, int filesKept, int bufferBytes) {}
