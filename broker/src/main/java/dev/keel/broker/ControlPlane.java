@@ -18,6 +18,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.BetweenBrokers;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
@@ -53,7 +54,8 @@ final class ControlPlane implements Service {
   private final Router router;
   private final RootReplica root;
   private final Vnodes vnodes;
-  private final Turnstile clients;
+  private final Turnstile forTopics;
+  private final Turnstile forGroups;
   private final Server server;
   private @Nullable ClusterView view;
 
@@ -85,7 +87,8 @@ final class ControlPlane implements Service {
             raft,
             membership,
             root);
-    this.clients = new Turnstile(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
+    this.forTopics = new Turnstile(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
+    this.forGroups = new Turnstile(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
     this.server = new Server(loop, self, marks, this);
     membership.onChange(this::update);
     peers.listen(
@@ -121,13 +124,15 @@ final class ControlPlane implements Service {
 
   /**
    * Clients' requests for vnodes take turns, so that Raft, other brokers and heartbeats never wait
-   * behind a crowd of them.
+   * behind a crowd of them. Nor do look-ups, which hold up records, wait behind commits, which do
+   * not.
    *
    * @param reply carries later notices back to the caller
    */
   void admit(Caller caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {
     if (request instanceof VnodeRequest && !(request instanceof BetweenBrokers)) {
-      clients.pass(caller, 1, done, () -> handle(request, reply, done));
+      Turnstile turnstile = request instanceof GroupRequest ? forGroups : forTopics;
+      turnstile.pass(caller, 1, done, () -> handle(request, reply, done));
     } else {
       handle(request, reply, done);
     }
