@@ -29,6 +29,7 @@ final class RealLoop implements Loop {
   private final Queue<Runnable> writes = new ArrayDeque<>();
   private final Map<RealLoop, Ferry> ferries = new HashMap<>();
   private final Breather breather = new Breather();
+  private final Calendar calendar = new Calendar(this);
   private boolean lastTurn;
   private boolean stopped;
 
@@ -54,6 +55,12 @@ final class RealLoop implements Loop {
   public Timer schedule(Duration delay, Runnable task) {
     checkCurrent();
     long nanos = TimeUnit.NANOSECONDS.convert(delay);
+    return nanos < Calendar.SHORTEST_NANOS
+        ? scheduleExactly(nanos, task)
+        : calendar.schedule(nanos, task);
+  }
+
+  Timer scheduleExactly(long nanos, Runnable task) {
     Future<?> timer = netty.schedule(() -> run(task), nanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
   }

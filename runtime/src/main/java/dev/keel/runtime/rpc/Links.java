@@ -157,9 +157,12 @@ public final class Links {
   }
 
   private void tick() {
-    all().forEach(Link::tick);
-    byDisk.values().removeIf(Link::isClosed);
-    byAddress.values().removeIf(Link::isClosed);
+    List<Link> all = all();
+    all.forEach(Link::tick);
+    if (all.stream().anyMatch(Link::isClosed)) {
+      byDisk.values().removeIf(Link::isClosed);
+      byAddress.values().removeIf(Link::isClosed);
+    }
   }
 
   /** A copy, because what a link reports may make others. */

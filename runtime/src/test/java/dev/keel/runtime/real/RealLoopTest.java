@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keel.protocol.Bytes;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Plane;
+import dev.keel.runtime.Timer;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -68,6 +71,31 @@ class RealLoopTest {
     loop.execute(() -> deferTimes(10_000));
 
     assertThat(done.get()).isTrue();
+  }
+
+  @Test
+  void longTimersThatShareAPageFireInOrderAndNeverEarlyUnlessCancelled() throws Exception {
+    Duration delay = Duration.ofNanos(Calendar.SHORTEST_NANOS);
+    loop.execute(
+        () -> {
+          long setNanos = loop.nanoTime();
+          List<Timer> timers = new ArrayList<>();
+          loop.schedule(delay, () -> ran.add("alone")).cancel();
+          loop.schedule(delay, () -> timers.get(2).cancel());
+          for (String name : List.of("a", "b", "c", "d")) {
+            timers.add(
+                loop.schedule(
+                    delay,
+                    () -> ran.add(loop.nanoTime() - setNanos < delay.toNanos() ? "early" : name)));
+          }
+          timers.get(1).cancel();
+          timers.get(1).cancel();
+          loop.schedule(ChronoUnit.FOREVER.getDuration(), () -> ran.add("never"));
+          loop.schedule(delay, () -> done.complete(true));
+        });
+
+    done.get();
+    assertThat(ran).containsExactly("a", "d");
   }
 
   @Test
