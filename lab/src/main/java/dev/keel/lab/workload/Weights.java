@@ -15,7 +15,11 @@ final class Weights {
   private final double[] keep;
   private final int[] alias;
 
+  /** Spares a draw the table, which for many ranks does not stay in the cache. */
+  private final boolean even;
+
   Weights(double[] weights) {
+    even = Arrays.stream(weights).distinct().count() == 1;
     double total = Arrays.stream(weights).sum();
     shares = Arrays.stream(weights).map(weight -> weight / total).toArray();
     keep = Arrays.stream(shares).map(share -> share * weights.length).toArray();
@@ -48,7 +52,7 @@ final class Weights {
   int draw(RandomGenerator random) {
     double point = random.nextDouble() * keep.length;
     int column = (int) point;
-    return point - column < keep[column] ? column : alias[column];
+    return even || point - column < keep[column] ? column : alias[column];
   }
 
   /**

@@ -42,7 +42,13 @@ final class RealLoop implements Loop {
 
   @Override
   public void execute(Runnable task) {
-    submit(() -> run(task));
+    submit(
+        isCurrent()
+            ? () -> run(task)
+            : () -> {
+              noteWork();
+              run(task);
+            });
   }
 
   @Override
@@ -110,7 +116,7 @@ final class RealLoop implements Loop {
     }
   }
 
-  /** Counts a frame that was read, or a task that was brought by ferry. */
+  /** Counts a frame that was read, or a task that came from another thread. */
   void noteWork() {
     breather.noteFrame();
   }
