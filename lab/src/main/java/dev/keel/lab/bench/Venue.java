@@ -57,6 +57,9 @@ public record Venue(
         List.of(
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+PerfDisableSharedMem",
+            // As for brokers: a first failure must not send busy code back to the interpreter.
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
             "-XX:ActiveProcessorCount=" + Math.max(2, cores / count),
             "-cp",
             System.getProperty("java.class.path"),
