@@ -32,4 +32,4 @@ took 153 and 225 ms, against 125 and 132 from the cache; and 1.6 s in two runs w
 ## A wrong guess
 
 Spares were at first still filled 16 KiB at a time. Each such write now waited for the device, and a firehose was overloaded in both
-runs.
+runs, most likely for that reason.

@@ -78,11 +78,12 @@ public final class Archive {
 
   /** Writes the newest file, which covers the catalog's last appends, or leaves none. */
   public Optional<SortedFile> add(Runs runs, Optional<FileMap> finished, ByteBuffer buffer) {
-    long liveBytes = runs.liveBytes(catalog);
+    runs.dropDead(catalog);
+    long liveBytes = runs.liveBytes();
     if (liveBytes == 0) {
       return Optional.empty();
     }
-    long largeBytes = finished.map(map -> runs.liveLargeBytesIn(map, catalog)).orElse(0L);
+    long largeBytes = finished.map(runs::liveLargeBytesIn).orElse(0L);
     Optional<Annex> annex =
         finished
             .map(this::annexOf)
@@ -94,7 +95,7 @@ public final class Archive {
     Span span = new Span(catalog.appends() - runs.appends(), catalog.appends());
     SortedFileWriter writer = newWriter(buffer);
     try {
-      runs.writeLive(catalog, writer, finished.filter(map -> annex.isPresent()));
+      runs.writeLive(writer, finished.filter(map -> annex.isPresent()));
       Optional<SortedFile> added = writer.finish(0, span, annex);
       shelf = shelf.with(span, added.stream().toList());
       return added;

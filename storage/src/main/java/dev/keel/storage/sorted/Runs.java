@@ -28,6 +28,7 @@ public final class Runs {
     final int index;
     int batches;
     long bytes;
+    boolean live = true;
 
     Run(EditionId edition, int index) {
       this.edition = edition;
@@ -88,29 +89,30 @@ public final class Runs {
     return count;
   }
 
-  long liveBytes(Catalog catalog) {
-    return runs.stream()
-        .filter(run -> catalog.isLive(run.edition))
-        .mapToLong(run -> run.bytes)
-        .sum();
+  void dropDead(Catalog catalog) {
+    runs.forEach(run -> run.live = catalog.isLive(run.edition));
   }
 
-  long liveLargeBytesIn(FileMap map, Catalog catalog) {
+  long liveBytes() {
+    return runs.stream().filter(run -> run.live).mapToLong(run -> run.bytes).sum();
+  }
+
+  long liveLargeBytesIn(FileMap map) {
     return IntStream.range(0, count)
-        .filter(batch -> isLargeIn(map, batch) && catalog.isLive(runs.get(runOf[batch]).edition))
+        .filter(batch -> isLargeIn(map, batch) && runs.get(runOf[batch]).live)
         .mapToLong(batch -> sizes[batch])
         .sum();
   }
 
   /** The large batches that are in the annex are not written, but only pointed to. */
-  void writeLive(Catalog catalog, SortedFileWriter writer, Optional<FileMap> annex) {
+  void writeLive(SortedFileWriter writer, Optional<FileMap> annex) {
     IntPredicate stays = batch -> annex.isPresent() && isLargeIn(annex.get(), batch);
     List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.edition)).toList();
     int[] order = orderFor(sorted);
     int from = 0;
     for (Run run : sorted) {
       int end = from + run.batches;
-      while (from < end && catalog.isLive(run.edition)) {
+      while (from < end && run.live) {
         if (stays.test(order[from])) {
           writer.point(extentIn(annex.orElseThrow(), run.edition, order[from++]));
         } else {
