@@ -8,8 +8,10 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -17,8 +19,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has been heard from lately. None of this is replicated: a new leader starts everyone's
- * timeout afresh. Time is counted in the leader's own ticks, so its own pause expires nobody.
+ * Who has been heard from lately. A new leader starts everyone's timeout afresh, but for the {@link
+ * Silences} on record. Time is counted in the leader's own ticks, so its own pause expires nobody.
  */
 final class Attendance {
   static final Duration TICK = Duration.ofMillis(250);
@@ -44,8 +46,13 @@ final class Attendance {
   /** Nobody was last heard before this, so most ticks need look at nobody. */
   private long earliestHeard;
 
-  Attendance(Loop loop) {
+  Attendance(Loop loop, Map<Seat, Integer> silences) {
     this.loop = loop;
+    silences.forEach(
+        (seat, ticks) -> {
+          entries.computeIfAbsent(seat, unused -> newcomer()).heardTick = -ticks;
+          earliestHeard = Math.min(earliestHeard, -ticks);
+        });
   }
 
   /** Notes a sign of life, if this is a member. {@code reply} reaches its client. */
@@ -103,17 +110,7 @@ final class Attendance {
   /** Moves time on, and gives those who have been silent, or slow to release, for too long. */
   Set<Seat> tick() {
     now++;
-    Set<Seat> overdue = new LinkedHashSet<>();
-    if (isOverdue(earliestHeard)) {
-      earliestHeard = now;
-      entries.forEach(
-          (seat, entry) -> {
-            earliestHeard = Math.min(earliestHeard, entry.heardTick);
-            if (isOverdue(entry.heardTick)) {
-              overdue.add(seat);
-            }
-          });
-    }
+    Set<Seat> overdue = new LinkedHashSet<>(silentFor(TIMEOUT_TICKS + 1));
     for (Map.Entry<Seat, Long> asked : askedToRelease.entrySet()) {
       if (!isOverdue(asked.getValue())) {
         break;
@@ -121,6 +118,26 @@ final class Attendance {
       overdue.add(asked.getKey());
     }
     return overdue;
+  }
+
+  List<Seat> silentFor(long ticks) {
+    List<Seat> silent = new ArrayList<>();
+    if (now - earliestHeard >= ticks) {
+      earliestHeard = now;
+      entries.forEach(
+          (seat, entry) -> {
+            earliestHeard = Math.min(earliestHeard, entry.heardTick);
+            if (now - entry.heardTick >= ticks) {
+              silent.add(seat);
+            }
+          });
+    }
+    return silent;
+  }
+
+  long silenceOf(Seat seat) {
+    Entry entry = entries.get(seat);
+    return entry == null ? 0 : now - entry.heardTick;
   }
 
   private @Nullable Entry heard(Seat seat, Consumer<Notice> reply) {

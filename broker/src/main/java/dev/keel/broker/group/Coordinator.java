@@ -57,6 +57,7 @@ public final class Coordinator {
   private final Groups groups;
   private final Attendance attendance;
   private final Pacer pacer;
+  private final Silences silences;
   private final GroupWriter writer;
   private final Layouts layouts;
   private final Revocations revocations;
@@ -75,15 +76,17 @@ public final class Coordinator {
     this.leadership = leadership;
     this.term = leadership.term();
     this.groups = groups;
-    this.attendance = new Attendance(loop);
+    this.attendance = new Attendance(loop, groups.silences());
     this.pacer = pacer;
     this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
+    this.silences = new Silences(groups, attendance, writer);
     this.layouts = new Layouts(router, groups, writer);
     this.revocations = new Revocations(leadership, new Summons(loop, router), groups);
     this.commits = new Commits(loop, term, groups, writer, revocations);
     this.timers =
         List.of(
             loop.every(Attendance.TICK, writer::expireOverdue),
+            loop.every(Attendance.TICK, silences::review),
             loop.every(USE_REPORT_PERIOD, layouts::reportUse));
     groups.all().forEach(attendance::update);
   }
@@ -106,9 +109,17 @@ public final class Coordinator {
   public void handle(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
       case Commit commit -> {
-        long since = attendance.hearCommit(new Seat(commit.group(), commit.member()), reply);
+        Seat seat = new Seat(commit.group(), commit.member());
+        long since = attendance.hearCommit(seat, reply);
         // Another member is waiting for the keys that a release gives up.
-        pacer.admit(commit.release() ? 0 : since, () -> commit(commit, reply, done));
+        pacer.admit(
+            commit.release() ? 0 : since,
+            () -> silences.strikeOff(seat, done, () -> commit(commit, reply, done)));
+      }
+      case Sync sync -> {
+        Seat seat = new Seat(sync.group(), sync.member());
+        attendance.hear(seat, reply);
+        silences.strikeOff(seat, done, () -> serveWhenClear(sync, reply, done));
       }
       // A leave shows no token, and others should not wait on the topics for its keys.
       case Leave leave -> {

@@ -64,6 +64,9 @@ final class GroupWriter {
       case GroupCommand.Advance commit when !commit.release() -> {
         return;
       }
+      case GroupCommand.NoteSilence silence -> {
+        return;
+      }
       case GroupCommand.Advance release ->
           attendance.released(new Seat(release.group(), release.member()));
       case GroupCommand.Remove remove ->

@@ -25,6 +25,11 @@ public sealed interface GroupCommand {
   /** For a member that has left or timed out. */
   record Remove(GroupName group, MemberId member) implements GroupCommand {}
 
+  /**
+   * For how many of a leader's ticks a member has not been heard, at least; or 0, if it is back.
+   */
+  record NoteSilence(GroupName group, MemberId member, int ticks) implements GroupCommand {}
+
   record Relayout(GroupName group, Layout layout) implements GroupCommand {}
 
   record Dissolve(GroupName group, Generation generation) implements GroupCommand {}

@@ -3,6 +3,7 @@ package dev.keel.broker.group.state;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
@@ -21,6 +22,13 @@ public final class Groups {
    * New groups count on from here, so one made again never repeats a generation of its namesake.
    */
   private Generation highestDissolved = Generation.NONE;
+
+  private final Map<Seat, Integer> silences = new LinkedHashMap<>();
+
+  /** The members that are known to have been silent, and for how many ticks. */
+  public Map<Seat, Integer> silences() {
+    return Collections.unmodifiableMap(silences);
+  }
 
   public Collection<Group> all() {
     return Collections.unmodifiableCollection(byName.values());
@@ -50,8 +58,14 @@ public final class Groups {
                   .getOrDefault(name, new Group(name, highestDissolved, List.of(), List.of()))
                   .admit(admit));
       case GroupCommand.Advance commit -> advance(commit, term);
-      case GroupCommand.Remove remove ->
-          keep(findAsMember(name).then(group -> group.remove(remove.member())));
+      case GroupCommand.Remove remove -> {
+        silences.remove(new Seat(name, remove.member()));
+        yield keep(findAsMember(name).then(group -> group.remove(remove.member())));
+      }
+      case GroupCommand.NoteSilence note ->
+          findAsMember(name)
+              .then(group -> group.member(note.member()))
+              .map(member -> noteSilence(new Seat(name, member.id()), note.ticks()));
       case GroupCommand.Relayout relayout ->
           keep(find(name).map(group -> group.relayout(relayout.layout())));
       case GroupCommand.Dissolve dissolve -> dissolve(name, dissolve.generation());
@@ -69,6 +83,11 @@ public final class Groups {
     return next instanceof Result.Ok<Group>(var same) && same == group
         ? Result.ok(Done.DONE)
         : keep(next);
+  }
+
+  private Done noteSilence(Seat seat, int ticks) {
+    silences.compute(seat, (unused, before) -> ticks == 0 ? null : ticks);
+    return Done.DONE;
   }
 
   private Result<Done> keep(Result<Group> changed) {
@@ -95,10 +114,12 @@ public final class Groups {
   public void save(Consumer<SavedGroups> out) {
     out.accept(new SavedGroups.Count(highestDissolved));
     byName.values().forEach(group -> out.accept(new SavedGroups.Whole(group)));
+    silences.forEach((seat, ticks) -> out.accept(new SavedGroups.Silence(seat, ticks)));
   }
 
   public void restore(SavedGroups item) {
     switch (item) {
+      case SavedGroups.Silence silence -> silences.put(silence.seat(), silence.ticks());
       case SavedGroups.Count count -> highestDissolved = count.highestDissolved();
       case SavedGroups.Whole whole -> byName.put(whole.group().name(), whole.group());
     }

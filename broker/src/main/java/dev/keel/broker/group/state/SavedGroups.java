@@ -1,10 +1,13 @@
 package dev.keel.broker.group.state;
 
 import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Seat;
 
 /** One item in a snapshot of a vnode's groups. */
 public sealed interface SavedGroups {
   record Count(Generation highestDissolved) implements SavedGroups {}
 
   record Whole(Group group) implements SavedGroups {}
+
+  record Silence(Seat seat, int ticks) implements SavedGroups {}
 }
