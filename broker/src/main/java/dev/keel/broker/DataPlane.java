@@ -65,6 +65,7 @@ final class DataPlane implements Service {
   private final Subscriptions subscriptions;
   private final Turnstile produces;
   private final Server server;
+  private final Crier crier;
   private @Nullable ClusterView view;
 
   /** {@code control} takes the requests that are not about records. */
@@ -89,6 +90,7 @@ final class DataPlane implements Service {
     this.subscriptions = new Subscriptions(context, writers);
     this.produces = new Turnstile(loop, TURN_BYTES, LONGEST_QUEUEING);
     this.server = new Server(loop, identity.disk(), marks, this);
+    this.crier = new Crier(peers, server);
   }
 
   Connection.Handler accept(Connection connection) {
@@ -100,6 +102,9 @@ final class DataPlane implements Service {
   }
 
   void update(ClusterView next) {
+    if (view != null) {
+      crier.compare(view, next);
+    }
     view = next;
     router.update(next);
     damage.ringIsKnown();

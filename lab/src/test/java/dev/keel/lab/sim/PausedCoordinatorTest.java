@@ -51,7 +51,7 @@ class PausedCoordinatorTest {
         .after(Duration.ofSeconds(30), () -> cluster.pause(sleeper, Duration.ofSeconds(8)));
     for (int i = 0; i < squads.size(); i++) {
       Squad squad = squads.get(i);
-      Squad.Exit exit = Squad.Exit.values()[i % 3];
+      Squad.Exit exit = List.of(Squad.Exit.values()).get(i % 3);
       cluster
           .world()
           .after(Duration.ofMillis(random.nextInt(32_000)), () -> squad.replaceOldest(exit));

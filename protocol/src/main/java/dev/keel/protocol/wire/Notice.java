@@ -1,6 +1,7 @@
 package dev.keel.protocol.wire;
 
 import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.Seat;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Notice extends Frame {
   /** From one Raft replica to another. */
   record Raft(VnodeId group, Bytes message) implements Notice, BetweenBrokers {}
+
+  /** From a broker to its clients: another has stopped answering it, or is said to be down. */
+  record Missing(DiskId broker) implements Notice {}
 
   /** From a follower to a writer that may not have heard of the fence. */
   record Fenced(SegmentId segment) implements Notice, BetweenBrokers {}

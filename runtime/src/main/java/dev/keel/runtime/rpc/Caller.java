@@ -75,6 +75,10 @@ public final class Caller implements Connection.Handler {
     return hello == null ? null : hello.from();
   }
 
+  boolean isClient() {
+    return hello != null && hello.from() == null;
+  }
+
   public void tell(Notice notice) {
     send(Frame.CODEC.encode(notice));
   }

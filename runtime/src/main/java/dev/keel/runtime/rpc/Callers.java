@@ -1,5 +1,6 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,10 @@ final class Callers {
 
   boolean areTooMany() {
     return all.size() > MAX_CONNECTIONS;
+  }
+
+  void tellClients(Notice notice) {
+    all.keySet().stream().filter(Caller::isClient).toList().forEach(client -> client.tell(notice));
   }
 
   void closeTheSilent() {

@@ -153,16 +153,22 @@ final class Link implements Connection.Handler {
     } else if (state != State.UP || expecting || watchers > 0 || !calls.isEmpty()) {
       silence++;
       if (silence >= suspicion.ticksToGiveUp(now)) {
-        if (state == State.UP) {
-          suspicion.raised(now);
-          wentSilent = true;
-        }
-        fail();
+        failOfSilence();
       } else if (connection == null) {
         connect();
       } else if (state == State.UP && isPingDue()) {
         ping();
       }
+    }
+  }
+
+  /** Takes in that others have missed the peer, and finds out now if nothing else would. */
+  void accuse() {
+    suspicion.accuse();
+    if (state == State.UP && silence >= suspicion.ticksToGiveUp(now)) {
+      failOfSilence();
+    } else if (state == State.UP && !pinged) {
+      ping();
     }
   }
 
@@ -315,6 +321,14 @@ final class Link implements Connection.Handler {
       lastSent = now;
       expecting = true;
     }
+  }
+
+  private void failOfSilence() {
+    if (state == State.UP) {
+      suspicion.raised(now);
+      wentSilent = true;
+    }
+    fail();
   }
 
   private void fail() {

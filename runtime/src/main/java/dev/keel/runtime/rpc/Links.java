@@ -132,6 +132,15 @@ public final class Links {
     all().forEach(Link::close);
   }
 
+  /** Passes on that others have missed a peer, and says whether there is a link to check that. */
+  boolean accuse(DiskId peer) {
+    Link link = byDisk.get(peer);
+    if (link != null) {
+      link.accuse();
+    }
+    return link != null;
+  }
+
   /** Only a broker may have another pass its requests on. */
   boolean mayRelayThrough(DiskId peer) {
     return shared.self() != null && !shared.self().equals(peer);

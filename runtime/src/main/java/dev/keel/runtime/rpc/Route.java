@@ -95,6 +95,10 @@ final class Route {
     }
   }
 
+  void doubtIfLedBy(DiskId broker) {
+    trusted &= hint == null || !hint.leader().equals(broker);
+  }
+
   /** Notes that {@code used} turned out not to lead. */
   void doubt(LeaderHint used) {
     if (used.equals(hint)) {

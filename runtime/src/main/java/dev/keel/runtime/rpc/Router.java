@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
@@ -39,6 +40,13 @@ public final class Router {
             // One that went silent may be overloaded, and is spared all that waits for it at once.
             if (!links.wentSilent(peer)) {
               routes.values().forEach(Route::release);
+            }
+          }
+
+          @Override
+          public void hear(DiskId peer, Notice notice) {
+            if (notice instanceof Notice.Missing(var broker) && !links.accuse(broker)) {
+              routes.values().forEach(route -> route.doubtIfLedBy(broker));
             }
           }
         });

@@ -1,6 +1,7 @@
 package dev.keel.runtime.rpc;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
@@ -25,6 +26,10 @@ public final class Server {
     this.self = self;
     this.service = service;
     loop.every(SWEEP, callers::closeTheSilent);
+  }
+
+  public void tellClients(Notice notice) {
+    callers.tellClients(notice);
   }
 
   public Connection.Handler accept(Connection connection) {

@@ -17,6 +17,7 @@ final class Suspicion {
 
   private final Patience patience;
   private int doublings;
+  private boolean accused;
 
   // In the link's ticks.
   private long mistakenUntil;
@@ -30,7 +31,13 @@ final class Suspicion {
     if (now >= calmAt) {
       doublings = 0;
     }
-    return patience.ticksToGiveUp() << doublings;
+    int ticks = patience.ticksToGiveUp() << doublings;
+    return accused && doublings == 0 ? ticks * 2 / 3 : ticks;
+  }
+
+  /** Others have missed the peer too, so until it is heard from, less silence is enough. */
+  void accuse() {
+    accused = true;
   }
 
   void raised(long now) {
@@ -45,9 +52,10 @@ final class Suspicion {
     mistakenUntil = 0;
   }
 
-  /** An answer is slow if a ping for it would have used up half of its usual time. */
+  /** An answer is slow if a ping for it would have waited for more than a tick. */
   void heardAfter(int silentTicks, long now) {
-    if (2 * silentTicks > patience.ticksToPing() + patience.ticksToGiveUp()) {
+    accused = false;
+    if (silentTicks > patience.ticksToPing() + 1) {
       calmAt = now + patience.ticksIn(CALM);
     }
   }
