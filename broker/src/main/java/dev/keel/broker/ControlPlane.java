@@ -78,7 +78,8 @@ final class ControlPlane implements Service {
             self,
             ledgers,
             (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)),
-            disk -> view().isFit(disk));
+            disk -> view().isFit(disk),
+            disk -> view().isStrained(disk));
     this.router = new Router(loop, peers, retries);
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =

@@ -11,16 +11,17 @@ final class Limp {
   /** One long pause is dealt with by failing over, and says little about the next minute. */
   private static final long MOST_FOR_ONE_STALL_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final long LIMPING_DEBT_NANOS = Duration.ofMillis(1500).toNanos();
-  private static final long HIGHEST_DEBT_NANOS = 2 * LIMPING_DEBT_NANOS;
+  private static final long HIGHEST_DEBT_NANOS = Duration.ofSeconds(3).toNanos();
   private static final int GOOD_TIME_TO_PAY_FOR_LOST = 4;
 
   private final long noticeableNanos;
+  private final long limpingDebtNanos;
   private long debtNanos;
   private boolean limping;
 
   /** A wait shorter than {@code noticeable} counts as good time. */
-  Limp(Duration noticeable) {
+  Limp(Duration noticeable, Duration limpingDebt) {
+    this.limpingDebtNanos = limpingDebt.toNanos();
     this.noticeableNanos = noticeable.toNanos();
   }
 
@@ -31,7 +32,7 @@ final class Limp {
             ? Math.min(elapsed.toNanos(), MOST_FOR_ONE_STALL_NANOS)
             : -elapsed.toNanos() / GOOD_TIME_TO_PAY_FOR_LOST;
     debtNanos = Math.clamp(debtNanos + change, 0, HIGHEST_DEBT_NANOS);
-    limping = debtNanos >= (limping ? 1 : LIMPING_DEBT_NANOS);
+    limping = debtNanos >= (limping ? 1 : limpingDebtNanos);
   }
 
   boolean isLimping() {

@@ -23,8 +23,11 @@ public final class Vitals {
   private final Loop loop;
   private final DiskId self;
   private final Consumer<Condition> onChange;
-  private final Limp strain = new Limp(Duration.ofMillis(30));
-  private final Limp limp = new Limp(Duration.ofMillis(100));
+
+  /** It is declared sooner, so that when all are overloaded, that is known before any one limps. */
+  private final Limp strain = new Limp(Duration.ofMillis(30), Duration.ofMillis(700));
+
+  private final Limp limp = new Limp(Duration.ofMillis(100), Duration.ofMillis(1500));
   private Condition condition = Condition.FINE;
   private DataReport data = DataReport.NONE;
   private @Nullable Duties duties;

@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Tenure;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Handover {
   private static final int STEADY_REVIEWS = 12;
 
+  /** A handover is work for both sides. It waits while either is slow, but that may be for good. */
+  private static final int STRAINED_REVIEWS = 120;
+
   /**
    * A leader that is in a hurry may be so because its disk is slow, and then so is the draining.
    */
@@ -26,6 +30,7 @@ final class Handover {
   private final Node node;
   private final Roster roster;
   private final AwakeClock clock;
+  private final Predicate<DiskId> isStrained;
   private final Followers followers;
   private @Nullable Tenure favourite;
   private int steadyReviews;
@@ -38,10 +43,11 @@ final class Handover {
   private long restUntilMillis;
   private @Nullable CompletableFuture<?> transfer;
 
-  Handover(Node node, Roster roster, AwakeClock clock, Followers followers) {
+  Handover(Node node, Roster roster, Surroundings host, Followers followers) {
     this.node = node;
     this.roster = roster;
-    this.clock = clock;
+    this.clock = host.clock();
+    this.isStrained = host.isStrained();
     this.followers = followers;
   }
 
@@ -51,11 +57,17 @@ final class Handover {
     boolean steady = best != null && best.equals(favourite) && followers.keepsUp(best);
     steadyReviews = steady && !holdsProposals() ? steadyReviews + 1 : 0;
     favourite = best;
-    if (best == null || !mayBegin || steadyReviews < STEADY_REVIEWS) {
+    if (best == null || !mayBegin || steadyReviews < reviewsBefore(best)) {
       return false;
     }
     begin(best, Followers.REVIEW_MILLIS);
     return true;
+  }
+
+  private int reviewsBefore(Tenure next) {
+    return isStrained.test(next.disk()) || isStrained.test(roster.self().disk())
+        ? STRAINED_REVIEWS
+        : STEADY_REVIEWS;
   }
 
   void suspect(DiskId peer) {

@@ -29,11 +29,16 @@ import org.jspecify.annotations.Nullable;
  * only user of its {@link Ledgers}.
  */
 public final class RaftHost {
-  /** Each handover pauses a group for an election, so only a few unhurried ones begin together. */
+  /**
+   * Each handover pauses a group for an election, so only a few unhurried ones begin together. They
+   * start with one, since the heir may be a process that has never led.
+   */
   private static final int HANDOVERS_AT_ONCE = 4;
 
   private final Surroundings host;
   private final DiskId self;
+  private int handoversBegun;
+
   private final Map<VnodeId, List<Bytes>> unclaimedLedgers;
   private final Map<VnodeId, Replica<?, ?>> replicas = new LinkedHashMap<>();
 
@@ -43,8 +48,10 @@ public final class RaftHost {
       DiskId self,
       Ledgers ledgers,
       RaftTransport transport,
-      Predicate<DiskId> isFit) {
-    this.host = new Surroundings(control, new AwakeClock(control), ledgers, transport, isFit);
+      Predicate<DiskId> isFit,
+      Predicate<DiskId> isStrained) {
+    this.host =
+        new Surroundings(control, new AwakeClock(control), ledgers, transport, isFit, isStrained);
     this.self = self;
     this.unclaimedLedgers = new HashMap<>(ledgers.takeRecovered());
     ledgers.onReplaceWanted(this::rewriteLedger);
@@ -162,10 +169,11 @@ public final class RaftHost {
 
   private void review() {
     host.clock().schedule(Followers.REVIEW_MILLIS, this::review);
-    int begun = 0;
+    int allowed = Math.min(handoversBegun + 1, HANDOVERS_AT_ONCE);
+    handoversBegun = 0;
     for (Replica<?, ?> replica : replicas.values()) {
-      if (replica.review(begun < HANDOVERS_AT_ONCE)) {
-        begun++;
+      if (replica.review(handoversBegun < allowed)) {
+        handoversBegun++;
       }
     }
   }

@@ -37,7 +37,7 @@ final class Reign<C, R> implements Leadership<C, R> {
     this.followers = new Followers(node, host.clock());
     this.rollCalls = new RollCalls(node, host.clock(), followers);
     this.moves = new Moves(node, roster.self(), followers);
-    this.handover = new Handover(node, roster, host.clock(), followers);
+    this.handover = new Handover(node, roster, host, followers);
   }
 
   @Override

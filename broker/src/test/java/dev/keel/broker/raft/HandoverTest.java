@@ -36,6 +36,19 @@ class HandoverTest {
   }
 
   @Test
+  void aStrainedBrokerHasItsGroupsBackLateButInTheEnd() {
+    cluster.wires.setFit(first, false);
+    world.runUntil(() -> cluster.allAreLedWithout(first), ofMillis(200));
+    cluster.wires.setFit(first, true);
+    cluster.wires.strain(first);
+
+    world.runFor(ofSeconds(20));
+
+    assertThat(cluster.allAreLedWithout(first)).isTrue();
+    world.runUntil(cluster::allAreLedByPreferred, ofSeconds(15));
+  }
+
+  @Test
   void aBusyLeaderWithASlowDiskStillHandsOver() {
     first.ledgers().slowBy(ofMillis(300));
     cluster.wires.setFit(first, false);

@@ -49,7 +49,8 @@ final class Site {
             disk,
             ledgers,
             (to, group, bytes) -> wires.send(disk, to, group, bytes),
-            wires::isFit);
+            wires::isFit,
+            wires::isStrained);
     process = new Running(loop, ledgers, raft, new HashMap<>());
   }
 

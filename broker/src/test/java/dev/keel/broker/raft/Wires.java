@@ -27,6 +27,7 @@ final class Wires {
   private final Map<DiskId, Site> sites = new HashMap<>();
   private final List<Parcel> held = new ArrayList<>();
   private final Set<DiskId> unfit = new HashSet<>();
+  private final Set<DiskId> strained = new HashSet<>();
   private Predicate<Parcel> holding = parcel -> false;
   private Duration latency = Duration.ofMillis(1);
   private int troublePercent;
@@ -38,6 +39,14 @@ final class Wires {
   }
 
   /** Stands in for gossip, which here reaches everyone at once. */
+  void strain(Site site) {
+    strained.add(site.disk());
+  }
+
+  boolean isStrained(DiskId disk) {
+    return strained.contains(disk);
+  }
+
   boolean isFit(DiskId disk) {
     return !unfit.contains(disk);
   }

@@ -2,6 +2,7 @@ package dev.keel.client.group;
 
 import dev.keel.client.read.Inbox;
 import dev.keel.client.session.Session;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
@@ -16,6 +17,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest.Leave;
 import dev.keel.runtime.rpc.Router;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member, from its join until it leaves or loses its place. It keeps the inbox reading the keys
@@ -73,8 +75,7 @@ final class Stay {
    * of is worth a try, and spares a question. It is shown to nobody until it has been accepted.
    */
   Token token() {
-    Router router = session.router();
-    LeaderHint leader = router.lastKnown(router.ring().ownerOf(seat.group().value()));
+    LeaderHint leader = lastLeader();
     Token given = assignment.token();
     return leader != null && leader.term().isAfter(given.term())
         ? new Token(leader.term(), given.generation())
@@ -85,7 +86,17 @@ final class Stay {
     if (token.term().isAfter(assignment.token().term())
         && token.generation().equals(assignment.token().generation())) {
       assignment = new Assignment(assignment.member(), token, assignment.shares());
+      inbox.resume();
     }
+  }
+
+  @Nullable DiskId lastCoordinator() {
+    LeaderHint leader = lastLeader();
+    return leader == null ? null : leader.leader();
+  }
+
+  boolean isIdle() {
+    return assignment.shares().stream().allMatch(share -> share.holding().since().isEmpty());
   }
 
   Commits commits() {
@@ -110,6 +121,11 @@ final class Stay {
                     failure.code() == ErrorCode.UNKNOWN_MEMBER
                         ? Result.ok(Done.DONE)
                         : Result.failed(failure))));
+  }
+
+  private @Nullable LeaderHint lastLeader() {
+    Router router = session.router();
+    return router.lastKnown(router.ring().ownerOf(seat.group().value()));
   }
 
   private void adopt(Assignment next) {

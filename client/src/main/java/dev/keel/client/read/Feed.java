@@ -37,7 +37,7 @@ final class Feed {
   private final Map<SegmentId, Inflow> inflows = new LinkedHashMap<>();
   private final List<SegmentId> suspects = new ArrayList<>();
 
-  /** Legs that the coordinator stopped. That says nothing against them, so they need no look-up. */
+  /** Legs that were stopped for their token, or by the coordinator. They need no look-up. */
   private final List<Leg> stopped = new ArrayList<>();
 
   private Steps unlocated;
@@ -76,9 +76,19 @@ final class Feed {
             .allMatch(inflow -> inflow.isCaughtUp() || withheld.containsAll(inflow.leg().keys()));
   }
 
-  /** Starts, or goes on after a failure that the inbox's owner has dealt with. */
+  /**
+   * Starts, or goes on after a failure that the inbox's owner has dealt with. Streams under an old
+   * token are opened afresh now, or their next record would wait for that.
+   */
   void resume() {
     halted = false;
+    for (Inflow inflow : List.copyOf(inflows.values())) {
+      if (!Objects.equals(inflow.pass(), inbox.pass())) {
+        inflow.cancel();
+        takeBack(inflow);
+        stopped.add(inflow.leg());
+      }
+    }
     locateSoon();
   }
 
@@ -103,14 +113,13 @@ final class Feed {
   }
 
   void ended(Inflow inflow, @Nullable Failure failure) {
-    inflows.remove(inflow.leg().segment());
-    unlocated = unlocated.max(inflow.reached());
+    takeBack(inflow);
     if (failure != null && failure.redirect() != null && failure.code() != ErrorCode.NOT_OWNER) {
       stopped.add(inflow.leg());
     } else if (inflow.leg().isActive() && (failure == null || failure.isTransient())) {
       suspects.add(inflow.leg().segment());
     }
-    // A stream learns of a new token only at its next record, often long after its member has.
+    // A refusal of a token that the member no longer uses is no failure.
     if (failure == null || !Objects.equals(inflow.pass(), inbox.pass())) {
       locateSoon();
     } else {
@@ -121,6 +130,11 @@ final class Feed {
       lastFailedSource = inflow.source();
       failed(failure);
     }
+  }
+
+  private void takeBack(Inflow inflow) {
+    inflows.remove(inflow.leg().segment());
+    unlocated = unlocated.max(inflow.reached());
   }
 
   private void failed(Failure failure) {

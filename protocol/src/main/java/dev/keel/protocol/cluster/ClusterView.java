@@ -27,6 +27,11 @@ public record ClusterView(
     return seen != null && seen.up() && !seen.condition().stopping() && !seen.condition().limping();
   }
 
+  public boolean isStrained(DiskId disk) {
+    Presence seen = presence.get(disk);
+    return seen != null && seen.condition().strained();
+  }
+
   /** The operator's name for the broker that has this disk. */
   public BrokerId nameOf(DiskId disk) {
     return map.broker(disk).map(Broker::id).orElseGet(() -> new BrokerId(disk.toString()));
