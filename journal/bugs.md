@@ -89,3 +89,7 @@
 | A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `HealingTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
 | A leader whose Raft link had given a dead writer up waited out the same silence again on its link to that data plane, after the client had too. | `simulate`, seed 33315 | `SilentWriterTest` |
 | Most likely not the broker's: a story waited for ever for its members to bill certain records, though a probe's commit can cover one for a member that then leaves. This was inferred by reading; the run kept no history. | `CrashIT`, once | none |
+| Each change of coordinator gave a dead member its whole timeout again, so its keys could wait 20 s and more. | Reading the paused leader's long waits against its churn windows | `SilentMemberTest`, `PausedCoordinatorTest` |
+| Each client found out for itself that a broker had frozen, when it next needed it, so one record could wait out several silences in a row. | `PausedCoordinatorTest` | `MissingBrokerTest` |
+| When all brokers were overloaded at once, the first to limp was believed, and its vnodes left and came back in the midst of it. | Counting frames in `OverloadTest`'s story | `OverloadTest` |
+| All the vnodes of a dead broker fell to the same one. | Counting handovers after a loss | `FoundingMapTest.aBrokersVnodesHaveTwoHeirsWhoShareThemEvenly` |

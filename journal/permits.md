@@ -18,7 +18,7 @@ It is simpler than it was first designed to be:
   these show none. A member that has left is still refused at once, since its next fetch is a new stream.
 - **A revocation carries no token.** Streams just ask again, so a late or repeated one costs a question and nothing else.
 - **The first batch is always asked for**, where the design had a writer's own empty round stand for it. That needs no new kind of round.
-- **It is lazy.** The first request that needs the new token starts it. A new leader assumes that every group has permits, so
+- **It is lazy.** The first request that needs the new token starts it, and after a change of term [for all groups together](what-a-failover-costs.md). A new leader assumes that every group has permits, so
   nothing about them is replicated.
 
 The price: after a change of token a group needs every topic that it has ever read. One range without a majority holds up its joins,

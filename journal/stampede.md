@@ -8,6 +8,4 @@ With 12,000 groups the return cost a median of 5 as well, and was over in 5 s.
 It showed two things that were then changed. Every client asked for a new picture of the cluster again and again for as long as the broker was away;
 now only one that is stuck does. And a vnode that its third replica had won was handed to its second six seconds later; now it stays.
 
-**Still open.** Segments that lost a follower are rolled at ten a second in each vnode, and each roll sends its producers and readers to look again,
-for a dozen seconds or more. At full size the story fails on that stretch: in the sixth second it also sees `FindLeader`, probably from clients that
-had not needed a moved vnode until a roll. So the return has not been run at full size. The cure would be for a writer to tell its clients of its successor.
+It then failed at full size, on the look-ups of segments that were rolled for their dead follower. [What a failover costs](what-a-failover-costs.md) tells how that was cured.

@@ -22,6 +22,11 @@ others to speak up changed nothing. The flush times hovered about the threshold,
 not. Any single threshold has such a band. Now a broker also says when it is *strained*, at under a third of the threshold, and a limp is believed
 only while at most a third are strained. So a limping broker is one that is clearly worse than most.
 
+Strain and a limp at first took the same 1.5 s to declare. So when all were overloaded at one moment, the first to limp was believed before the
+others had spoken. In `OverloadTest`'s twentyfold load its vnodes then left in the second second and came back in the sixth, and clients were
+still looking and being refused hundreds of times a second at the end, on all four seeds tried. Now strain takes 0.7 s, and an unhurried handover waits
+30 s, not 3, while either side is strained. Six seeds of six then carried the load, and four of them saw no look-up at all in the last five seconds.
+
 ## Not covered
 
 A broker whose network is slow, but never silent, finds nothing wrong with itself. As a follower it holds up nobody; as a writer it does.

@@ -38,6 +38,7 @@ correct, because its fault could not be aimed.
 
 - In that run some readers got nothing from 4 s after the return until 32 s later, long after the rest had caught up.
 - In the paused leader a few pairs wait 3 to 10 s while their second's p99 is far lower, mostly from 4 s before to 10 s after a waking.
+  [Two causes](waiting-after-a-pause.md) have since been found in the simulator.
 - In the split storm of seed 8 a prompt commit never succeeded.
 
 ## Mended
