@@ -34,6 +34,10 @@ final class Link implements Connection.Handler {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
   private static final Duration UNWANTED_REDIAL = Duration.ofSeconds(2);
+
+  /** A peer that only stalled must be found again soon, or the link would not learn its mistake. */
+  private static final int PROMPT_REDIALS = 3;
+
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
   private static final int LATE_SIGN_TICKS = 2;
   private static final long NEVER = Long.MAX_VALUE;
@@ -271,7 +275,7 @@ final class Link implements Connection.Handler {
     Patience patience = shared.patience();
     boolean wanted =
         shared.self() != null || watchers > 0 || now - lastUsed <= patience.ticksIn(LONGEST_REDIAL);
-    return wanted
+    return wanted || failures <= PROMPT_REDIALS
         ? Math.min(failures, patience.ticksIn(LONGEST_REDIAL))
         : patience.ticksIn(UNWANTED_REDIAL);
   }
