@@ -92,4 +92,3 @@
 | Each change of coordinator gave a dead member its whole timeout again, so its keys could wait 20 s and more. | Reading the paused leader's long waits against its churn windows | `SilentMemberTest`, `PausedCoordinatorTest` |
 | Each client found out for itself that a broker had frozen, when it next needed it, so one record could wait out several silences in a row. | `PausedCoordinatorTest` | `MissingBrokerTest` |
 | When all brokers were overloaded at once, the first to limp was believed, and its vnodes left and came back in the midst of it. | Counting frames in `OverloadTest`'s story | `OverloadTest` |
-| All the vnodes of a dead broker fell to the same one. | Counting handovers after a loss | `FoundingMapTest.aBrokersVnodesHaveTwoHeirsWhoShareThemEvenly` |
