@@ -18,6 +18,8 @@ In [the stampede](the-three-stories.md) one kill cost 740,000 extra requests and
 The 1,996 look-ups that remain are one for each producer and reader of the dead writer. Having members [find their new coordinator sooner](waiting-after-a-pause.md)
 has since brought back about 280 `Sync`s and 250 `FindLeader`s.
 
+`StampedeTest` now passes at full size. The median cost of each of its 14,815 moved groups fell from 5 to 1, and is 1 at the return too.
+
 ## What was changed
 
 - **The term is taken from the route.** A token's term is the vnode's, and the client has that from any hint. It tries it unasked, and shows it to the
@@ -36,6 +38,7 @@ has since brought back about 280 `Sync`s and 250 `FindLeader`s.
 
 ## Not done
 
+In a new cluster all the vnodes of a dead broker fall to one neighbour, which then leads twice its share until the dead one is lost.
 Seals and chores still go one request for each segment and replica, and a dead writer's segments are sealed as clients and revocations come to them.
 Handovers to a broker that has returned start with one and then gather pace. Spreading them over more than 2 s would break the promise that a return
 is over in 5 s.
