@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * flushed changes to the sorter, and asks owners to replace old ledgers. It is on the journal's
  * loop.
  */
-final class Backlog implements Journal.Follower {
+final class Backlog implements Journal.Observer {
   /** The part of one file that must hold records before an idle journal is worth emptying. */
   private static final int WORTH_EMPTYING_DIVISOR = 32;
 

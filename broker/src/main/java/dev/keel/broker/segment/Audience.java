@@ -11,34 +11,34 @@ final class Audience implements Tail.Listener {
   private final Set<Tail.Listener> listeners = new LinkedHashSet<>(2);
 
   /** A copy, which is made again only after a change. */
-  private @Nullable List<Tail.Listener> roll;
+  private @Nullable List<Tail.Listener> present;
 
   void add(Tail.Listener listener) {
     listeners.add(listener);
-    roll = null;
+    present = null;
   }
 
   void remove(Tail.Listener listener) {
     listeners.remove(listener);
-    roll = null;
+    present = null;
   }
 
   @Override
   public void advanced(List<Batch> fresh) {
-    for (Tail.Listener listener : roll()) {
+    for (Tail.Listener listener : present()) {
       listener.advanced(fresh);
     }
   }
 
   @Override
   public void abandoned() {
-    roll().forEach(Tail.Listener::abandoned);
+    present().forEach(Tail.Listener::abandoned);
   }
 
-  private List<Tail.Listener> roll() {
-    if (roll == null) {
-      roll = List.copyOf(listeners);
+  private List<Tail.Listener> present() {
+    if (present == null) {
+      present = List.copyOf(listeners);
     }
-    return roll;
+    return present;
   }
 }

@@ -30,8 +30,8 @@ public final class Journal {
 
   private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(250);
 
-  /** Follows what is flushed, on the journal's loop. */
-  public interface Follower {
+  /** Watches what is flushed, on the journal's loop. */
+  public interface Observer {
     /** Hears of every unit, in order, before its writer does. */
     void onFlushed(Unit unit);
 
@@ -45,7 +45,7 @@ public final class Journal {
   private final Loop loop;
   private final JournalSettings settings;
   private final Spares spares;
-  private final Follower follower;
+  private final Observer observer;
   private final Deferred commit;
   private final ByteBuffer buffer;
   private final List<Submission> waiting = new ArrayList<>();
@@ -65,12 +65,12 @@ public final class Journal {
       JournalSettings settings,
       Spares spares,
       FileStart next,
-      Follower follower) {
+      Observer observer) {
     this.disk = disk;
     this.loop = loop;
     this.settings = settings;
     this.spares = spares;
-    this.follower = follower;
+    this.observer = observer;
     this.commit = new Deferred(loop, this::commit);
     this.buffer = ByteBuffer.allocateDirect(settings.bufferBytes());
     this.nextFile = next.number();
@@ -127,7 +127,7 @@ public final class Journal {
     }
     awaitingRoom = false;
     flushedUnits += group.size();
-    group.forEach(follower::onFlushed);
+    group.forEach(observer::onFlushed);
     waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
     waiting.clear();
     arrangeWitness(group);
@@ -144,7 +144,6 @@ public final class Journal {
   }
 
   private void awaitRoom() {
-
     awaitingRoom = true;
     loop.schedule(WAIT_FOR_ROOM, this::commit);
   }
@@ -166,7 +165,7 @@ public final class Journal {
     boolean full = file.usedBytes() >= settings.fileBytes();
     if (full && spare != null) {
       moveTo(spare);
-    } else if (full && follower.awaitsFile()) {
+    } else if (full && observer.awaitsFile()) {
       var unused = startAfresh();
     } else if (!spareOrdered && file.usedBytes() >= settings.fileBytes() / 2) {
       spareOrdered = true;
