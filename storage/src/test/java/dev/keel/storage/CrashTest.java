@@ -52,6 +52,14 @@ class CrashTest {
         rig, new SegmentTraffic(rig, 3), seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(rig));
   }
 
+  @ParameterizedTest
+  @MethodSource("someSeeds")
+  void theSameHoldsWhenWritesAreWidenedToWholeBlocks(long seed) {
+    var rig = new Rig(seed).reserving().through(PaddingDisk::new);
+    var traffic = new SegmentTraffic(rig, seed % 3 == 0 ? 100 : 3);
+    liveAndCrash(rig, traffic, seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(rig));
+  }
+
   private static void othersFillTheDevice(Rig rig) {
     Drive drive = rig.machine.drive();
     RandomGenerator random = rig.world.random();
