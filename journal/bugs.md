@@ -92,3 +92,5 @@
 | Each change of coordinator gave a dead member its whole timeout again, so its keys could wait 20 s and more. | Reading the paused leader's long waits against its churn windows | `SilentMemberTest`, `PausedCoordinatorTest` |
 | Each client found out for itself that a broker had frozen, when it next needed it, so one record could wait out several silences in a row. | `PausedCoordinatorTest` | `MissingBrokerTest` |
 | When all brokers were overloaded at once, the first to limp was believed, and its vnodes left and came back in the midst of it. | Counting frames in `OverloadTest`'s story | `OverloadTest` |
+| A journal file that had been cut short or removed was kept as an annex, so the copy lost records that were still in memory. | Review | `AnnexTest.aFileThatIsSeenToHaveLostThemIsNotKeptForMemoryStillHasThem` |
+| When an annex could not be opened, its sorted file stayed open, so a broker that was short of file descriptors lost one more at each read. | Review | `OpenFileTest` |

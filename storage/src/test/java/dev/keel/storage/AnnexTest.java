@@ -89,6 +89,20 @@ class AnnexTest {
     written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"TRUNCATE", "DELETE"})
+  void aFileThatIsSeenToHaveLostThemIsNotKeptForMemoryStillHasThem(ScrubTest.Harm harm) {
+    Rig fresh = Rig.unscrubbed(1).start();
+    List<Batch> batches = new ArrayList<>(fresh.fill(List.of(FIRST), 1, 20_000));
+    harm.befall(fresh, FileKind.JOURNAL.fileName(0), 5_000);
+
+    batches.addAll(fresh.fill(List.of(FIRST), 5, 20_000));
+    fresh.idle();
+    fresh.cutPowerAndRestart();
+
+    assertThat(fresh.readOn(FIRST, 0)).isEqualTo(batches);
+  }
+
   private void append(SegmentId segment, int bytes) {
     written.computeIfAbsent(segment, absent -> new ArrayList<>()).add(rig.append(segment, bytes));
   }

@@ -32,6 +32,11 @@ public final class FileMap {
     return number;
   }
 
+  /** How much of the file has been written. */
+  public long bytes() {
+    return bytes;
+  }
+
   /** Takes the file's next unit. It must be shown them all. */
   public void add(Unit unit) {
     long offset = bytes + UnitHeader.BYTES + Long.BYTES;

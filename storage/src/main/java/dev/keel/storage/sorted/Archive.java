@@ -86,7 +86,7 @@ public final class Archive {
     long largeBytes = finished.map(runs::liveLargeBytesIn).orElse(0L);
     Optional<Annex> annex =
         finished
-            .map(this::annexOf)
+            .flatMap(this::annexOf)
             .filter(file -> largeBytes > 0 && FileMap.isWorthKeeping(largeBytes, file.sizeBytes()));
     // Trying in vain would use up the room that the journal needs.
     if (liveBytes - (annex.isPresent() ? largeBytes : 0) > disk.freeBytes()) {
@@ -143,9 +143,11 @@ public final class Archive {
     }
   }
 
-  private Annex annexOf(FileMap map) {
+  /** A file that has been cut short or removed is no annex, for memory still has what it lost. */
+  private Optional<Annex> annexOf(FileMap map) {
     try (DiskFile file = disk.open(FileKind.JOURNAL.fileName(map.number()))) {
-      return new Annex(map.number(), file.size());
+      return Optional.of(new Annex(map.number(), file.size()))
+          .filter(annex -> annex.sizeBytes() >= map.bytes());
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted file, open for reading. A part of it that is damaged is reported when it is met, with
@@ -27,18 +28,19 @@ import java.util.function.Supplier;
  */
 final class OpenFile implements AutoCloseable {
   private final DiskFile file;
-  private final Optional<DiskFile> annex;
+  private final Function<String, DiskFile> open;
   private final SortedFile sorted;
   private final String name;
   private final Consumer<Damage> onDamage;
   private final List<Extent> root;
+  private @Nullable DiskFile annex;
 
   OpenFile(Function<String, DiskFile> open, SortedFile sorted, Consumer<Damage> onDamage) {
     this.sorted = sorted;
     this.name = sorted.name();
     this.onDamage = onDamage;
+    this.open = open;
     this.file = open.apply(name);
-    this.annex = sorted.annex().map(Annex::name).map(open);
     this.root = attempt(this::readRoot, EditionId.LOWEST, EditionId.HIGHEST).orElse(List.of());
   }
 
@@ -67,7 +69,9 @@ final class OpenFile implements AutoCloseable {
   @Override
   public void close() {
     file.close();
-    annex.ifPresent(DiskFile::close);
+    if (annex != null) {
+      annex.close();
+    }
   }
 
   private List<Extent> readRoot() {
@@ -85,6 +89,16 @@ final class OpenFile implements AutoCloseable {
       onDamage.accept(new Damage(sorted.number(), hole, requireNonNull(e.getMessage())));
       return Optional.empty();
     }
+  }
+
+  /** The annex is opened only now, since a search reads no more than the index of most files. */
+  private ByteBuffer readInAnnex(Extent batch) {
+    String annexName = sorted.annex().orElseThrow().name();
+    if (annex == null) {
+      annex = open.apply(annexName);
+    }
+    return Chunks.read(
+        annex, annexName, batch.offset(), batch.length(), batch.annexChecksum().orElseThrow());
   }
 
   private List<Extent> readIndex(long offset, int length) {
@@ -148,12 +162,7 @@ final class OpenFile implements AutoCloseable {
     private ByteBuffer read(Extent block) {
       return block.annexChecksum().isEmpty()
           ? window.read(block.offset(), block.length())
-          : Chunks.read(
-              annex.orElseThrow(),
-              sorted.annex().orElseThrow().name(),
-              block.offset(),
-              block.length(),
-              block.annexChecksum().getAsInt());
+          : readInAnnex(block);
     }
 
     private void skipDamagedPages() {
