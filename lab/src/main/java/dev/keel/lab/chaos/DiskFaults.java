@@ -21,6 +21,8 @@ import java.util.stream.Stream;
  */
 record DiskFaults(
     int victim, ProcessFaults processes, Health health, Dice dice, Consumer<String> narrator) {
+  static final int SCRUB_MIB_PER_SECOND = 64;
+
   /** Peers have a broker's mark on their disks within a second. */
   private static final Duration WITNESSED = Duration.ofSeconds(4);
 
@@ -95,10 +97,18 @@ record DiskFaults(
                       "It was done %s, at %s".formatted(live ? "live" : "while down", spot)));
           health.awaitMissing(name());
         });
-    damaged.stream()
-        .filter(Spot::holdsRecords)
-        .forEach(spot -> patience().until(spot + " was replaced", spot::isGone));
+    damaged.forEach(this::awaitDiscovery);
     health.awaitWhole();
+  }
+
+  /** Damage is in no status until it has been found. */
+  private void awaitDiscovery(Spot spot) {
+    if (spot.holdsRecords()) {
+      patience().until(spot + " was replaced", spot::isGone);
+    } else if (spot.mayHoldRecords()) {
+      Duration scrub = Duration.ofSeconds(spot.diskBytes()).dividedBy(SCRUB_MIB_PER_SECOND << 20);
+      patience().within(scrub.multipliedBy(2).plus(WITNESSED), spot::isGone);
+    }
   }
 
   /**

@@ -24,7 +24,9 @@ final class HomeGround implements Ground {
   /**
    * So that damage that nobody reads, and a broker that stays away, are dealt with within a round.
    */
-  private static final String[] HASTE = {"--scrub-rate", "64", "--lost-after", "10s"};
+  private static final String[] HASTE = {
+    "--scrub-rate", String.valueOf(DiskFaults.SCRUB_MIB_PER_SECOND), "--lost-after", "10s"
+  };
 
   private static final long LONGEST_LOG_BYTES = 64 << 20;
 

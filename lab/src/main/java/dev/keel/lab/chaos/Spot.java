@@ -2,6 +2,7 @@ package dev.keel.lab.chaos;
 
 import dev.keel.lab.traffic.Dice;
 import dev.keel.protocol.Bytes;
+import dev.keel.storage.format.FileKind;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -54,7 +55,17 @@ record Spot(Path file, long offset, Bytes contents) {
   }
 
   boolean holdsRecords() {
-    return file.getFileName().toString().startsWith("sorted-");
+    return FileKind.SORTED.owns(file.getFileName().toString());
+  }
+
+  /** Any of the journal's files may have been kept as an annex, of which only parts are needed. */
+  boolean mayHoldRecords() {
+    return FileKind.JOURNAL.owns(file.getFileName().toString());
+  }
+
+  /** The size of all the files on its disk. */
+  long diskBytes() {
+    return filesIn(file.getParent()).stream().mapToLong(each -> each.toFile().length()).sum();
   }
 
   boolean isGone() {
