@@ -106,7 +106,8 @@ record DiskFaults(
     if (spot.holdsRecords()) {
       patience().until(spot + " was replaced", spot::isGone);
     } else if (spot.mayHoldRecords()) {
-      Duration scrub = Duration.ofSeconds(spot.diskBytes()).dividedBy(SCRUB_MIB_PER_SECOND << 20);
+      Duration scrub =
+          Duration.ofSeconds(Spot.bytesIn(data())).dividedBy(SCRUB_MIB_PER_SECOND << 20);
       patience().within(scrub.multipliedBy(2).plus(WITNESSED), spot::isGone);
     }
   }

@@ -63,9 +63,8 @@ record Spot(Path file, long offset, Bytes contents) {
     return FileKind.JOURNAL.owns(file.getFileName().toString());
   }
 
-  /** The size of all the files on its disk. */
-  long diskBytes() {
-    return filesIn(file.getParent()).stream().mapToLong(each -> each.toFile().length()).sum();
+  static long bytesIn(Path directory) {
+    return filesIn(directory).stream().mapToLong(each -> each.toFile().length()).sum();
   }
 
   boolean isGone() {
