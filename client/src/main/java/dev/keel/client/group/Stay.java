@@ -128,8 +128,10 @@ final class Stay {
     return router.lastKnown(router.ring().ownerOf(seat.group().value()));
   }
 
-  private void adopt(Assignment next) {
+  /** An answer of an earlier term than has been {@link #accepted} since has nothing new in it. */
+  private void adopt(Assignment answer) {
     Assignment old = assignment;
+    Assignment next = old.token().isAfter(answer.token()) ? old : answer;
     assignment = next;
     for (int i = 0; i < next.shares().size(); i++) {
       Assignment.Share was = old.shares().get(i);

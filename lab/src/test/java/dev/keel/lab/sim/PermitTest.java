@@ -14,7 +14,6 @@ import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicName;
@@ -29,11 +28,7 @@ import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +61,7 @@ class PermitTest {
   private final SimBroker writer = cluster.writerOf(topic);
   private final String group = firstName("billing", this::isCoordinatedFromElsewhere);
   private final GroupCalls calls = cluster.client().groupCalls();
+  private final Answers answers = new Answers(cluster);
   private final Probe probe = new Probe(cluster);
   private final Seat holder = seatOf(join());
   private final Seat idler = seatOf(join());
@@ -78,8 +74,8 @@ class PermitTest {
 
   @Test
   void aDeliveryAtTheTailAsksNobody() {
-    List<Transmission> answers = new ArrayList<>();
-    onAnswerTo(Confirm.class, answers::add);
+    List<Transmission> verdicts = new ArrayList<>();
+    answers.onEachTo(Confirm.class, verdicts::add);
     var stream = streamWithPermit();
 
     for (String value : List.of("a1", "a2", "a3")) {
@@ -87,7 +83,7 @@ class PermitTest {
       assertThat(stream.awaitValue(value)).endsWith(value);
     }
 
-    assertThat(answers).hasSize(1);
+    assertThat(verdicts).hasSize(1);
   }
 
   @ParameterizedTest
@@ -124,7 +120,7 @@ class PermitTest {
     streamWithPermit();
     newGeneration();
     SimBroker coordinator = cluster.coordinatorOf(group);
-    var held = holdNextAnswerTo(VnodeRequest.RevokePermits.class);
+    var held = answers.holdNextTo(VnodeRequest.RevokePermits.class, A_WHILE);
     var answer = probe.send(coordinator, new GroupRequest.DescribeGroup(holder.group()));
     cluster.await(held);
 
@@ -169,7 +165,7 @@ class PermitTest {
 
   @Test
   void aRevocationOvertakesAGrantInFlight() {
-    var held = holdNextAnswerTo(Confirm.class);
+    var held = answers.holdNextTo(Confirm.class, A_WHILE);
     var stream = new OpenStream(cluster, segment, holder, token, WIDE);
     var arrival = cluster.await(held);
 
@@ -231,7 +227,7 @@ class PermitTest {
 
   @Test
   void aSplitIsNoticedThoughTheFirstWordOfItComesToNothing() {
-    var held = holdNextAnswerTo(TopicRequest.Survey.class);
+    var held = answers.holdNextTo(TopicRequest.Survey.class, A_WHILE);
     cluster.await(
         probe.send(
             cluster.coordinatorOf(group),
@@ -328,38 +324,6 @@ class PermitTest {
 
   private Seat seatOf(Assignment joined) {
     return new Seat(new GroupName(group), joined.member());
-  }
-
-  /** Completes when such an answer has been held up, with a future for its arrival. */
-  private CompletableFuture<CompletableFuture<Done>> holdNextAnswerTo(Class<?> kind) {
-    var held = new CompletableFuture<CompletableFuture<Done>>();
-    var arrival = new CompletableFuture<Done>();
-    onAnswerTo(
-        kind,
-        answer -> {
-          if (held.complete(arrival)) {
-            answer.hold(A_WHILE);
-            answer.onArrival(() -> arrival.complete(Done.DONE));
-          }
-        });
-    return held;
-  }
-
-  private void onAnswerTo(Class<?> kind, Consumer<Transmission> listener) {
-    Set<List<Long>> asked = new HashSet<>();
-    cluster
-        .world()
-        .tap(
-            sent -> {
-              switch (Frame.CODEC.decode(sent.frame())) {
-                case Frame.Call call when kind.isInstance(call.request()) ->
-                    asked.add(List.of(sent.connection(), call.id()));
-                case Frame.Answer answer
-                    when asked.contains(List.of(sent.connection(), answer.id())) ->
-                    listener.accept(sent);
-                default -> {}
-              }
-            });
   }
 
   private boolean isLedFromElsewhere(String name) {
