@@ -121,10 +121,14 @@ public final class Coordinator {
         attendance.hear(seat, reply);
         silences.strikeOff(seat, done, () -> serveWhenClear(sync, reply, done));
       }
-      // A leave shows no token, and others should not wait on the topics for its keys.
+      // A leave shows no token, and others should not wait on the topics for its keys. But it stays
+      // behind a commit that waits for company, or for a silence to be struck off.
       case Leave leave -> {
         pacer.release();
-        leadership.confirm(done.after(stands -> serve(leave, reply, done)));
+        silences.strikeOff(
+            new Seat(leave.group(), leave.member()),
+            done,
+            () -> leadership.confirm(done.after(stands -> serve(leave, reply, done))));
       }
       default -> serveWhenClear(request, reply, done);
     }

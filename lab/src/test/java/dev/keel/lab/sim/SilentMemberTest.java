@@ -2,11 +2,15 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.group.Fetch;
 import dev.keel.client.group.GroupCalls;
+import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -51,5 +55,21 @@ class SilentMemberTest {
     cluster.runFor(Duration.ofMillis(9_900));
 
     assertThat(cluster.await(calls.heartbeat(silent)).member()).isEqualTo(silent.member());
+  }
+
+  @Test
+  void aLeaveDoesNotOvertakeACommitThatEndsASilence() {
+    cluster.publish("arrivals", "a1");
+    Token token = cluster.await(calls.heartbeat(silent)).token();
+    Cursor cursor =
+        cluster
+            .await(calls.fetch(new Fetch(silent, token, null, 1, Duration.ofSeconds(1), false)))
+            .cursor();
+    cluster.runFor(Duration.ofSeconds(4));
+
+    var commit = calls.commit(silent, token, cursor, false);
+    cluster.await(calls.leave(silent));
+
+    assertThat(cluster.await(commit)).isEqualTo(Done.DONE);
   }
 }
