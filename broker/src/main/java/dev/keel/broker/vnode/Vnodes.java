@@ -113,6 +113,7 @@ public final class Vnodes {
     return vnodes.stream()
         .map(vnode -> raft.hosts(vnode) ? leaders.of(vnode) : context.router().lastKnown(vnode))
         .filter(Objects::nonNull)
+        .distinct()
         .toList();
   }
 

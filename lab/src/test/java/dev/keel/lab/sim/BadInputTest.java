@@ -6,6 +6,8 @@ import dev.keel.client.produce.Producer;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
@@ -14,10 +16,12 @@ import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.Discard;
 import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Plane;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,6 +74,16 @@ class BadInputTest {
             .send(cluster.writerOf("arrivals"), new Discard(segment.id(), Long.MAX_VALUE));
 
     assertThat(cluster.awaitFailure(answer).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aLookUpThatNamesOneVnodeOverAndOverIsToldOfItOnce() {
+    VnodeId vnode = cluster.await(cluster.admin().view()).map().ring().ownerOf("arrivals");
+    var question = new Request.FindLeader(vnode, Term.NONE, Collections.nCopies(100, vnode));
+
+    var found = cluster.await(new Probe(cluster).send(cluster.leaderFor("arrivals"), question));
+
+    assertThat(found.others()).containsExactly(found.leader());
   }
 
   @Test
