@@ -94,3 +94,6 @@
 | When all brokers were overloaded at once, the first to limp was believed, and its vnodes left and came back in the midst of it. | Counting frames in `OverloadTest`'s story | `OverloadTest` |
 | A journal file that had been cut short or removed was kept as an annex, so the copy lost records that were still in memory. | Review | `AnnexTest.aFileThatIsSeenToHaveLostThemIsNotKeptForMemoryStillHasThem` |
 | When an annex could not be opened, its sorted file stayed open, so a broker that was short of file descriptors lost one more at each read. | Review | `OpenFileTest` |
+| A member that had come to a new term by its route went back to the old one, when a `Sync` that the old coordinator had answered arrived late. | Review | `LateAssignmentTest` |
+| After a silence of 3 s, a member's leave overtook the commit that it had sent just before, which was then refused. | Review | `SilentMemberTest.aLeaveDoesNotOvertakeACommitThatEndsASilence` |
+| A look-up was given a hint for each time that it named a vnode, so one frame could have a broker build an answer many times its size. | Review | `BadInputTest.aLookUpThatNamesOneVnodeOverAndOverIsToldOfItOnce` |

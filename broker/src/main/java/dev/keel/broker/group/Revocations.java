@@ -29,7 +29,6 @@ import java.util.Optional;
  * <p>When the first group needs a new term, that is done for all of them, in a few messages.
  */
 final class Revocations {
-
   private final Leadership<?, ?> leadership;
   private final Summons summons;
   private final Groups groups;

@@ -7,7 +7,6 @@ import java.time.Duration;
  * good time pays off more slowly. The broker limps from when the debt is high until it is all paid.
  */
 final class Limp {
-
   /** One long pause is dealt with by failing over, and says little about the next minute. */
   private static final long MOST_FOR_ONE_STALL_NANOS = Duration.ofMillis(500).toNanos();
 

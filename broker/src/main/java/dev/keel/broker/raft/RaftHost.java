@@ -37,10 +37,9 @@ public final class RaftHost {
 
   private final Surroundings host;
   private final DiskId self;
-  private int handoversBegun;
-
   private final Map<VnodeId, List<Bytes>> unclaimedLedgers;
   private final Map<VnodeId, Replica<?, ?>> replicas = new LinkedHashMap<>();
+  private int handoversBegun;
 
   /** {@code isFit} says whether a disk's broker should lead, this one's included. */
   public RaftHost(

@@ -148,7 +148,6 @@ public final class TopicLeader {
               topic ->
                   done.<Steps>after(from -> surveyor.lag(topic, from, lag.replyTo(done)))
                       .complete(Cursor.bounded(lag.from())));
-
       case Survey survey ->
           with(
               survey.topic(),

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class RoutedCall<R> {
   private final Request<R> request;
   private final Route route;
-
   private final Retries retries;
   private final Callback<R> done;
   private final Timer deadline;
@@ -35,7 +34,6 @@ final class RoutedCall<R> {
       Callback<R> done) {
     this.request = request;
     this.route = route;
-
     this.retries = retries;
     this.done = done;
     this.deadline = loop.schedule(limit, this::expire);
