@@ -57,6 +57,7 @@ public record Venue(
         List.of(
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+PerfDisableSharedMem",
+            "-XX:CICompilerCount=3",
             // As for brokers: a first failure must not send busy code back to the interpreter.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",

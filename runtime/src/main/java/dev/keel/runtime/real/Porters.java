@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Porters {
   private static final int CORES_FOR_EACH = 8;
-  private static final int CONNECTIONS_FOR_EACH = 4000;
+  private static final int CONNECTIONS_FOR_EACH = 1000;
 
   private static final class Porter {
     final RealLoop loop;

@@ -33,6 +33,7 @@ final class Link implements Connection.Handler {
 
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
+  private static final Duration TURNED_AWAY_REDIAL = Duration.ofMillis(700);
   private static final Duration UNWANTED_REDIAL = Duration.ofSeconds(2);
 
   /** A peer that only stalled must be found again soon, or the link would not learn its mistake. */
@@ -93,6 +94,9 @@ final class Link implements Connection.Handler {
   private boolean vigil;
 
   private boolean wentSilent;
+
+  /** Whether the last dial was refused: no broker runs there, and none starts in an instant. */
+  private boolean turnedAway;
 
   Link(Shared shared, @Nullable DiskId peer, Supplier<Optional<Address>> address) {
     this.shared = shared;
@@ -232,6 +236,7 @@ final class Link implements Connection.Handler {
   @Override
   public void onClosed() {
     wentSilent &= state != State.UP;
+    turnedAway = state != State.UP;
     fail();
   }
 
@@ -275,12 +280,16 @@ final class Link implements Connection.Handler {
     Patience patience = shared.patience();
     boolean wanted =
         shared.self() != null || watchers > 0 || now - lastUsed <= patience.ticksIn(LONGEST_REDIAL);
+    if (turnedAway && shared.self() == null) {
+      return patience.ticksIn(wanted ? TURNED_AWAY_REDIAL : UNWANTED_REDIAL);
+    }
     return wanted || failures <= PROMPT_REDIALS
         ? Math.min(failures, patience.ticksIn(LONGEST_REDIAL))
         : patience.ticksIn(UNWANTED_REDIAL);
   }
 
   private void dial() {
+    turnedAway = false;
     silence = 0;
     expecting = true;
     partSince = NEVER;
