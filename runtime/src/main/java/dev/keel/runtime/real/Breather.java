@@ -8,14 +8,26 @@ import java.util.concurrent.locks.LockSupport;
  * flushes and the waking of other threads, is the same for one frame as for fifty. So a loop that
  * hears from many at once rests until its turn has lasted a little while. One that is quiet, or has
  * a single caller waiting for each answer, never does.
+ *
+ * <p>A loop that wakes late from its rests is on a machine that is short of cores, and rests
+ * longer.
  */
 final class Breather {
-  private static final long TURN_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long SHORTEST_TURN_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long LONGEST_TURN_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** How late a thread wakes on a machine with cores to spare. */
+  private static final long USUAL_LATENESS_NANOS = 100_000;
+
+  private static final int TURN_FOR_LATENESS = 10;
+  private static final int RESTS_AVERAGED = 64;
+
   private static final long WINDOW_NANOS = Duration.ofMillis(20).toNanos();
   private static final int BUSY_FRAMES_A_WINDOW = 100;
 
   private long turnBeganNanos = System.nanoTime();
   private long windowBeganNanos = turnBeganNanos;
+  private long latenessNanos;
   private int frames;
   private boolean busy;
 
@@ -30,10 +42,20 @@ final class Breather {
       frames = 0;
       windowBeganNanos = now;
     }
-    if (busy && now - turnBeganNanos < TURN_NANOS) {
-      LockSupport.parkNanos(turnBeganNanos + TURN_NANOS - now);
+    long endNanos = turnBeganNanos + turnNanos();
+    if (busy && now - endNanos < 0) {
+      LockSupport.parkNanos(endNanos - now);
       now = System.nanoTime();
+      latenessNanos +=
+          (Math.clamp(now - endNanos, 0, SHORTEST_TURN_NANOS) - latenessNanos) / RESTS_AVERAGED;
     }
     turnBeganNanos = now;
+  }
+
+  private long turnNanos() {
+    return Math.clamp(
+        SHORTEST_TURN_NANOS + TURN_FOR_LATENESS * (latenessNanos - USUAL_LATENESS_NANOS),
+        SHORTEST_TURN_NANOS,
+        LONGEST_TURN_NANOS);
   }
 }
