@@ -31,7 +31,7 @@ final class Escort {
    * @param active the segment's range, while it is being written. A permit dies with its writer.
    */
   boolean waves(@Nullable KeyRange active) {
-    return false;
+    return active != null && permit.isValid();
   }
 
   /** Asks whether it may go. */

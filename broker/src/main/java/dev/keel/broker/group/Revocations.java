@@ -55,7 +55,8 @@ final class Revocations {
 
   /** Whether every permit of the group is for its current token. */
   boolean isClear(Group group) {
-    return true;
+    Generation granted = outstanding.get(group.name());
+    return granted == null || granted.equals(group.generation());
   }
 
   void notePermit(Group group) {
