@@ -65,7 +65,7 @@ final class Writer implements Tail {
     this.owner = owner;
     this.topic = open.topic();
     this.segment = open.segment();
-    this.majority = segment.placement().replicas().size();
+    this.majority = segment.placement().majority();
     this.settings = open.settings();
     this.intake =
         new Intake(segment.keys(), open.producers(), maxRecordBytes, context.loop().wallMillis());

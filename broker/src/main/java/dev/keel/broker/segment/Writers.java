@@ -146,6 +146,6 @@ public final class Writers implements Links.Listener {
         segment.placement().followers().stream()
             .filter(disk -> !context.peers().isDown(disk))
             .count();
-    return 1 + reachable < segment.placement().replicas().size();
+    return 1 + reachable < segment.placement().majority();
   }
 }
