@@ -159,8 +159,6 @@ final class RealLoop implements Loop {
     } else if (!deferred.isEmpty()) {
       // A loop with a task to run does not sleep.
       submit(() -> {});
-    } else {
-      breather.endTurn();
     }
   }
 
