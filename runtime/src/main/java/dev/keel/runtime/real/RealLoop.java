@@ -159,6 +159,8 @@ final class RealLoop implements Loop {
     } else if (!deferred.isEmpty()) {
       // A loop with a task to run does not sleep.
       submit(() -> {});
+    } else {
+      breather.endTurn();
     }
   }
 
