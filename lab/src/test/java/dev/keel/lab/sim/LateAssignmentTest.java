@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A member can come to a new term without asking, while an answer of the old is on its way. */
+@SuppressWarnings("FutureReturnValueIgnored") // A held answer is a future of a future.
 class LateAssignmentTest {
   /** Too short for the client to give the connection up. */
   private static final Duration A_WHILE = Duration.ofMillis(700);
