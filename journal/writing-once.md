@@ -40,3 +40,13 @@ With small batches both take the same path: 3.53 and 3.59 bytes for each one sto
 - A file that the ten-second sort cuts in two is copied, and so is one that is over a quarter small batches and Raft entries.
 - These files grow as they are flushed. This ext4 had no journal of its own; where there is one, such a flush costs more.
 - Damage to an annex is mended from other replicas, like that to any sorted file, and no longer from memory.
+
+## A test that passed by luck
+
+`OverloadTest` demanded that nothing be refused when large batches meet slow disks, and that held for only 17 of 32 seeds. The first guess, a
+writer's disk trailing its followers', was wrong: at each overload, 6 MiB or more of the 8 were flushed and waiting for the sorter. The test had
+shrunk the journal's files to 1 MiB and nothing else about files. So annexes counted as small and were merged, and each cost the sorter
+four flushes for about one of the journal's, on a simulated disk that charges only for flushes. Writing twice stored more there than writing once.
+
+Letting a checkpoint wait behind queued sorts made it worse (0 of 32), and was dropped. The test now has a quarter of every usual size. None of
+32 seeds is refused anything, and they store 18,908 to 20,774 records, against 12,282 to 14,296 when written twice. It demands both.

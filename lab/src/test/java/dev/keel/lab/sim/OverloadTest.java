@@ -18,53 +18,81 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More is offered than the cluster can take, or than its readers will. */
 class OverloadTest {
   private static final Duration A_WHILE = Duration.ofSeconds(5);
+  private static final StorageSettings USUAL = StorageSettings.DEFAULT;
   private static final NewRecord LARGE = NewRecord.of("a", "a".repeat(10_000));
 
+  /** How many records were stored when far too many were offered, and what was refused. */
+  private record Outcome(long stored, Set<String> refusals) {}
+
+  @Test
+  void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain() {
+    assertThat(overloadSlowDisks(1, sixteenthWithNoLargeBatch()).refusals()).contains("OVERLOADED");
+  }
+
+  /** If they were written twice, under 15,000 would be stored. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void withLargeBatchesTheSorterKeepsUpWithEvenASlowJournal(long seed) {
+    Outcome outcome = overloadSlowDisks(seed, quarter());
+
+    assertThat(outcome.refusals()).isEmpty();
+    assertThat(outcome.stored()).isGreaterThan(17_000);
+  }
+
   /** A sixteenth of the usual, so that it is soon overloaded. */
-  private static StorageSettings small(int largeBatchBytes) {
-    SortedSettings usual = StorageSettings.DEFAULT.sorted();
+  private static StorageSettings sixteenthWithNoLargeBatch() {
     return new StorageSettings(
         new JournalSettings(1 << 20, 8, 1 << 20),
-        new SortedSettings(
-            usual.blockBytes(),
-            usual.pageExtents(),
-            usual.stepBytes(),
-            usual.mergeWidth(),
-            usual.longRunBytes(),
-            usual.smallFileBytes(),
-            usual.largestFileBytes(),
-            largeBatchBytes,
-            usual.openFiles()),
+        sorted(USUAL.sorted().smallFileBytes(), Integer.MAX_VALUE),
         2 << 20,
         Duration.ofSeconds(10),
         2 << 20,
         8 << 20,
         64 << 10,
-        StorageSettings.DEFAULT.scrubBytesPerSecond(),
+        USUAL.scrubBytesPerSecond(),
         2);
   }
 
-  @Test
-  void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain() {
-    int noBatchIsLarge = Integer.MAX_VALUE;
-    assertThat(fussOfSlowDisks(small(noBatchIsLarge))).contains("OVERLOADED");
-  }
-
-  @Test
-  void withLargeBatchesTheSorterKeepsUpWithEvenASlowJournal() {
-    assertThat(fussOfSlowDisks(small(StorageSettings.DEFAULT.sorted().largeBatchBytes())))
-        .isEmpty();
-  }
-
   /**
-   * Offers far more than they can take, sees that they keep their pace, and says what was refused.
+   * In the usual proportions, in which an annex is too large to merge and takes several flushes.
    */
-  private static Set<String> fussOfSlowDisks(StorageSettings settings) {
-    SimCluster cluster = new SimCluster(1, 3, settings);
+  private static StorageSettings quarter() {
+    JournalSettings journal = USUAL.journal();
+    return new StorageSettings(
+        new JournalSettings(journal.fileBytes() / 4, journal.filesKept(), journal.bufferBytes()),
+        sorted(USUAL.sorted().smallFileBytes() / 4, USUAL.sorted().largeBatchBytes()),
+        USUAL.sortBytes() / 4,
+        USUAL.sortPeriod(),
+        USUAL.cacheBytes() / 4,
+        USUAL.overloadBytes() / 4,
+        USUAL.headroomBytes(),
+        USUAL.scrubBytesPerSecond(),
+        USUAL.readers());
+  }
+
+  private static SortedSettings sorted(int smallFileBytes, int largeBatchBytes) {
+    SortedSettings usual = USUAL.sorted();
+    return new SortedSettings(
+        usual.blockBytes(),
+        usual.pageExtents(),
+        usual.stepBytes(),
+        usual.mergeWidth(),
+        usual.longRunBytes(),
+        smallFileBytes,
+        usual.largestFileBytes(),
+        largeBatchBytes,
+        usual.openFiles());
+  }
+
+  /** Offers far more than they can take, and sees that they keep their pace. */
+  private static Outcome overloadSlowDisks(long seed, StorageSettings settings) {
+    SimCluster cluster = new SimCluster(seed, 3, settings);
     Fuss fuss = new Fuss(cluster);
     cluster.createTopic(
         "arrivals",
@@ -88,7 +116,7 @@ class OverloadTest {
     assertThat(kinds).isSubsetOf("OVERLOADED", "OUT_OF_ORDER");
     storedOf(cluster, producer, 100);
     assertThat(storedOf(cluster, producer, 100)).isGreaterThan(90 * A_WHILE.toSeconds());
-    return kinds;
+    return new Outcome(farBeyond, kinds);
   }
 
   /** Each task takes half a millisecond, so the brokers can carry this only in large batches. */
