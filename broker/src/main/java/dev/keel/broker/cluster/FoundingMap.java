@@ -44,12 +44,14 @@ public final class FoundingMap {
   /**
    * Deals replicas round the brokers like cards, three neighbours to a vnode, so that a broker has
    * four partners at most. Where three divides the number of brokers, the same ones would come
-   * first in every lap, so each lap starts one further on.
+   * first in every lap, so each lap starts one further on. The other two take turns at being
+   * second, so that a dead broker's vnodes do not all fall to one.
    */
   private static List<DiskId> deal(int vnode, List<DiskId> disks) {
     int dealt = vnode * REPLICAS;
     int first = dealt + (disks.size() % REPLICAS == 0 ? dealt / disks.size() : 0);
-    return IntStream.range(first, first + REPLICAS)
+    int turn = vnode / disks.size() % 2;
+    return IntStream.of(first, first + 1 + turn, first + 2 - turn)
         .mapToObj(seat -> disks.get(seat % disks.size()))
         .toList();
   }

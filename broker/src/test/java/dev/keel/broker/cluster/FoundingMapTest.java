@@ -11,6 +11,8 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Vnode;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -44,6 +46,20 @@ class FoundingMapTest {
       sets.forEach(set -> assertThat(set).hasSize(3).doesNotHaveDuplicates());
     }
     assertThat(map.root().disks()).hasSize(brokers >= 5 ? 5 : 3).doesNotHaveDuplicates();
+  }
+
+  @Property(tries = 100)
+  void aBrokersVnodesHaveTwoHeirsWhoShareThemEvenly(
+      @ForAll @IntRange(min = 3, max = 32) int brokers) {
+    ClusterMap map = found(brokers, 4 * brokers);
+
+    Map<List<DiskId>, Long> bequests =
+        map.ring().vnodes().stream()
+            .collect(
+                Collectors.groupingBy(
+                    vnode -> vnode.replicas().subList(0, 2), Collectors.counting()));
+
+    assertThat(bequests.values()).containsOnly(2L);
   }
 
   @Property(tries = 100)
