@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * a time; so the busier the segment, the larger its batches.
  */
 final class Subscription implements Tail.Listener {
-  private static final int MAX_READ_BYTES = 512 << 10;
+  /** A read takes several turns of a busy loop. Reads of 2 MiB raised the p99 of delivery. */
+  private static final int MAX_READ_BYTES = 1000 << 10;
+
   private static final Failure ABANDONED =
       Failure.refused(ErrorCode.MOVED, "The segment's writer has stopped.");
 

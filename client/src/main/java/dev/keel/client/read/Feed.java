@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
   private static final int BUFFER_BYTES = 8 << 20;
   private static final int SMALLEST_WINDOW_BYTES = 16 << 10;
-  private static final int LARGEST_WINDOW_BYTES = 1 << 20;
+  private static final int FIRST_WINDOW_BYTES = 1 << 20;
+  private static final int LARGEST_WINDOW_BYTES = 4 << 20;
 
   private final Session session;
   private final Streams streams;
@@ -112,6 +113,11 @@ final class Feed {
     locateSoon();
   }
 
+  /** How far a stream's window may grow. */
+  int shareBytes() {
+    return shareAmong(inflows.size());
+  }
+
   void ended(Inflow inflow, @Nullable Failure failure) {
     takeBack(inflow);
     if (failure != null && failure.redirect() != null && failure.code() != ErrorCode.NOT_OWNER) {
@@ -183,10 +189,7 @@ final class Feed {
 
   private void located(Locate.Legs found) {
     int windowBytes =
-        Math.clamp(
-            Math.min(streams.shareBytes(), BUFFER_BYTES / (inflows.size() + found.legs().size())),
-            SMALLEST_WINDOW_BYTES,
-            LARGEST_WINDOW_BYTES);
+        Math.min(shareAmong(inflows.size() + found.legs().size()), FIRST_WINDOW_BYTES);
     for (Leg leg : found.legs()) {
       Steps from = leg.keys().select(unlocated);
       unlocated = KeySet.ALL.minus(leg.keys()).select(unlocated);
@@ -202,6 +205,13 @@ final class Feed {
       inflow.open(inbox.pass());
     }
     locateSoon();
+  }
+
+  private int shareAmong(int count) {
+    return Math.clamp(
+        Math.min(streams.shareBytes(), BUFFER_BYTES / count),
+        SMALLEST_WINDOW_BYTES,
+        LARGEST_WINDOW_BYTES);
   }
 
   private DiskId sourceOf(Leg leg) {

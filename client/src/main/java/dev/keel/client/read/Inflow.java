@@ -20,7 +20,7 @@ final class Inflow {
   private final Leg leg;
   private final DiskId source;
   private final Steps from;
-  private final int windowBytes;
+  private int windowBytes;
   private Notice.Subscribe.@Nullable Pass pass;
   private long number;
   private long next;
@@ -97,11 +97,16 @@ final class Inflow {
     proven = true;
   }
 
-  /** Opens the window again by what the application has taken. */
+  /**
+   * Opens the window again by what the application has taken, and widens it by as much. So a short
+   * read has little sent in vain, and a long one keeps up with a broker that is slow to hear of it.
+   */
   void consumed(int bytes) {
     consumedBytes += bytes;
     if (open && consumedBytes >= windowBytes / 2) {
-      session.links().tell(source, new Notice.Grant(number, consumedBytes));
+      int growthBytes = Math.clamp(feed.shareBytes() - windowBytes, 0, consumedBytes);
+      session.links().tell(source, new Notice.Grant(number, consumedBytes + growthBytes));
+      windowBytes += growthBytes;
       consumedBytes = 0;
     }
   }
