@@ -32,7 +32,15 @@ class OverloadTest {
 
   @Test
   void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain() {
-    assertThat(overloadSlowDisks(1, sixteenthWithNoLargeBatch()).refusals()).contains("OVERLOADED");
+    int noBatchIsLarge = Integer.MAX_VALUE;
+    assertThat(overloadSlowDisks(1, sixteenth(noBatchIsLarge)).refusals()).contains("OVERLOADED");
+  }
+
+  /** Here the sorter only just keeps up, or just fails to. */
+  @Test
+  void soDoDisksThatKeepManySmallAnnexes() {
+    assertThat(overloadSlowDisks(1, sixteenth(USUAL.sorted().largeBatchBytes())).stored())
+        .isGreaterThan(5_000);
   }
 
   /** If they were written twice, under 15,000 would be stored. */
@@ -46,10 +54,10 @@ class OverloadTest {
   }
 
   /** A sixteenth of the usual, so that it is soon overloaded. */
-  private static StorageSettings sixteenthWithNoLargeBatch() {
+  private static StorageSettings sixteenth(int largeBatchBytes) {
     return new StorageSettings(
         new JournalSettings(1 << 20, 8, 1 << 20),
-        sorted(USUAL.sorted().smallFileBytes(), Integer.MAX_VALUE),
+        sorted(USUAL.sorted().smallFileBytes(), largeBatchBytes),
         2 << 20,
         Duration.ofSeconds(10),
         2 << 20,
