@@ -97,3 +97,6 @@
 | A member that had come to a new term by its route went back to the old one, when a `Sync` that the old coordinator had answered arrived late. | Review | `LateAssignmentTest` |
 | After a silence of 3 s, a member's leave overtook the commit that it had sent just before, which was then refused. | Review | `SilentMemberTest.aLeaveDoesNotOvertakeACommitThatEndsASilence` |
 | A look-up was given a hint for each time that it named a vnode, so one frame could have a broker build an answer many times its size. | Review | `BadInputTest.aLookUpThatNamesOneVnodeOverAndOverIsToldOfItOnce` |
+| Readers starved on a broker that producers saturated. | `bench`, with a firehose | `FirehoseTest` |
+| The chaos run could harm a second disk before damage to an annex had been found. | Review | none |
+| **Not mended.** Where a broker is overloaded by each batch, each segment ends after one, and a roll takes 0.4 s, a producer can lose the race for five segments in a row: it waited 2.1 s. With that seed's scenario held fixed, 50 runs of 1,000 miss the 2 s, and 43 did at 6587f31. Ending the backoff at `OVERLOADED` (50), sending the longest waiting first (45) and both (52) did not help, so none was kept. | `simulate`, seed 517103 | none, as it still fails |
