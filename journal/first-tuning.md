@@ -46,7 +46,4 @@ on a machine that is short of CPU they did worse. They stay because latency rank
   whole piece to each small write: 234 kB for 4 kB, in a trial. Journal files are now filled 16 kB at a time.
 - *A connection's backlog changes only on its own loop.* With porters it does not, and a sort by it stopped three brokers in the first run.
 
-## Not tried yet
-
-Acknowledging on all three, writing large batches once, a cache of bytes instead of objects, and more than one data loop. *Ask* against *permit*
-and resting against not resting have not been timed by themselves, and nothing above has been timed with a failure.
+What came next is in [the second tuning](second-tuning.md).

@@ -8,3 +8,4 @@
 | 4871260 | The **baseline**: the load generator and the Kafka driver as `docs/performance.md` first ran them, before any tuning of Keel. |
 | 49419f2 | Heal with no operator: a lost disk's segments and Raft replicas are rebuilt. |
 | 96a38b0 | Pass 108,000 simulator seeds. |
+| f33df28 | Meet the target on `tidewater-slice` and `paused-leader`, in one seed of three each. |

@@ -63,4 +63,4 @@ history could object to. The other two need a coincidence that 300 seeds did not
 At first the stories passed with the third rule removed, because the revocation won the race against the next record anyway. They now
 hold it up on its way to the writer.
 
-Permits have been timed only together with [the first tuning](first-tuning.md). The last commit that asks for every batch is cfe0881.
+[The second tuning](second-tuning.md) times permits against asking.
