@@ -13,7 +13,7 @@ a row for every publish, delivery and commit, in memory-backed files if there is
 The price is that all traces travel to one machine. That will not do for the full workload at its full rate.
 
 A member is a virtual thread that polls and commits as an application would, on either system. That is fair and simple, and costs a
-hand-over between threads for each delivery.
+hand-over between threads for each delivery. Since [the second tuning](second-tuning.md), Keel's members chain their polls on the client's own thread.
 
 A crashed or frozen member must fall silent while the others of its client go on. A switch for that in the client would ship to users,
 and a client for each such member would be thousands more connections. So `Wiretap` sits between a client and its sockets, holds back that

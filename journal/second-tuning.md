@@ -41,7 +41,7 @@ The p99 is of the 14 s before the kill, and the stall is the kill's. All twelve 
   followed too: twice the requests, and a longer stall in each seed. The brokers shared one disk, which hides the slow follower that a majority rides out.
 - **Resting stays**, for a lower median and a tenth less CPU; the p99 does not tell them apart. It was not timed for each kind of connection by itself.
 
-Earlier, at 0eee4ec on AMD EPYC, one run each of 14 s at the peak:
+Earlier, at 0eee4ec on AMD EPYC, one run each of 14 s at the peak. The first and last columns also paid for fresh page cache, about a core:
 
 | | Turns of 1 ms, two porters | No rest | 2 ms | One porter | No porter | Shenandoah |
 |---|---|---|---|---|---|---|

@@ -26,7 +26,7 @@ A send lag above 5 ms marks a run as limited by its generator. The paused leader
   `settle_s` runs to the *last* second with a p99 over 100 ms. In seed 10 that came 33 to 35 s after the kill, just after the broker was declared lost and
   the rebuilding began. In seed 8, whose host withheld two cores, there were such seconds before the kill too.
 - **It costs 8 to 12 extra requests for each group that moved**, counting the feeds and readers of the dead writer. In a trial just before, look-ups were
-  back at zero 4.3 s after the kill. They rise again when the broker is declared lost, to 3,000 a second for 14 s; with this file's timing
+  back at zero 4.3 s after the kill. They rise again when the broker is declared lost, to 3,000 a second for over 10 s; with this file's timing
   that ends 6 s after the return, a second beyond P23.
 - **The machine is the limit.** With no fault the generators take 11 to 12 cores and the brokers 8 to 9, half of theirs in system calls for sockets.
   Each connection carries ten frames a second, so nothing batches. At the kill, compiling the code that has never run takes seven more.
