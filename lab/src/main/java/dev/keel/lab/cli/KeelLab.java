@@ -18,7 +18,8 @@ import picocli.CommandLine.ScopeType;
       CheckCommand.class,
       GenerateCommand.class,
       ReportCommand.class,
-      SimulateCommand.class
+      SimulateCommand.class,
+      SoakCommand.class
     })
 public final class KeelLab {
   @Option(

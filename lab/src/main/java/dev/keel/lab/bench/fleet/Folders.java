@@ -1,5 +1,6 @@
 package dev.keel.lab.bench.fleet;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,6 +30,12 @@ public final class Folders {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Files may come and go meanwhile. */
+  public static long bytesIn(File file) {
+    File[] within = file.listFiles();
+    return within == null ? file.length() : Stream.of(within).mapToLong(Folders::bytesIn).sum();
   }
 
   /** A directory and all that is in it, parents first. */

@@ -1,5 +1,6 @@
 package dev.keel.lab.bench.fleet;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalInt;
 
@@ -27,6 +28,22 @@ public final class Life {
 
   public boolean isAlive() {
     return process.isAlive();
+  }
+
+  public long residentBytes() {
+    return proc.residentBytes();
+  }
+
+  /** Makes its JVM collect all garbage, and gives what is left; or 0 if it does not answer. */
+  public long liveHeapBytes() {
+    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
+    String total =
+        Shell.run(
+                "'%s' %d GC.class_histogram | awk '/^Total/ {print $3}'"
+                    .formatted(jcmd, process.pid()))
+            .output()
+            .strip();
+    return total.matches("\\d+") ? Long.parseLong(total) : 0;
   }
 
   /** The exit status, if it ended without having been told to. */

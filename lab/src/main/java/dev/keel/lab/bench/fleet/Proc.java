@@ -17,6 +17,10 @@ record Proc(long pid) {
     return 1024 * field("status", "VmHWM:").map(Long::parseLong).orElse(0L);
   }
 
+  long residentBytes() {
+    return 1024 * field("status", "VmRSS:").map(Long::parseLong).orElse(0L);
+  }
+
   long bytesWritten() {
     return field("io", "write_bytes:").map(Long::parseLong).orElse(0L);
   }
