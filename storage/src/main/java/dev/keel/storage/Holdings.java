@@ -20,11 +20,15 @@ import dev.keel.storage.sorted.Shelf;
 import dev.keel.storage.sorted.SortedFile;
 import dev.keel.storage.space.Room;
 import dev.keel.storage.space.Space;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** What the data loop knows of the copies on this broker, and where to find their records. */
 final class Holdings {
+  /** Long enough that a load which comes and goes does not keep making new pages. */
+  private static final Duration PAGES_IDLE_FOR = Duration.ofMinutes(1);
+
   private final Loop data;
   private final Readers readers;
   private final Catalog catalog;
@@ -49,6 +53,11 @@ final class Holdings {
     this.overloadBytes = settings.overloadBytes();
 
     this.shelf = from.shelf();
+  }
+
+  /** Any thread may call this, once the recovery is over. */
+  void start() {
+    data.execute(() -> data.every(PAGES_IDLE_FOR, tails::dropIdlePages));
   }
 
   Copy copy(SegmentId segment) {

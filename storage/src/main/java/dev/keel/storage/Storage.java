@@ -66,6 +66,7 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
           journal.start();
           journalLoop.every(settings.sortPeriod(), () -> backlog.tick(journal));
         });
+    holdings.start();
     sorter.start();
     scrubber.start(settings);
     return new Storage(

@@ -65,7 +65,7 @@ public record StorageSettings(
   }
 
   Tape newTape() {
-    return new Tape(Math.min(LARGEST_PAGE_BYTES, journal.bufferBytes()), overloadBytes);
+    return new Tape(Math.min(LARGEST_PAGE_BYTES, journal.bufferBytes()));
   }
 
   public StorageSettings withScrubBytesPerSecond(long pace) {

@@ -64,6 +64,11 @@ final class Tails {
     evict();
   }
 
+  void dropIdlePages() {
+    tape.dropIdlePages();
+    links.dropIdlePages();
+  }
+
   /** Says whether the first batch that is wanted was here. */
   boolean read(Edition edition, Reading reading) {
     Walk walk = new Walk(edition, batch -> batch.end() > reading.from());

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
 public final class Tape {
   private final int pageBytes;
   private final int pageShift;
-  private final long sparePages;
+
   private final Deque<ByteBuffer> spare = new ArrayDeque<>();
 
   /** A ring, whose length is a power of two. It is replaced when it is too short. */
@@ -27,12 +27,13 @@ public final class Tape {
   private long firstPage;
   private long end;
 
-  /** Released pages are kept for use again, up to {@code spareBytes}. */
-  public Tape(int pageBytes, long spareBytes) {
+  /** How many spare pages have not been needed since the last were dropped. */
+  private int idlePages;
+
+  public Tape(int pageBytes) {
     check(Integer.bitCount(pageBytes) == 1, "a page's size is a power of two");
     this.pageBytes = pageBytes;
     this.pageShift = Integer.numberOfTrailingZeros(pageBytes);
-    this.sparePages = spareBytes / pageBytes;
   }
 
   public long end() {
@@ -99,11 +100,21 @@ public final class Tape {
   public void releaseBelow(long address) {
     for (; firstPage < address >> pageShift; firstPage++) {
       ByteBuffer[] ring = pages;
-      if (spare.size() < sparePages) {
-        spare.push(ring[slot(ring, firstPage)]);
-      }
+      spare.push(ring[slot(ring, firstPage)]);
       ring[slot(ring, firstPage)] = null;
     }
+  }
+
+  /** Leaves to the collector the spare pages that have not been needed since the last call. */
+  public void dropIdlePages() {
+    for (int dropped = 0; dropped < idlePages; dropped++) {
+      spare.removeLast();
+    }
+    idlePages = spare.size();
+  }
+
+  int sparePages() {
+    return spare.size();
   }
 
   private ByteBuffer pageAtEnd() {
@@ -112,6 +123,7 @@ public final class Tape {
       ByteBuffer[] ring = number - firstPage < pages.length ? pages : lengthened();
       ring[slot(ring, number)] =
           spare.isEmpty() ? ByteBuffer.allocateDirect(pageBytes) : spare.pop();
+      idlePages = Math.min(idlePages, spare.size());
       pages = ring;
     }
     return page(end);

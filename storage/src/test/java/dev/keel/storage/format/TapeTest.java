@@ -1,0 +1,29 @@
+package dev.keel.storage.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class TapeTest {
+  private static final int PAGE_BYTES = 16;
+
+  private final Tape tape = new Tape(PAGE_BYTES);
+
+  @Test
+  void pagesThatOnlyABurstNeededAreLetGoAndThoseInSteadyUseAreKept() {
+    pass(100);
+    tape.dropIdlePages();
+    assertThat(tape.sparePages()).isEqualTo(100);
+
+    for (int period = 0; period < 3; period++) {
+      pass(10);
+      tape.dropIdlePages();
+      assertThat(tape.sparePages()).isEqualTo(10);
+    }
+  }
+
+  private void pass(int pages) {
+    tape.put(new byte[pages * PAGE_BYTES], 0, pages * PAGE_BYTES);
+    tape.releaseBelow(tape.end());
+  }
+}
