@@ -33,13 +33,18 @@ public final class RealDisk implements Disk, AutoCloseable {
    */
   private static final int SMALL_TRANSFER_BYTES = 16 << 10;
 
+  /** An option that every system refuses. */
+  static final OpenOption UNSUPPORTED = new OpenOption() {};
+
   private final Path directory;
   private final FileStore device;
   private final DirectoryLock lock;
+  private final OpenOption direct;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  private RealDisk(Path directory, FileStore device, DirectoryLock lock) {
+  private RealDisk(Path directory, FileStore device, DirectoryLock lock, OpenOption direct) {
+    this.direct = direct;
     this.device = device;
     this.directory = directory;
     this.lock = lock;
@@ -51,9 +56,14 @@ public final class RealDisk implements Disk, AutoCloseable {
    * @throws UncheckedIOException with a plain sentence, if it is in use or cannot be written
    */
   public static RealDisk open(Path directory) {
+    return open(directory, directOption());
+  }
+
+  static RealDisk open(Path directory, OpenOption direct) {
     try {
       create(directory.toAbsolutePath());
-      return new RealDisk(directory, Files.getFileStore(directory), DirectoryLock.take(directory));
+      return new RealDisk(
+          directory, Files.getFileStore(directory), DirectoryLock.take(directory), direct);
     } catch (DirectoryLock.HeldException e) {
       throw new UncheckedIOException(
           "The data directory " + directory + " is in use by another process.", e);
@@ -77,10 +87,10 @@ public final class RealDisk implements Disk, AutoCloseable {
     Path path = pathOf(name);
     try {
       if (DirectFile.BLOCK_BYTES % device.getBlockSize() == 0) {
-        var channel = Uninterruptible.open(path, CREATE, READ, WRITE, directOption());
+        var channel = Uninterruptible.open(path, CREATE, READ, WRITE, direct);
         return new DirectFile(opened(path, channel, Integer.MAX_VALUE));
       }
-    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
+    } catch (IOException | UnsupportedOperationException e) {
       // This system has no direct I/O. Any other failure will come again.
     }
     return openCached(path, SMALL_TRANSFER_BYTES);
@@ -121,9 +131,13 @@ public final class RealDisk implements Disk, AutoCloseable {
   }
 
   /** It is no part of the Java standard, so a runtime may lack it. */
-  private static OpenOption directOption() throws ReflectiveOperationException {
-    return (OpenOption)
-        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  private static OpenOption directOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      return UNSUPPORTED;
+    }
   }
 
   private RealFile openCached(Path path, int transferBytes) {

@@ -69,6 +69,21 @@ class RealDiskTest {
   }
 
   @Test
+  void withoutDirectIoAnUncachedFileIsAnOrdinaryOne() {
+    byte[] contents = new byte[100_001];
+    new SplittableRandom(1).nextBytes(contents);
+    try (RealDisk disk = RealDisk.open(root, RealDisk.UNSUPPORTED);
+        DiskFile file = disk.openUncached("a")) {
+      file.write(0, ByteBuffer.wrap(contents));
+      file.flush();
+
+      assertThat(disk.readAll("a"))
+          .as("with no zeros to fill its last block")
+          .contains(Bytes.wrap(contents));
+    }
+  }
+
+  @Test
   void anUncachedReadStopsAtTheEndOfTheFile() {
     try (RealDisk disk = RealDisk.open(root)) {
       disk.replace("a", Bytes.utf8("short"));
