@@ -78,15 +78,7 @@ class AnnexTest {
 
     assertThat(written.keySet()).anyMatch(rig::isDamaged);
     assertThat(rig.isDamaged(QUIET)).isFalse();
-    written.forEach(
-        (segment, batches) -> {
-          List<Batch> served = rig.readOn(segment, 0);
-          assertThat(served).isEqualTo(batches.subList(0, served.size()));
-          rig.mend(segment, batches);
-        });
-    rig.idle();
-    assertThat(rig.files(FileKind.JOURNAL)).doesNotContain(file);
-    written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
+    rig.assertMends(file, written);
   }
 
   @ParameterizedTest

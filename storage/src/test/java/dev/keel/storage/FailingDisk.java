@@ -2,6 +2,7 @@ package dev.keel.storage;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.ForwardingFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -49,16 +50,7 @@ final class FailingDisk implements Disk {
   @Override
   public DiskFile open(String name) {
     DiskFile file = disk.open(name);
-    return new DiskFile() {
-      @Override
-      public long size() {
-        return file.size();
-      }
-
-      @Override
-      public void read(long offset, ByteBuffer into) {
-        file.read(offset, into);
-      }
+    return new ForwardingFile(file) {
 
       @Override
       public void write(long offset, ByteBuffer from) {
@@ -73,11 +65,6 @@ final class FailingDisk implements Disk {
       @Override
       public void flush() {
         call(file::flush);
-      }
-
-      @Override
-      public void close() {
-        file.close();
       }
     };
   }

@@ -2,6 +2,7 @@ package dev.keel.storage;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.ForwardingFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -44,36 +45,15 @@ record PaddingDisk(Disk disk) implements Disk {
     return disk.freeBytes();
   }
 
-  private record PaddedFile(DiskFile file) implements DiskFile {
+  private static final class PaddedFile extends ForwardingFile {
+    PaddedFile(DiskFile file) {
+      super(file);
+    }
+
     @Override
     public void write(long offset, ByteBuffer from) {
       int zeros = Math.floorMod(-(offset + from.remaining()), BLOCK_BYTES);
-      file.write(offset, ByteBuffer.allocate(from.remaining() + zeros).put(from).clear());
-    }
-
-    @Override
-    public long size() {
-      return file.size();
-    }
-
-    @Override
-    public void read(long offset, ByteBuffer into) {
-      file.read(offset, into);
-    }
-
-    @Override
-    public void truncate(long size) {
-      file.truncate(size);
-    }
-
-    @Override
-    public void flush() {
-      file.flush();
-    }
-
-    @Override
-    public void close() {
-      file.close();
+      super.write(offset, ByteBuffer.allocate(from.remaining() + zeros).put(from).clear());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.keel.storage;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.Result;
@@ -17,6 +18,7 @@ import dev.keel.storage.format.FileKind;
 import dev.keel.storage.space.ReservedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +139,19 @@ final class Rig {
         .filter(batch -> batch.position() >= segments().end(segment))
         .forEach(batch -> segments().append(segment, batch));
     flush();
+  }
+
+  /** Checks that damage to a file is never served, and that mending gets rid of it. */
+  void assertMends(String file, Map<SegmentId, List<Batch>> written) {
+    written.forEach(
+        (segment, batches) -> {
+          List<Batch> served = readOn(segment, 0);
+          assertThat(served).isEqualTo(batches.subList(0, served.size()));
+          mend(segment, batches);
+        });
+    idle();
+    assertThat(machine.disk().list()).doesNotContain(file);
+    written.forEach((segment, batches) -> assertThat(readOn(segment, 0)).isEqualTo(batches));
   }
 
   boolean isDamaged(SegmentId segment) {

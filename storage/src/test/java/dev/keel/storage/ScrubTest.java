@@ -58,15 +58,7 @@ class ScrubTest {
       harm.befall(rig, file, offset);
       rig.start().idle();
       assertThat(SIX).as("damage at %d", offset).anyMatch(rig::isDamaged);
-      written.forEach(
-          (segment, batches) -> {
-            List<Batch> served = rig.readOn(segment, 0);
-            assertThat(served).isEqualTo(batches.subList(0, served.size()));
-            rig.mend(segment, batches);
-          });
-      rig.idle();
-      assertThat(rig.files(FileKind.SORTED)).doesNotContain(file);
-      written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
+      rig.assertMends(file, written);
     }
   }
 

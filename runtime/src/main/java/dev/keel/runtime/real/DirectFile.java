@@ -1,13 +1,13 @@
 package dev.keel.runtime.real;
 
-import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.ForwardingFile;
 import java.nio.ByteBuffer;
 
 /**
  * A file that was opened for direct I/O, which moves only whole, aligned blocks. So a write is
  * widened: backwards with what the file holds, and forwards with zeros.
  */
-final class DirectFile implements DiskFile {
+final class DirectFile extends ForwardingFile {
   static final int BLOCK_BYTES = 4 << 10;
 
   private static final int STAGE_BYTES = 1 << 20;
@@ -24,6 +24,7 @@ final class DirectFile implements DiskFile {
   private long lastEnd;
 
   DirectFile(RealFile file) {
+    super(file);
     this.file = file;
   }
 
@@ -61,24 +62,9 @@ final class DirectFile implements DiskFile {
   }
 
   @Override
-  public long size() {
-    return file.size();
-  }
-
-  @Override
   public void truncate(long size) {
     lastEnd = -1;
     file.truncate(size);
-  }
-
-  @Override
-  public void flush() {
-    file.flush();
-  }
-
-  @Override
-  public void close() {
-    file.close();
   }
 
   /** This thread's buffer, holding what comes before {@code offset} in its block. */

@@ -3,6 +3,7 @@ package dev.keel.storage.space;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.ForwardingFile;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.FileKind;
 import java.nio.ByteBuffer;
@@ -115,13 +116,12 @@ public final class ReservedDisk implements Disk {
     return FileKind.CHECKPOINT.owns(name) ? coreBytes / 4 : 0;
   }
 
-  private final class ReservedFile implements DiskFile {
+  private final class ReservedFile extends ForwardingFile {
     private final String name;
-    private final DiskFile file;
 
     ReservedFile(String name, DiskFile file) {
+      super(file);
       this.name = name;
-      this.file = file;
     }
 
     @Override
@@ -132,36 +132,11 @@ public final class ReservedDisk implements Disk {
               name,
               length,
               () -> {
-                file.write(offset, from.duplicate());
+                super.write(offset, from.duplicate());
                 return from;
               });
       from.position(from.limit());
       writtenBytes.addAndGet(length);
-    }
-
-    @Override
-    public long size() {
-      return file.size();
-    }
-
-    @Override
-    public void read(long offset, ByteBuffer into) {
-      file.read(offset, into);
-    }
-
-    @Override
-    public void truncate(long size) {
-      file.truncate(size);
-    }
-
-    @Override
-    public void flush() {
-      file.flush();
-    }
-
-    @Override
-    public void close() {
-      file.close();
     }
   }
 }
