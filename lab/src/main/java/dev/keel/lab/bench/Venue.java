@@ -1,6 +1,5 @@
 package dev.keel.lab.bench;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.keel.lab.bench.crew.Crew;
 import dev.keel.lab.bench.system.Contender;
@@ -72,8 +71,9 @@ public record Venue(
   }
 
   /**
-   * A generator's own pauses would be charged to the system. So it gets a collector that has none,
-   * and memory that has been touched before the run, in huge pages if they can be had.
+   * A generator's own pauses are charged to the system. So it gets a young generation that takes
+   * long to fill, touched before the run, in huge pages if they can be had. A concurrent collector
+   * would slow its loops for ten times as long as this one stops them.
    */
   private static List<String> memoryFlags(Cast cast, int count) {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -82,33 +82,24 @@ public record Venue(
     long wantedMib =
         LEAST_MIB
             + (cast.members().size() / MEMBERS_A_MIB + (long) peakRate / EVENTS_A_MIB) / count;
-    long usualMib = Math.min(wantedMib, mostMib);
+    long youngMib = Math.min(2 * wantedMib, mostMib / 2);
     List<String> flags =
         new ArrayList<>(
             List.of(
-                "-Xms" + usualMib + "m",
-                "-XX:SoftMaxHeapSize=" + usualMib + "m",
+                "-XX:+UseParallelGC",
+                "-XX:-UseAdaptiveSizePolicy",
+                "-Xmn" + youngMib + "m",
+                "-Xms" + (youngMib + youngMib / 4) + "m",
                 "-Xmx" + mostMib + "m",
+                // What survives is mostly members that wait, and is copied once rather than again
+                // and again.
+                "-XX:MaxTenuringThreshold=0",
+                "-XX:SurvivorRatio=64",
                 "-XX:+AlwaysPreTouch",
                 "-XX:+UseTransparentHugePages"));
-    flags.addAll(
-        hasGenerationalShenandoah()
-            ? List.of(
-                "-XX:+UseShenandoahGC",
-                "-XX:ShenandoahGCMode=generational",
-                "-XX:+UseCompactObjectHeaders")
-            : List.of("-XX:+UseZGC"));
-    return flags;
-  }
-
-  /** ZGC's heap is shared memory, for which Linux seldom gives huge pages. */
-  private static boolean hasGenerationalShenandoah() {
-    try {
-      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-          .getVMOption("ShenandoahGCMode");
-      return Runtime.version().feature() >= 25;
-    } catch (IllegalArgumentException notBuiltIn) {
-      return false;
+    if (Runtime.version().feature() >= 25) {
+      flags.add("-XX:+UseCompactObjectHeaders");
     }
+    return flags;
   }
 }

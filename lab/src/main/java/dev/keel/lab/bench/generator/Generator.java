@@ -66,6 +66,8 @@ public final class Generator {
 
   /** Has the first phase begin when {@link System#nanoTime} reads {@code zeroNanoTime}. */
   public void start(long zeroNanoTime) {
+    // All that setup made is moved now, in the warm-up, and not in a pause that is scored.
+    System.gc();
     stage.clock.start(zeroNanoTime);
     stage.start(Thread.ofPlatform().daemon(), "schedule", this::keepSchedule);
   }
