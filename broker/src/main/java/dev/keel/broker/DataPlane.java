@@ -17,6 +17,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.Copy;
 import dev.keel.protocol.wire.DataRequest.Discard;
+import dev.keel.protocol.wire.DataRequest.Dismiss;
 import dev.keel.protocol.wire.DataRequest.DropPermits;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.Fill;
@@ -151,6 +152,7 @@ final class DataPlane implements Service {
               () -> writers.produce(produce, produce.replyTo(done)));
       case Replicate replicate -> copies.replicate(replicate, replicate.replyTo(done));
       case Open open -> open.replyTo(done).complete(writers.open(open, map.maxRecordBytes()));
+      case Dismiss dismiss -> writers.dismiss(dismiss, dismiss.replyTo(done));
       case Stop stop -> writers.stop(stop.segment(), stop.replyTo(done));
       case Fence fence -> copies.fence(fence.segment(), fence.replyTo(done));
       case Fill fill -> copies.fill(fill, fill.replyTo(done));

@@ -11,10 +11,13 @@ final class Follower {
   /** The position up to which it said, while not fenced, that it had flushed. */
   long flushed;
 
+  /** Set once it has been dismissed, or its writer has closed. It is sent nothing more. */
+  boolean forgotten;
+
   Follower(Writer writer, Replicator replicator) {
     this.writer = writer;
     this.replicator = replicator;
-    this.sent = writer.end();
-    this.flushed = writer.end();
+    this.sent = writer.segment().start();
+    this.flushed = sent;
   }
 }

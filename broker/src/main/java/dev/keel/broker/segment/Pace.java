@@ -9,6 +9,13 @@ import java.util.List;
 final class Pace {
   private static final long BYTES_PER_SECOND = 64 << 20;
 
+  /**
+   * Small records cost more than their bytes, and so do small segments, with their scattered reads.
+   */
+  private static final long BYTES_A_BATCH = 1 << 10;
+
+  private static final long BYTES_A_COPY = 256 << 10;
+
   /** Smaller debts are carried forward, as a timer for each would cost more than it is worth. */
   private static final Duration SHORTEST_WAIT = Duration.ofMillis(5);
 
@@ -22,7 +29,11 @@ final class Pace {
 
   /** Runs {@code next} once all that has been copied, these batches too, has had its time. */
   void after(List<Batch> copied, Runnable next) {
-    long bytes = copied.stream().mapToLong(batch -> batch.records().length()).sum();
+    after(copied.stream().mapToLong(batch -> batch.records().length()).sum(), copied.size(), next);
+  }
+
+  void after(long recordBytes, long batches, Runnable next) {
+    long bytes = Math.max(BYTES_A_COPY, recordBytes + batches * BYTES_A_BATCH);
     long now = loop.nanoTime();
     Duration debt =
         Duration.ofSeconds(bytes)

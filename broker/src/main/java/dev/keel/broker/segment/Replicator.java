@@ -70,7 +70,12 @@ final class Replicator {
     return !full && !context.peers().isDown(disk);
   }
 
+  DiskId disk() {
+    return disk;
+  }
+
   void forget(Follower follower) {
+    follower.forgotten = true;
     behind.remove(follower);
   }
 
@@ -78,8 +83,8 @@ final class Replicator {
     catchingUp.request();
   }
 
-  private void fallBehind(Follower follower) {
-    if (!follower.writer.isClosed()) {
+  void fallBehind(Follower follower) {
+    if (!follower.forgotten) {
       behind.add(follower);
       catchingUp.request();
     }
@@ -231,7 +236,7 @@ final class Replicator {
               reading = false;
               switch (result) {
                 case Result.Ok<List<Batch>>(var batches) -> {
-                  if (follower.sent == from && !writer.isClosed()) {
+                  if (follower.sent == from && !follower.forgotten) {
                     enqueue(follower, batches);
                   }
                 }

@@ -9,6 +9,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.Segment;
@@ -19,11 +20,13 @@ import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.TopicRequest.Roll;
+import dev.keel.protocol.wire.TopicRequest.Substitute;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one writer that a segment ever has. Because no other may append, and this one never resumes
@@ -33,7 +36,10 @@ final class Writer implements Tail {
   static final Failure GONE =
       Failure.refused(ErrorCode.MOVED, "This broker is not writing that segment.");
 
-  private static final Duration ROLL_LIMIT = Duration.ofSeconds(5);
+  private static final Duration ASKING_LIMIT = Duration.ofSeconds(5);
+
+  /** A seal may have to wait until a new follower has its copy, so that must be quick to make. */
+  private static final long MOST_BYTES_TO_HAND_ON = 32 << 20;
 
   /** Someone to be answered once all records before {@code end} are committed. */
   private record Waiting(long end, int bytes, Callback<Done> done) {}
@@ -41,7 +47,6 @@ final class Writer implements Tail {
   private final DataContext context;
   private final Writers owner;
   private final TopicName topic;
-  private final Segment segment;
   private final int majority;
   private final Intake intake;
   private final Meter meter = new Meter();
@@ -49,11 +54,13 @@ final class Writer implements Tail {
   private final Deque<Waiting> waiting = new ArrayDeque<>(2);
   private final Deque<Batch> uncommitted = new ArrayDeque<>(2);
   private final Audience audience = new Audience();
+  private Segment segment;
   private TopicSettings settings;
   private long end;
   private long flushedHere;
   private long committed;
   private long bytes;
+  private long batches;
   private long firstTimestampMillis;
   private long lastTimestampMillis;
   private boolean rollRequested;
@@ -73,10 +80,7 @@ final class Writer implements Tail {
     this.flushedHere = end;
     this.committed = end;
     this.lastTimestampMillis = open.notBeforeMillis();
-    for (DiskId disk : segment.placement().followers()) {
-      followers.add(new Follower(this, owner.replicatorTo(disk)));
-      context.peers().watch(disk);
-    }
+    segment.placement().followers().forEach(this::enlist);
   }
 
   Segment segment() {
@@ -124,6 +128,36 @@ final class Writer implements Tail {
   }
 
   /**
+   * Counts on a follower no more, if the others hold all that is committed. Until the vnode has
+   * recorded its substitute, a record then needs replicas that are a majority both before and
+   * after.
+   */
+  void dismiss(DiskId disk, Callback<Done> done) {
+    Follower leaving = followerOn(disk);
+    if (leaving == null) {
+      done.ok(Done.DONE);
+    } else if (stopping || !canSpare(leaving)) {
+      done.refuse(ErrorCode.CONFLICT, "The segment cannot do without that follower.");
+    } else {
+      followers.remove(leaving);
+      release(leaving);
+      askForSubstitute(disk);
+      done.ok(Done.DONE);
+    }
+  }
+
+  /**
+   * Runs {@code next} when a copy of the segment has had its time, or at once if it is too large.
+   */
+  void awaitTurnToCopy(Pace pace, Runnable next) {
+    if (bytes > MOST_BYTES_TO_HAND_ON) {
+      next.run();
+    } else {
+      pace.after(bytes, batches, next);
+    }
+  }
+
+  /**
    * Gives up for good. What is not committed may or may not lie within the end that a sealer finds.
    */
   void abandon() {
@@ -136,9 +170,19 @@ final class Writer implements Tail {
       answer(waiting.removeFirst(), Result.failed(GONE.withOutcome(Outcome.UNKNOWN)));
     }
     audience.abandoned();
-    if (followers.stream().anyMatch(follower -> follower.flushed < end)) {
+    if (followers.size() < segment.placement().followers().size()
+        || followers.stream().anyMatch(follower -> follower.flushed < end)) {
       insistOnRoll();
     }
+  }
+
+  /** Whether too few of its followers can be reached to commit anything more. */
+  boolean isCutOff() {
+    return 1
+            + followers.stream()
+                .filter(follower -> !context.peers().isDown(follower.replicator.disk()))
+                .count()
+        < majority;
   }
 
   /** Whether followers with full disks leave too few to commit anything more. */
@@ -219,6 +263,7 @@ final class Writer implements Tail {
             fresh.records());
     end = batch.end();
     bytes += batch.records().length();
+    batches++;
     uncommitted.add(batch);
     context.store().append(segment.id(), batch);
     context
@@ -243,7 +288,7 @@ final class Writer implements Tail {
       rollRequested = true;
       context
           .router()
-          .call(new Roll(topic, segment.id()), ROLL_LIMIT, result -> rollRequested = false);
+          .call(new Roll(topic, segment.id()), ASKING_LIMIT, result -> rollRequested = false);
     }
   }
 
@@ -253,12 +298,66 @@ final class Writer implements Tail {
         .router()
         .call(
             new Roll(topic, segment.id()),
-            ROLL_LIMIT,
+            ASKING_LIMIT,
             result -> {
               if (result instanceof Result.Failed<Done>(var failure) && failure.isTransient()) {
                 insistOnRoll();
               }
             });
+  }
+
+  private boolean canSpare(Follower leaving) {
+    return bytes <= MOST_BYTES_TO_HAND_ON
+        && followers.size() >= majority
+        && flushedHere >= committed
+        && followers.stream()
+            .allMatch(other -> other.equals(leaving) || other.flushed >= committed);
+  }
+
+  /** The vnode does not know that a follower is missing, so it is asked until it answers. */
+  private void askForSubstitute(DiskId dismissed) {
+    if (!stopping) {
+      context
+          .router()
+          .call(
+              new Substitute(topic, segment.id(), dismissed),
+              ASKING_LIMIT,
+              Callback.of(
+                  this::adopt,
+                  failure -> {
+                    if (failure.isTransient()) {
+                      askForSubstitute(dismissed);
+                    }
+                  }));
+    }
+  }
+
+  private void adopt(Placement placement) {
+    if (!closed) {
+      segment = segment.placedOn(placement);
+      placement.followers().stream().filter(disk -> followerOn(disk) == null).forEach(this::enlist);
+    }
+  }
+
+  private void enlist(DiskId disk) {
+    Follower follower = new Follower(this, owner.replicatorTo(disk));
+    followers.add(follower);
+    context.peers().watch(disk);
+    if (follower.sent < end) {
+      follower.replicator.fallBehind(follower);
+    }
+  }
+
+  private void release(Follower follower) {
+    follower.replicator.forget(follower);
+    context.peers().unwatch(follower.replicator.disk());
+  }
+
+  private @Nullable Follower followerOn(DiskId disk) {
+    return followers.stream()
+        .filter(follower -> follower.replicator.disk().equals(disk))
+        .findFirst()
+        .orElse(null);
   }
 
   private void awaitCommit(int heldBytes, Callback<Done> done) {
@@ -278,10 +377,7 @@ final class Writer implements Tail {
     closed = true;
     stopping = true;
     owner.remove(this);
-    for (Follower follower : followers) {
-      follower.replicator.forget(follower);
-    }
-    segment.placement().followers().forEach(context.peers()::unwatch);
+    followers.forEach(this::release);
   }
 
   @Override

@@ -5,10 +5,12 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.wire.DataRequest.Dismiss;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.runtime.rpc.Links;
@@ -27,12 +29,14 @@ public final class Writers implements Links.Listener {
   private final Map<DiskId, Replicator> replicators = new HashMap<>();
   private final LoadReporter loads;
   private final Admission admission;
+  private final Pace dismissals;
   private long uncommittedBytes;
 
   public Writers(DataContext context) {
     this.context = context;
     this.loads = new LoadReporter(context);
     this.admission = new Admission(context.store()::isOverloaded);
+    this.dismissals = new Pace(context.loop());
     context.peers().listen(this);
   }
 
@@ -41,7 +45,9 @@ public final class Writers implements Links.Listener {
     Segment segment = request.segment();
     Writer writer = writing.get(segment.id());
     if (writer == null) {
-      if (!isMine(segment) || context.store().isFenced(segment.id()) || isCutOff(segment)) {
+      if (!isMine(segment)
+          || context.store().isFenced(segment.id())
+          || isCutOff(segment.placement())) {
         return Result.failed(Writer.GONE);
       }
       writer = new Writer(context, this, request, maxRecordBytes);
@@ -76,6 +82,16 @@ public final class Writers implements Links.Listener {
     }
   }
 
+  /** It waits its turn, since all that the segment holds will be copied to the next follower. */
+  public void dismiss(Dismiss request, Callback<Done> done) {
+    Writer writer = writing.get(request.segment());
+    if (writer == null) {
+      done.fail(Writer.GONE);
+    } else {
+      writer.awaitTurnToCopy(dismissals, () -> writer.dismiss(request.follower(), done));
+    }
+  }
+
   /** Stops writing a segment at once, if it is being written here. */
   public void abandon(SegmentId segment) {
     Writer writer = writing.get(segment);
@@ -87,9 +103,9 @@ public final class Writers implements Links.Listener {
   /** The same for every segment of a topic with a lower number. */
   void abandonBelow(SegmentId lowestKept) {
     abandonAll(
-        segment ->
-            segment.id().topic().equals(lowestKept.topic())
-                && segment.id().number() < lowestKept.number());
+        writer ->
+            writer.segment().id().topic().equals(lowestKept.topic())
+                && writer.segment().id().number() < lowestKept.number());
   }
 
   public boolean isEmpty() {
@@ -110,7 +126,7 @@ public final class Writers implements Links.Listener {
    */
   @Override
   public void down(DiskId peer) {
-    abandonAll(this::isCutOff);
+    abandonAll(Writer::isCutOff);
   }
 
   Admission admission() {
@@ -129,11 +145,8 @@ public final class Writers implements Links.Listener {
     writing.remove(writer.segment().id());
   }
 
-  private void abandonAll(Predicate<Segment> test) {
-    writing.values().stream()
-        .filter(writer -> test.test(writer.segment()))
-        .toList()
-        .forEach(Writer::abandon);
+  private void abandonAll(Predicate<Writer> test) {
+    writing.values().stream().filter(test).toList().forEach(Writer::abandon);
   }
 
   private boolean isMine(Segment segment) {
@@ -141,11 +154,9 @@ public final class Writers implements Links.Listener {
         && segment.placement().boot().equals(context.boot());
   }
 
-  private boolean isCutOff(Segment segment) {
+  private boolean isCutOff(Placement placement) {
     long reachable =
-        segment.placement().followers().stream()
-            .filter(disk -> !context.peers().isDown(disk))
-            .count();
-    return 1 + reachable < segment.placement().majority();
+        placement.followers().stream().filter(disk -> !context.peers().isDown(disk)).count();
+    return 1 + reachable < placement.majority();
   }
 }

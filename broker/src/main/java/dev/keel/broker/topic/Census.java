@@ -37,7 +37,8 @@ public record Census(int underReplicated, List<DiskId> missed) {
   /** Only a live writer catches its followers up. */
   private static boolean isSound(Range range, Standings standings) {
     return standings.ofWriter(range.segment().placement()).answers()
-        && range.replicas().stream().allMatch(disk -> standings.of(disk).takesRecords());
+        && range.placement().replicas().stream()
+            .allMatch(disk -> standings.of(disk).takesRecords());
   }
 
   private static boolean isSound(SealedSegment segment, Chores chores, Standings standings) {

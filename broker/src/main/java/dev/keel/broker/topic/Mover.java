@@ -6,6 +6,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.wire.DataRequest.Dismiss;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A writer that is stopping, limping or full still holds its clients, so its segments go as
  *       fast as they can.
- *   <li>Those of a dead writer are replaced as clients ask for them. The rest of them, and those
- *       with a poor follower, go slowly, so as not to delay what someone is waiting for.
+ *   <li>Those of a dead writer are replaced as clients ask for them. The rest of them go slowly, so
+ *       as not to delay what someone is waiting for.
+ *   <li>A poor follower is left to the {@link Substitutes}, which clients do not notice.
  *   <li>Once all is quiet, a broker that has come back or is new gets its share again.
  * </ul>
  */
@@ -45,13 +48,15 @@ final class Mover {
   private final TopicContext context;
   private final Placer placer;
   private final Sealer sealer;
+  private final Substitutes substitutes;
   private final Deque<Move> hasty = new ArrayDeque<>();
   private int hastyUnderWay;
   private List<DiskId> lastBest = List.of();
   private int quietRounds;
   private @Nullable Calm calm;
 
-  Mover(TopicContext context, Placer placer, Sealer sealer) {
+  Mover(TopicContext context, Placer placer, Sealer sealer, Substitutes substitutes) {
+    this.substitutes = substitutes;
     this.context = context;
     this.placer = placer;
     this.sealer = sealer;
@@ -73,6 +78,7 @@ final class Mover {
 
   void resign() {
     hasty.clear();
+    substitutes.want(List.of());
   }
 
   private void sweep(Standings standings) {
@@ -80,42 +86,47 @@ final class Mover {
     Standing bestLastCopy = standings.atRank(Placer.COPIES - 1);
 
     List<Move> leisurely = new ArrayList<>();
+    List<Dismiss> dismissals = new ArrayList<>();
     hasty.clear();
     for (Move move : unsealing().toList()) {
       Standing writer = standings.ofWriter(move.placement());
       if (writer.isWorseThan(bestWriter)) {
         (writer.answers() ? hasty : leisurely).add(move);
-      } else if (hasFollowerWorseThan(bestLastCopy, move.placement(), standings)) {
-        leisurely.add(move);
+      } else {
+        followerWorseThan(bestLastCopy, move.placement(), standings)
+            .ifPresent(poor -> dismissals.add(new Dismiss(move.range().id(), poor)));
       }
     }
 
     List<DiskId> best = standings.best();
-    boolean quiet = hasty.isEmpty() && leisurely.isEmpty() && best.equals(lastBest);
+    boolean quiet =
+        hasty.isEmpty() && leisurely.isEmpty() && dismissals.isEmpty() && best.equals(lastBest);
     quietRounds = quiet ? quietRounds + 1 : 0;
     lastBest = best;
     calm = quiet ? new Calm(context.topics().revision(), standings) : null;
 
     placer.recount();
+    substitutes.want(dismissals);
 
     hurry();
     leisurely.stream().limit(LEISURELY_A_ROUND).forEach(move -> roll(move, Callback.ignore()));
   }
 
   /**
-   * A follower that is stopping or down will most likely be back, and is then caught up. A roll
-   * would send every client to look again. So its segments wait, as its vnodes do, until it is
-   * lost.
+   * A follower that is stopping or down will most likely be back, and is then caught up. So its
+   * segments wait, as its vnodes do, until it is lost.
    */
-  private static boolean hasFollowerWorseThan(
+  private static Optional<DiskId> followerWorseThan(
       Standing attainable, Placement placement, Standings standings) {
     return placement.followers().stream()
-        .map(standings::of)
-        .anyMatch(
-            follower ->
-                follower != Standing.STOPPING
-                    && follower != Standing.DOWN
-                    && follower.isWorseThan(attainable));
+        .filter(
+            disk -> {
+              Standing follower = standings.of(disk);
+              return follower != Standing.STOPPING
+                  && follower != Standing.DOWN
+                  && follower.isWorseThan(attainable);
+            })
+        .findFirst();
   }
 
   private void hurry() {

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +51,17 @@ final class Placer {
           new Placement(writer, standings.bootOf(writer), followersOf(writer, standings)));
     }
     return placements;
+  }
+
+  /**
+   * A follower for a segment that lacks one, if there is any as good as a new segment would get.
+   */
+  Optional<DiskId> substituteIn(Range range) {
+    Standings standings = new Standings(context);
+    return followersOf(range.writer(), standings).stream()
+        .filter(
+            disk -> !range.replicas().contains(disk) && standings.forNewWork(disk).takesRecords())
+        .findFirst();
   }
 
   /** Placing counts the segments that begin. This takes off those that have ended. */

@@ -125,7 +125,8 @@ final class Sealer {
               switch (result) {
                 case Result.Ok<Done> begun -> {
                   waiters.await(job.ids().getFirst(), WAIT, changed);
-                  findEnds(job, 0);
+                  // Only now are the followers fixed.
+                  findEnds(new Job(job.topic, job.plan), 0);
                 }
                 case Result.Failed<Done>(var failure) -> {
                   changed.fail(failure);

@@ -30,6 +30,7 @@ import dev.keel.protocol.wire.TopicRequest.Merge;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.protocol.wire.TopicRequest.Split;
+import dev.keel.protocol.wire.TopicRequest.Substitute;
 import dev.keel.protocol.wire.TopicRequest.Survey;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
@@ -58,6 +59,7 @@ public final class TopicLeader {
   private final Rebuilder rebuilder;
   private final Forgetter forgetter;
   private final Mender mender;
+  private final Substitutes substitutes;
   private final Timer rounds;
 
   public TopicLeader(TopicContext context) {
@@ -81,7 +83,8 @@ public final class TopicLeader {
     this.reshaper = new Reshaper(context, sealer);
     this.retention = new Retention(context, opener, sealer);
     this.revoker = new Revoker(context, sealer);
-    this.mover = new Mover(context, placer, sealer);
+    this.substitutes = new Substitutes(context, placer, sealer);
+    this.mover = new Mover(context, placer, sealer, substitutes);
     this.forgetter = new Forgetter(context);
     this.mender =
         new Mender(
@@ -134,6 +137,7 @@ public final class TopicLeader {
       case Split split -> split(split, split.replyTo(done));
       case Merge merge -> merge(merge, merge.replyTo(done));
       case Roll roll -> roll(roll, roll.replyTo(done));
+      case Substitute substitute -> substitutes.name(substitute, substitute.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
       case Resolve resolve ->
           with(

@@ -15,6 +15,11 @@ public record Placement(DiskId writer, Boot boot, List<DiskId> followers) {
     return Stream.concat(Stream.of(writer), followers.stream()).toList();
   }
 
+  public Placement replacing(DiskId out, DiskId in) {
+    return new Placement(
+        writer, boot, followers.stream().map(disk -> disk.equals(out) ? in : disk).toList());
+  }
+
   public int majority() {
     return (followers.size() + 1) / 2 + 1;
   }

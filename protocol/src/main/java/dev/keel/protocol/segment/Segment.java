@@ -3,8 +3,12 @@ package dev.keel.protocol.segment;
 import dev.keel.protocol.keys.KeyRange;
 
 /**
- * The facts about a segment that never change.
+ * The facts about a segment. Only its followers can change, and only until a seal begins.
  *
  * @param start its first position, which is the highest end among the segments that it follows
  */
-public record Segment(SegmentId id, KeyRange keys, long start, Placement placement) {}
+public record Segment(SegmentId id, KeyRange keys, long start, Placement placement) {
+  public Segment placedOn(Placement other) {
+    return new Segment(id, keys, start, other);
+  }
+}

@@ -74,6 +74,12 @@ public sealed interface DataRequest<R> extends Request<R> {
   /** Has the writer stop for good, and answer once a majority holds all that it took. */
   record Stop(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
 
+  /**
+   * Has the writer do without a follower for good, and ask its vnode for another. It refuses if the
+   * segment had better be rolled.
+   */
+  record Dismiss(SegmentId segment, DiskId follower) implements DataRequest<Done>, BetweenBrokers {}
+
   /** Has a replica flush a fence, and then say what it holds, unless that is damaged. */
   record Fence(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
 

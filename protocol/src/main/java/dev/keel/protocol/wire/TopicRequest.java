@@ -1,11 +1,13 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
@@ -50,6 +52,13 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   /** A writer asks for its segment to be sealed and followed by a new one. */
   record Roll(TopicName topic, SegmentId segment) implements TopicRequest<Done>, BetweenBrokers {}
+
+  /**
+   * A writer has dismissed a follower, and asks for another. It is told the segment's placement,
+   * once that names the dismissed one no more.
+   */
+  record Substitute(TopicName topic, SegmentId segment, DiskId dismissed)
+      implements TopicRequest<Placement>, BetweenBrokers {}
 
   /**
    * Asks which segments come next for the keys and positions of {@code from}.

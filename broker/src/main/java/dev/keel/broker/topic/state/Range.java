@@ -2,10 +2,12 @@ package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param producers what was stored before that segment
  * @param notBeforeMillis the latest stamp before it, so that a key's timestamps never fall
+ * @param dismissed its former followers, which may hold a part of it, and never follow it again
  * @param sealing set once a leader has begun to seal it; every later leader must finish that
  */
 public record Range(
-    Segment segment, ProducerTable producers, long notBeforeMillis, @Nullable Plan sealing)
+    Segment segment,
+    ProducerTable producers,
+    long notBeforeMillis,
+    List<DiskId> dismissed,
+    @Nullable Plan sealing)
     implements Replicated {
   public KeyRange keys() {
     return segment.keys();
@@ -33,6 +40,23 @@ public record Range(
 
   @Override
   public List<DiskId> replicas() {
-    return segment.placement().replicas();
+    return Stream.concat(placement().replicas().stream(), dismissed.stream()).toList();
+  }
+
+  public Placement placement() {
+    return segment.placement();
+  }
+
+  Range sealedBy(Plan plan) {
+    return new Range(segment, producers, notBeforeMillis, dismissed, plan);
+  }
+
+  Range replacing(DiskId out, DiskId in) {
+    return new Range(
+        segment.placedOn(placement().replacing(out, in)),
+        producers,
+        notBeforeMillis,
+        Stream.concat(dismissed.stream(), Stream.of(out)).toList(),
+        null);
   }
 }

@@ -161,7 +161,7 @@ public final class Topic {
       KeyRange keys = plan.successors().get(i);
       Segment segment =
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
-      put(new Range(segment, producers.inheritedBy(keys), notBeforeMillis, null));
+      put(new Range(segment, producers.inheritedBy(keys), notBeforeMillis, List.of(), null));
     }
   }
 

@@ -38,6 +38,9 @@ public sealed interface TopicCommand {
       long nowMillis)
       implements TopicCommand {}
 
+  /** Puts another disk in the place of a follower that an active segment's writer has dismissed. */
+  record Substitute(SegmentId segment, DiskId out, DiskId in) implements TopicCommand {}
+
   /**
    * Drops sealed segments and raises the topic's floor over them, if it still has these settings.
    */

@@ -102,6 +102,7 @@ public final class Topics {
           find(begin.topic()).then(topic -> beginSeal(topic, begin));
       case TopicCommand.FinishSeal finish ->
           find(finish.topic()).then(topic -> finishSeal(topic, finish));
+      case TopicCommand.Substitute substitute -> substitute(substitute);
       case TopicCommand.Expire expire -> find(expire.topic()).then(topic -> expire(topic, expire));
       case TopicCommand.AddReplicas add -> {
         add.additions().forEach(addition -> addReplica(addition.segment(), addition.disk()));
@@ -174,10 +175,7 @@ public final class Topics {
       return Result.refused(
           ErrorCode.CONFLICT, "Those ranges remember more named producers than one range can.");
     }
-    ending.forEach(
-        range ->
-            topic.put(
-                new Range(range.segment(), range.producers(), range.notBeforeMillis(), plan)));
+    ending.forEach(range -> topic.put(range.sealedBy(plan)));
     return APPLIED;
   }
 
@@ -212,6 +210,21 @@ public final class Topics {
     if (plan.successors().size() != ending.size()) {
       topic.noteReshaped(++layoutVersion, plan.successors().size() > ending.size());
     }
+    return APPLIED;
+  }
+
+  /** Once a seal has begun, the replicas whose majority it fences must stay as they are. */
+  private Result<Done> substitute(TopicCommand.Substitute change) {
+    Topic topic = find(change.segment().topic());
+    Range range = topic == null ? null : topic.rangeOf(change.segment()).orElse(null);
+    if (topic == null
+        || range == null
+        || range.sealing() != null
+        || !range.placement().followers().contains(change.out())
+        || range.replicas().contains(change.in())) {
+      return OVERTAKEN;
+    }
+    topic.put(range.replacing(change.out(), change.in()));
     return APPLIED;
   }
 
