@@ -74,6 +74,8 @@ final class Moves {
 
   private void admit(Tenure newcomer, Members members) {
     if (!members.learners().contains(newcomer)) {
+      // Or the newcomer would apply every commit since the last one, which takes far longer.
+      node.takeSnapshot();
       node.change(newcomer, MembershipChangeMode.ADD_LEARNER);
     } else if (hasCaughtUp(newcomer, members.index())) {
       node.change(newcomer, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);

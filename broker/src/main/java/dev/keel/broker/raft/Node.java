@@ -142,6 +142,10 @@ final class Node {
     work();
   }
 
+  void takeSnapshot() {
+    finish(raft.takeSnapshot());
+  }
+
   void rewriteLedger() {
     store.rewrite(raft.state());
   }
@@ -238,7 +242,7 @@ final class Node {
   private void work() {
     runTasks();
     if (applier.wantsSnapshot()) {
-      finish(raft.takeSnapshot());
+      takeSnapshot();
     }
     onChange.request();
   }
