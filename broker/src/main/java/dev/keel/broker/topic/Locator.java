@@ -9,12 +9,16 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tells producers and readers which segments to go to, and sends none to a writer that is not
@@ -92,7 +96,28 @@ final class Locator {
               + topic.name()
               + "' is waiting for a majority of its replicas: check that the brokers are up.");
     } else {
-      done.ok(new Locate.Legs(ready));
+      Map<SegmentId, List<Leg>> onward = new LinkedHashMap<>();
+      ready.stream()
+          .filter(leg -> !leg.isActive())
+          .forEach(leg -> onward.put(leg.segment(), activeAfter(topic, leg)));
+      done.ok(new Locate.Legs(ready, onward));
     }
+  }
+
+  /** Their writers need be ready only when the reader has finished the sealed leg. */
+  private List<Leg> activeAfter(Topic topic, Leg ended) {
+    List<Leg> active = new ArrayList<>();
+    if (topic.legs(ended.keys().at(ended.end())) instanceof Result.Ok<List<Leg>>(var next)) {
+      for (Leg leg : next) {
+        Range range = topic.rangeAt(leg.range().from());
+        if (leg.isActive() && range.sealing() == null && context.isUsable(range.writer())) {
+          active.add(leg);
+          if (!opener.isOpen(range)) {
+            opener.openOrReplace(topic, range, Callback.ignore());
+          }
+        }
+      }
+    }
+    return active;
   }
 }

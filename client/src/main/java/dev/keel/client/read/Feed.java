@@ -38,8 +38,8 @@ final class Feed {
   private final Map<SegmentId, Inflow> inflows = new LinkedHashMap<>();
   private final List<SegmentId> suspects = new ArrayList<>();
 
-  /** Legs that were stopped for their token, or by the coordinator. They need no look-up. */
-  private final List<Leg> stopped = new ArrayList<>();
+  /** Legs that need no look-up: they follow one that has ended, or were stopped for their token. */
+  private final List<Leg> known = new ArrayList<>();
 
   private Steps unlocated;
 
@@ -87,7 +87,7 @@ final class Feed {
       if (!Objects.equals(inflow.pass(), inbox.pass())) {
         inflow.cancel();
         takeBack(inflow);
-        stopped.add(inflow.leg());
+        known.add(inflow.leg());
       }
     }
     locateSoon();
@@ -121,7 +121,9 @@ final class Feed {
   void ended(Inflow inflow, @Nullable Failure failure) {
     takeBack(inflow);
     if (failure != null && failure.redirect() != null && failure.code() != ErrorCode.NOT_OWNER) {
-      stopped.add(inflow.leg());
+      known.add(inflow.leg());
+    } else if (failure == null && !inflow.leg().isActive()) {
+      known.addAll(inflow.onward());
     } else if (inflow.leg().isActive() && (failure == null || failure.isTransient())) {
       suspects.add(inflow.leg().segment());
     }
@@ -168,11 +170,11 @@ final class Feed {
     if (closed) {
       return;
     }
-    if (!stopped.isEmpty()) {
-      var known = new Locate.Legs(List.copyOf(stopped));
-      stopped.clear();
+    if (!known.isEmpty()) {
+      var legs = new Locate.Legs(List.copyOf(known), Map.of());
+      known.clear();
       locating = false;
-      located(known);
+      located(legs);
       return;
     }
     var request = new Locate(topic, id, unlocated, List.copyOf(suspects));
@@ -201,6 +203,7 @@ final class Feed {
         from = from.max(earlier.reached());
       }
       Inflow inflow = new Inflow(session, streams, this, leg, sourceOf(leg), from, windowBytes);
+      inflow.leadOnTo(found.onward().getOrDefault(leg.segment(), List.of()));
       inflows.put(leg.segment(), inflow);
       inflow.open(inbox.pass());
     }

@@ -7,6 +7,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.Notice;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One stream: some keys of one segment, pushed by one broker within a window. */
@@ -20,6 +21,7 @@ final class Inflow {
   private final Leg leg;
   private final DiskId source;
   private final Steps from;
+  private List<Leg> onward = List.of();
   private int windowBytes;
   private Notice.Subscribe.@Nullable Pass pass;
   private long number;
@@ -64,6 +66,15 @@ final class Inflow {
 
   Leg leg() {
     return leg;
+  }
+
+  void leadOnTo(List<Leg> next) {
+    onward = next;
+  }
+
+  /** Where some of its keys go on, once it has brought all that it has. */
+  List<Leg> onward() {
+    return onward;
   }
 
   DiskId source() {

@@ -12,6 +12,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,17 @@ class ReaderTest {
           .hasSize(left - 1)
           .containsExactlyInAnyOrderElementsOf(rest);
     }
+  }
+
+  @Test
+  void aReaderGoesOnFromASealedSegmentToTheActiveOnesWithNoSecondLookUp() {
+    cluster.publish("arrivals", "a1", "b1", "c1");
+    cluster.await(cluster.admin().split("arrivals", Bytes.utf8("a")));
+    cluster.publish("arrivals", "a2", "b2", "c2");
+    Fuss fuss = new Fuss(cluster);
+
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).hasSize(6);
+    assertThat(fuss.byKind()).isEqualTo(Map.of("Locate", 1));
   }
 
   @Test

@@ -18,6 +18,7 @@ import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A request for the leader of a topic's vnode. */
@@ -68,8 +69,12 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    */
   record Locate(TopicName topic, @Nullable TopicId id, Steps from, List<SegmentId> suspects)
       implements TopicRequest<Locate.Legs> {
-    /** At least one leg. Keys whose writer is still being replaced are left out. */
-    public record Legs(List<Leg> legs) {}
+    /**
+     * At least one leg. Keys whose writer is still being replaced are left out.
+     *
+     * @param onward the active legs that directly follow a sealed one, which spares another look-up
+     */
+    public record Legs(List<Leg> legs, Map<SegmentId, List<Leg>> onward) {}
   }
 
   record Resolve(TopicName topic, Start start) implements TopicRequest<Origin> {}
