@@ -1,5 +1,7 @@
 package dev.keel.broker.segment;
 
+import dev.keel.protocol.cluster.DiskId;
+
 /** What a writer knows of one follower's copy. */
 final class Follower {
   final Writer writer;
@@ -19,5 +21,9 @@ final class Follower {
     this.replicator = replicator;
     this.sent = writer.segment().start();
     this.flushed = sent;
+  }
+
+  boolean isOn(DiskId disk) {
+    return replicator.disk().equals(disk);
   }
 }

@@ -26,7 +26,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The one writer that a segment ever has. Because no other may append, and this one never resumes
@@ -47,10 +46,10 @@ final class Writer implements Tail {
   private final DataContext context;
   private final Writers owner;
   private final TopicName topic;
-  private final int majority;
+
   private final Intake intake;
   private final Meter meter = new Meter();
-  private final List<Follower> followers = new ArrayList<>();
+  private final Retinue retinue;
   private final Deque<Waiting> waiting = new ArrayDeque<>(2);
   private final Deque<Batch> uncommitted = new ArrayDeque<>(2);
   private final Audience audience = new Audience();
@@ -72,7 +71,7 @@ final class Writer implements Tail {
     this.owner = owner;
     this.topic = open.topic();
     this.segment = open.segment();
-    this.majority = segment.placement().majority();
+
     this.settings = open.settings();
     this.intake =
         new Intake(segment.keys(), open.producers(), maxRecordBytes, context.loop().wallMillis());
@@ -80,7 +79,7 @@ final class Writer implements Tail {
     this.flushedHere = end;
     this.committed = end;
     this.lastTimestampMillis = open.notBeforeMillis();
-    segment.placement().followers().forEach(this::enlist);
+    this.retinue = new Retinue(this, owner, context.peers(), segment.placement());
   }
 
   Segment segment() {
@@ -103,7 +102,7 @@ final class Writer implements Tail {
       done.fail(GONE);
       return;
     }
-    if (context.store().isFull() || lacksFollowersWithRoom()) {
+    if (context.store().isFull() || retinue.lacksRoom()) {
       done.fail(Filler.NO_ROOM);
       return;
     }
@@ -133,14 +132,15 @@ final class Writer implements Tail {
    * after.
    */
   void dismiss(DiskId disk, Callback<Done> done) {
-    Follower leaving = followerOn(disk);
-    if (leaving == null) {
+    if (!retinue.includes(disk)) {
       done.ok(Done.DONE);
-    } else if (stopping || !canSpare(leaving)) {
+    } else if (stopping
+        || bytes > MOST_BYTES_TO_HAND_ON
+        || flushedHere < committed
+        || !retinue.canSpare(disk, committed)) {
       done.refuse(ErrorCode.CONFLICT, "The segment cannot do without that follower.");
     } else {
-      followers.remove(leaving);
-      release(leaving);
+      retinue.dismiss(disk);
       askForSubstitute(disk);
       done.ok(Done.DONE);
     }
@@ -170,35 +170,18 @@ final class Writer implements Tail {
       answer(waiting.removeFirst(), Result.failed(GONE.withOutcome(Outcome.UNKNOWN)));
     }
     audience.abandoned();
-    if (followers.size() < segment.placement().followers().size()
-        || followers.stream().anyMatch(follower -> follower.flushed < end)) {
+    if (!retinue.allHave(end)) {
       insistOnRoll();
     }
   }
 
-  /** Whether too few of its followers can be reached to commit anything more. */
   boolean isCutOff() {
-    return 1
-            + followers.stream()
-                .filter(follower -> !context.peers().isDown(follower.replicator.disk()))
-                .count()
-        < majority;
-  }
-
-  /** Whether followers with full disks leave too few to commit anything more. */
-  boolean lacksFollowersWithRoom() {
-    int others = 0;
-    boolean anyFull = false;
-    for (Follower follower : followers) {
-      anyFull |= follower.replicator.isFull();
-      others += follower.replicator.takesRecords() ? 1 : 0;
-    }
-    return anyFull && 1 + others < majority;
+    return retinue.isCutOff();
   }
 
   /** Gives up if what it has taken can never be committed, so that its producers are not kept. */
   void onFollowerFull() {
-    if (committed < end && lacksFollowersWithRoom()) {
+    if (committed < end && retinue.lacksRoom()) {
       abandon();
     }
   }
@@ -212,7 +195,7 @@ final class Writer implements Tail {
     if (closed) {
       return;
     }
-    committed = flushedOnMajority();
+    committed = retinue.flushedOnMajority(flushedHere, committed);
     List<Batch> fresh = takeCommitted();
     while (!waiting.isEmpty() && waiting.getFirst().end() <= committed) {
       answer(waiting.removeFirst(), Result.ok(Done.DONE));
@@ -231,23 +214,6 @@ final class Writer implements Tail {
       fresh.add(uncommitted.removeFirst());
     }
     return fresh;
-  }
-
-  private long flushedOnMajority() {
-    long reached = isOnMajority(flushedHere) ? flushedHere : segment.start();
-    for (Follower follower : followers) {
-      reached =
-          follower.flushed > reached && isOnMajority(follower.flushed) ? follower.flushed : reached;
-    }
-    return reached;
-  }
-
-  private boolean isOnMajority(long position) {
-    int holders = flushedHere >= position ? 1 : 0;
-    for (Follower follower : followers) {
-      holders += follower.flushed >= position ? 1 : 0;
-    }
-    return holders >= majority;
   }
 
   private void append(ProducerId producer, Intake.Fresh fresh) {
@@ -273,7 +239,7 @@ final class Writer implements Tail {
               flushedHere = batch.end();
               advance();
             });
-    followers.forEach(follower -> follower.replicator.offer(follower, batch));
+    retinue.offer(batch);
   }
 
   /**
@@ -306,14 +272,6 @@ final class Writer implements Tail {
             });
   }
 
-  private boolean canSpare(Follower leaving) {
-    return bytes <= MOST_BYTES_TO_HAND_ON
-        && followers.size() >= majority
-        && flushedHere >= committed
-        && followers.stream()
-            .allMatch(other -> other.equals(leaving) || other.flushed >= committed);
-  }
-
   /** The vnode does not know that a follower is missing, so it is asked until it answers. */
   private void askForSubstitute(DiskId dismissed) {
     if (!stopping) {
@@ -335,29 +293,8 @@ final class Writer implements Tail {
   private void adopt(Placement placement) {
     if (!closed) {
       segment = segment.placedOn(placement);
-      placement.followers().stream().filter(disk -> followerOn(disk) == null).forEach(this::enlist);
+      retinue.enlist(placement);
     }
-  }
-
-  private void enlist(DiskId disk) {
-    Follower follower = new Follower(this, owner.replicatorTo(disk));
-    followers.add(follower);
-    context.peers().watch(disk);
-    if (follower.sent < end) {
-      follower.replicator.fallBehind(follower);
-    }
-  }
-
-  private void release(Follower follower) {
-    follower.replicator.forget(follower);
-    context.peers().unwatch(follower.replicator.disk());
-  }
-
-  private @Nullable Follower followerOn(DiskId disk) {
-    return followers.stream()
-        .filter(follower -> follower.replicator.disk().equals(disk))
-        .findFirst()
-        .orElse(null);
   }
 
   private void awaitCommit(int heldBytes, Callback<Done> done) {
@@ -377,7 +314,7 @@ final class Writer implements Tail {
     closed = true;
     stopping = true;
     owner.remove(this);
-    followers.forEach(this::release);
+    retinue.disband();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.keel.broker.raft.Message;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import java.util.function.Predicate;
 
@@ -17,6 +18,9 @@ public enum Moment {
   WRITER_WARNED(seen -> seen.concerns(Notice.Fenced.class)),
   FENCE_ANSWERED(seen -> seen.answers(DataRequest.Fence.class)),
   COPYING(seen -> seen.concerns(DataRequest.Fill.class) || seen.concerns(DataRequest.Copy.class)),
+  SUBSTITUTING(
+      seen ->
+          seen.concerns(DataRequest.Dismiss.class) || seen.concerns(TopicRequest.Substitute.class)),
   SETTLING(seen -> seen.concerns(DataRequest.Chore.class)),
   DELIVERING(seen -> seen.subject() instanceof Notice.Deliver sent && !sent.runs().isEmpty()),
   CONFIRMING(seen -> seen.concerns(VnodeRequest.Confirm.class)),
