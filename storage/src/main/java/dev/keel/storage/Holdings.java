@@ -18,6 +18,7 @@ import dev.keel.storage.journal.Recorder;
 import dev.keel.storage.sorted.Reading;
 import dev.keel.storage.sorted.Shelf;
 import dev.keel.storage.sorted.SortedFile;
+import dev.keel.storage.sorted.SortedSettings;
 import dev.keel.storage.space.Room;
 import dev.keel.storage.space.Space;
 import java.time.Duration;
@@ -35,6 +36,7 @@ final class Holdings {
   private final Recorder recorder;
   private final Tails tails;
   private final long overloadBytes;
+  private final SortedSettings sorted;
   private final Room room = new Room();
   private Shelf shelf;
 
@@ -52,6 +54,7 @@ final class Holdings {
     this.tails = new Tails(tape, settings, catalog.appends());
     this.overloadBytes = settings.overloadBytes();
 
+    this.sorted = settings.sorted();
     this.shelf = from.shelf();
   }
 
@@ -99,6 +102,10 @@ final class Holdings {
     if (change instanceof Change.Append append) {
       tails.add(address, previous);
       room.onAppended(append.sizeBytes());
+      int bytes = append.batch().batchBytes();
+      if (sorted.looksWorthKeeping(bytes, catalog.appends() - previous)) {
+        recorder.countKeepable(bytes);
+      }
     }
     return true;
   }

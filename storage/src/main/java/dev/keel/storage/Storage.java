@@ -40,7 +40,7 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     Alarms alarms = new Alarms();
     Readers readers = new Readers(host, disk, data, settings, alarms);
     Tape tape = settings.newTape();
-    Recorder recorder = new Recorder(tape, settings.sorted().largeBatchBytes());
+    Recorder recorder = new Recorder(tape);
     Holdings holdings = new Holdings(data, settings, checkpoint, tape, recorder, readers);
     Spares spares = new Spares(disk, sorterLoop, settings.journal(), keepFrom.number());
     // A second reading gives the sorter a catalog of its own.

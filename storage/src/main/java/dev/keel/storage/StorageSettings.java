@@ -36,7 +36,7 @@ public record StorageSettings(
       new StorageSettings(
           new JournalSettings(32 * MIB, 8, 512 * KIB),
           new SortedSettings(
-              32 * KIB, 128, 2 * MIB, 16, 128 * KIB, 8 * MIB, 2048L * MIB, 16 * KIB, 32),
+              32 * KIB, 128, 2 * MIB, 16, 128 * KIB, 8 * MIB, 2048L * MIB, 512, 16 * KIB, 32),
           32 * MIB,
           Duration.ofSeconds(10),
           48 * MIB,
@@ -49,7 +49,7 @@ public record StorageSettings(
   public static final StorageSettings TINY =
       new StorageSettings(
           new JournalSettings(16 * KIB, 3, 4 * KIB),
-          new SortedSettings(512, 4, 4 * KIB, 3, 4 * KIB, 4 * KIB, 128 * KIB, 2 * KIB, 3),
+          new SortedSettings(512, 4, 4 * KIB, 3, 4 * KIB, 4 * KIB, 128 * KIB, 1_500, 2 * KIB, 3),
           16 * KIB,
           Duration.ofSeconds(1),
           24 * KIB,

@@ -11,12 +11,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Large batches stay where the journal put them. */
+/** Large batches, and those of dense segments, stay where the journal put them. */
 class AnnexTest {
   private static final SegmentId FIRST = segment(1, 0);
   private static final SegmentId SECOND = segment(1, 1);
@@ -45,6 +46,12 @@ class AnnexTest {
     assertThat(bytesIn(FileKind.SORTED)).isLessThan(100_000);
     assertThat(rig.diskBytes()).isBetween(570_000L, 700_000L);
     written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
+  }
+
+  @Test
+  void smallerOnesStayOnlyIfFewSegmentsShareTheFile() {
+    assertThat(shareCopiedOfOneFile(12)).isLessThan(0.1);
+    assertThat(shareCopiedOfOneFile(48)).isGreaterThan(1);
   }
 
   @Test
@@ -93,6 +100,24 @@ class AnnexTest {
     fresh.cutPowerAndRestart();
 
     assertThat(fresh.readOn(FIRST, 0)).isEqualTo(batches);
+  }
+
+  /**
+   * Fills one file of the usual size with batches of 2 kB, and reads a segment back from the disk.
+   */
+  private static double shareCopiedOfOneFile(int segments) {
+    StorageSettings usual = StorageSettings.DEFAULT;
+    int fileBytes = usual.journal().fileBytes();
+    Rig full = new Rig(1, usual).start();
+    List<SegmentId> all =
+        LongStream.range(0, segments).mapToObj(number -> segment(1, number)).toList();
+    List<Batch> first = full.fill(all, fileBytes / segments / 2_000, 2_000);
+    full.world.runFor(usual.sortPeriod().multipliedBy(2));
+    full.cutPowerAndRestart();
+    assertThat(full.readOn(FIRST, 0)).isEqualTo(first);
+    return (double)
+            full.files(FileKind.SORTED).stream().mapToLong(full.machine.drive()::sizeOf).sum()
+        / fileBytes;
   }
 
   private void append(SegmentId segment, int bytes) {

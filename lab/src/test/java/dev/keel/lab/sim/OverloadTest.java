@@ -94,6 +94,7 @@ class OverloadTest {
         usual.longRunBytes(),
         smallFileBytes,
         usual.largestFileBytes(),
+        largeBatchBytes / 32,
         largeBatchBytes,
         usual.openFiles());
   }

@@ -58,7 +58,7 @@ public final class Chunks {
     return bytes;
   }
 
-  private static int checksumOf(ByteBuffer bytes) {
+  static int checksumOf(ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
     return (int) checksum.getValue();

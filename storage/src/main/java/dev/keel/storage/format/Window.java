@@ -11,6 +11,7 @@ public final class Window {
   private final String name;
   private final ByteBuffer buffer;
   private long start;
+  private long fetchedBytes;
 
   public Window(DiskFile file, String name, int bytes) {
     this.file = file;
@@ -30,12 +31,32 @@ public final class Window {
     return found.orElseGet(() -> Chunks.read(file, name, offset, chunkBytes));
   }
 
+  /** Does as {@link Chunks#read} for bytes whose checksum is kept elsewhere, and gives a copy. */
+  public ByteBuffer copy(long offset, int length, int checksum) {
+    if (length <= buffer.capacity() && !covers(offset, length)) {
+      moveTo(Math.clamp(file.size() - buffer.capacity(), 0, offset));
+    }
+    if (covers(offset, length)) {
+      ByteBuffer bytes = ByteBuffer.allocate(length).put(0, buffer, (int) (offset - start), length);
+      if (Chunks.checksumOf(bytes.slice()) == checksum) {
+        return bytes;
+      }
+    }
+    return Chunks.read(file, name, offset, length, checksum);
+  }
+
+  /** How much it has asked of the file for its buffer, wanted or not. */
+  public long fetchedBytes() {
+    return fetchedBytes;
+  }
+
   private boolean covers(long offset, int chunkBytes) {
     return start <= offset && offset + chunkBytes <= start + buffer.limit();
   }
 
   private void moveTo(long offset) {
     start = offset;
+    fetchedBytes += buffer.capacity();
     try {
       file.read(offset, buffer.clear());
       buffer.flip();

@@ -8,11 +8,11 @@ import dev.keel.storage.format.Tape;
  *
  * @param to the address after the last of them
  * @param appendedBytes how much of that is appends
- * @param largeBytes how much of that is large batches
+ * @param keepableBytes how much of that is batches that look worth keeping in the journal's file
  * @param deletes whether any of them deletes a copy
  */
 public record Changes(
-    Tape tape, long from, long to, long appendedBytes, long largeBytes, boolean deletes)
+    Tape tape, long from, long to, long appendedBytes, long keepableBytes, boolean deletes)
     implements Entry {
   @Override
   public int sizeBytes() {

@@ -1,22 +1,20 @@
 package dev.keel.storage.journal;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Arrays;
 
-/** Where the large batches on the tape lie in one of the journal's files. */
+/** Where the changes on the tape lie in one of the journal's files. */
 public final class FileMap {
   private final long number;
 
-  /** For each unit that has large batches: its address on the tape, and its offset in the file. */
-  private final NavigableMap<Long, Long> offsets = new TreeMap<>();
+  // For each unit that has changes: its address on the tape, and its offset in the file.
+  private long[] addresses = new long[1];
+  private long[] offsets = new long[1];
+  private int units;
 
   private long bytes = FileKind.HEADER_BYTES;
-  private long largeBytes;
+  private long keepableBytes;
   private boolean damaged;
 
   public FileMap(long number) {
@@ -41,9 +39,9 @@ public final class FileMap {
   public void add(Unit unit) {
     long offset = bytes + UnitHeader.BYTES + Long.BYTES;
     for (Entry entry : unit.entries()) {
-      if (entry instanceof Changes changes && changes.largeBytes() > 0) {
-        offsets.put(changes.from(), offset);
-        largeBytes += changes.largeBytes();
+      if (entry instanceof Changes changes && changes.sizeBytes() > 0) {
+        place(changes.from(), offset);
+        keepableBytes += changes.keepableBytes();
       }
       offset += entry.sizeBytes();
     }
@@ -55,16 +53,26 @@ public final class FileMap {
   }
 
   public boolean isWorthKeeping() {
-    return !damaged && isWorthKeeping(largeBytes, bytes);
+    return !damaged && isWorthKeeping(keepableBytes, bytes);
   }
 
-  /** Whether a large batch, which is in no later file, is in this one. */
+  /** Whether a batch, which is in no later file, is in this one. */
   public boolean holds(long address) {
-    return !offsets.isEmpty() && address >= offsets.firstKey();
+    return units > 0 && address >= addresses[0];
   }
 
   public long offsetOf(long address) {
-    Map.Entry<Long, Long> unit = requireNonNull(offsets.floorEntry(address));
-    return unit.getValue() + address - unit.getKey();
+    int found = Arrays.binarySearch(addresses, 0, units, address);
+    int unit = found >= 0 ? found : -found - 2;
+    return offsets[unit] + address - addresses[unit];
+  }
+
+  private void place(long address, long offset) {
+    if (units == addresses.length) {
+      addresses = Arrays.copyOf(addresses, 2 * units);
+      offsets = Arrays.copyOf(offsets, 2 * units);
+    }
+    addresses[units] = address;
+    offsets[units++] = offset;
   }
 }

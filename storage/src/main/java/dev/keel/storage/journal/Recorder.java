@@ -12,14 +12,13 @@ import java.util.List;
 public final class Recorder {
   private final Tape tape;
   private final ByteBuffer scratch = ByteBuffer.allocate(Change.LONGEST_BYTES);
-  private final int largeBatchBytes;
+
   private long from;
-  private long largeBytes;
+  private long keepableBytes;
   private long appendedBytes;
   private boolean deletes;
 
-  public Recorder(Tape tape, int largeBatchBytes) {
-    this.largeBatchBytes = largeBatchBytes;
+  public Recorder(Tape tape) {
     this.tape = tape;
   }
 
@@ -33,14 +32,15 @@ public final class Recorder {
     return address;
   }
 
+  /** Says that a batch of this turn looks worth keeping where the journal puts it. */
+  public void countKeepable(int batchBytes) {
+    keepableBytes += batchBytes;
+  }
+
   /** Counts a change that takes room in the journal, whether or not the tape needs it. */
   public void count(Change change) {
     switch (change) {
-      case Change.Append append -> {
-        int bytes = append.batch().batchBytes();
-        appendedBytes += append.sizeBytes();
-        largeBytes += bytes >= largeBatchBytes ? bytes : 0;
-      }
+      case Change.Append append -> appendedBytes += append.sizeBytes();
       case Change.Advance advance -> deletes |= advance.stage() == Stage.DELETED;
       case Change.Damaged damaged -> {}
       case Change.DeleteBelow below -> deletes = true;
@@ -49,11 +49,11 @@ public final class Recorder {
 
   /** Takes all the changes since the last cut, as an entry, unless there are none. */
   public List<Entry> cut() {
-    Changes changes = new Changes(tape, from, tape.end(), appendedBytes, largeBytes, deletes);
+    Changes changes = new Changes(tape, from, tape.end(), appendedBytes, keepableBytes, deletes);
     boolean none = changes.sizeBytes() == 0 && appendedBytes == 0 && !deletes;
     from = tape.end();
     appendedBytes = 0;
-    largeBytes = 0;
+    keepableBytes = 0;
     deletes = false;
     return none ? List.of() : List.of(changes);
   }

@@ -83,13 +83,15 @@ public final class Archive {
     if (liveBytes == 0) {
       return Optional.empty();
     }
-    long largeBytes = finished.map(runs::liveLargeBytesIn).orElse(0L);
+    long keepableBytes = finished.map(runs::keepableBytesIn).orElse(0L);
     Optional<Annex> annex =
         finished
             .flatMap(this::annexOf)
-            .filter(file -> largeBytes > 0 && FileMap.isWorthKeeping(largeBytes, file.sizeBytes()));
+            .filter(
+                file ->
+                    keepableBytes > 0 && FileMap.isWorthKeeping(keepableBytes, file.sizeBytes()));
     // Trying in vain would use up the room that the journal needs.
-    if (liveBytes - (annex.isPresent() ? largeBytes : 0) > disk.freeBytes()) {
+    if (liveBytes - (annex.isPresent() ? keepableBytes : 0) > disk.freeBytes()) {
       throw new DiskFullException("There is no room for a sorted file.");
     }
     Span span = new Span(catalog.appends() - runs.appends(), catalog.appends());

@@ -40,8 +40,10 @@ final class Merge {
   /** Goes through about {@code bytes} of the inputs, and says whether that was the last of them. */
   boolean step(Catalog catalog, long bytes) {
     while (opened.size() < inputs.size()) {
-      opened.add(new OpenFile(disk::openUncached, inputs.get(opened.size()), onDamage));
-      walks.add(opened.getLast().scan(settings.bufferBytes()));
+      OpenFile input = new OpenFile(disk::openUncached, inputs.get(opened.size()), onDamage);
+      opened.add(input);
+      int aheadBytes = settings.bufferBytes();
+      walks.add(inputs.size() == 1 ? input.scanAlone(aheadBytes) : input.scan(aheadBytes));
     }
     for (long left = bytes; left > 0; ) {
       OpenFile.Walk walk = lowest();

@@ -27,6 +27,14 @@ import org.jspecify.annotations.Nullable;
  * the editions that the index says may have records there, and then counts as empty.
  */
 final class OpenFile implements AutoCloseable {
+  /** The batches of a dense segment lie among others', and one read of the annex fetches many. */
+  private static final int ANNEX_WINDOW_BYTES = 256 << 10;
+
+  private static final int WHOLE_ANNEX_BYTES = 64 << 20;
+
+  /** A batch of this size is worth a read of its own. */
+  private static final int LONE_BATCH_BYTES = ANNEX_WINDOW_BYTES / 16;
+
   private final DiskFile file;
   private final Function<String, DiskFile> open;
   private final SortedFile sorted;
@@ -51,7 +59,18 @@ final class OpenFile implements AutoCloseable {
 
   /** The same, for one who will read most blocks, and so should read ahead. */
   Walk scan(int aheadBytes) {
-    Walk walk = new Walk(0, aheadBytes);
+    return scan(aheadBytes, ANNEX_WINDOW_BYTES);
+  }
+
+  /**
+   * The same with room for all of an annex, which is then read once and not once for each segment.
+   */
+  Walk scanAlone(int aheadBytes) {
+    return scan(aheadBytes, WHOLE_ANNEX_BYTES);
+  }
+
+  private Walk scan(int aheadBytes, int annexBytes) {
+    Walk walk = new Walk(0, aheadBytes, annexBytes);
     walk.skipDamagedPages();
     return walk;
   }
@@ -61,7 +80,7 @@ final class OpenFile implements AutoCloseable {
    * that block, the walk has none.
    */
   Walk walkFrom(Predicate<Extent> test) {
-    Walk walk = new Walk(Bisection.first(root, test), 0);
+    Walk walk = new Walk(Bisection.first(root, test), 0, ANNEX_WINDOW_BYTES);
     walk.index = Bisection.first(walk.page, test);
     return walk;
   }
@@ -92,13 +111,11 @@ final class OpenFile implements AutoCloseable {
   }
 
   /** The annex is opened only now, since a search reads no more than the index of most files. */
-  private ByteBuffer readInAnnex(Extent batch) {
-    String annexName = sorted.annex().orElseThrow().name();
+  private DiskFile openAnnex(String annexName) {
     if (annex == null) {
       annex = open.apply(annexName);
     }
-    return Chunks.read(
-        annex, annexName, batch.offset(), batch.length(), batch.annexChecksum().orElseThrow());
+    return annex;
   }
 
   private List<Extent> readIndex(long offset, int length) {
@@ -116,11 +133,14 @@ final class OpenFile implements AutoCloseable {
   /** Goes through the blocks in order, with one page of the index in memory. */
   final class Walk {
     private final Window window;
+    private final int annexBytes;
+    private @Nullable Window annexWindow;
     private int pageNumber;
     private List<Extent> page;
     private int index;
 
-    private Walk(int pageNumber, int aheadBytes) {
+    private Walk(int pageNumber, int aheadBytes, int annexBytes) {
+      this.annexBytes = annexBytes;
       this.window = new Window(file, name, aheadBytes);
       this.pageNumber = pageNumber;
       this.page = readPage();
@@ -154,6 +174,11 @@ final class OpenFile implements AutoCloseable {
       return attempt(() -> read(block), block.edition(), block.edition());
     }
 
+    /** How much of the annex it has read on the way to its blocks. */
+    long sweptBytes() {
+      return annexWindow == null ? 0 : annexWindow.fetchedBytes();
+    }
+
     void advance() {
       index++;
       skipDamagedPages();
@@ -163,6 +188,21 @@ final class OpenFile implements AutoCloseable {
       return block.annexChecksum().isEmpty()
           ? window.read(block.offset(), block.length())
           : readInAnnex(block);
+    }
+
+    private ByteBuffer readInAnnex(Extent batch) {
+      Annex kept = sorted.annex().orElseThrow();
+      int checksum = batch.annexChecksum().orElseThrow();
+      if (batch.length() >= LONE_BATCH_BYTES) {
+        return Chunks.read(
+            openAnnex(kept.name()), kept.name(), batch.offset(), batch.length(), checksum);
+      }
+      if (annexWindow == null) {
+        annexWindow =
+            new Window(
+                openAnnex(kept.name()), kept.name(), (int) Math.min(annexBytes, kept.sizeBytes()));
+      }
+      return annexWindow.copy(batch.offset(), batch.length(), checksum);
     }
 
     private void skipDamagedPages() {

@@ -97,16 +97,16 @@ public final class Runs {
     return runs.stream().filter(run -> run.live).mapToLong(run -> run.bytes).sum();
   }
 
-  long liveLargeBytesIn(FileMap map) {
+  long keepableBytesIn(FileMap map) {
     return IntStream.range(0, count)
-        .filter(batch -> isLargeIn(map, batch) && runs.get(runOf[batch]).live)
+        .filter(batch -> mayStayIn(map, batch) && runs.get(runOf[batch]).live)
         .mapToLong(batch -> sizes[batch])
         .sum();
   }
 
-  /** The large batches that are in the annex are not written, but only pointed to. */
+  /** The batches that may stay in the annex are not written, but only pointed to. */
   void writeLive(SortedFileWriter writer, Optional<FileMap> annex) {
-    IntPredicate stays = batch -> annex.isPresent() && isLargeIn(annex.get(), batch);
+    IntPredicate stays = batch -> annex.isPresent() && mayStayIn(annex.get(), batch);
     List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.edition)).toList();
     int[] order = orderFor(sorted);
     int from = 0;
@@ -123,8 +123,11 @@ public final class Runs {
     }
   }
 
-  private boolean isLargeIn(FileMap map, int batch) {
-    return sizes[batch] >= settings.largeBatchBytes() && map.holds(addresses[batch]);
+  private boolean mayStayIn(FileMap map, int batch) {
+    boolean readsWell =
+        sizes[batch] >= settings.largeBatchBytes()
+            || SortedSettings.isDense(runs.get(runOf[batch]).bytes, map.bytes());
+    return readsWell && map.holds(addresses[batch]);
   }
 
   private Extent extentIn(FileMap map, EditionId edition, int batch) {

@@ -49,9 +49,10 @@ public final class ShelfScrub implements Pass {
         walk = opened.scan(bytes / WINDOWS_PER_STEP);
         unreadBytes = file.bytes();
       } else if (walk.hasBlock()) {
-        left -= walk.block().length();
-        unreadBytes -= walk.block().length();
+        long sweptBefore = walk.sweptBytes();
         var unused = walk.contents();
+        left -= Math.max(walk.block().length(), walk.sweptBytes() - sweptBefore);
+        unreadBytes -= walk.block().length();
         walk.advance();
       } else {
         // Blocks that a damaged index hides count too, so that alarms come no faster than reads.
