@@ -41,7 +41,7 @@ final class Commits {
   private final Seat seat;
   private final Syncing syncing;
   private final Stay stay;
-  private final Map<TopicId, Steps> issued = new HashMap<>();
+
   private final Map<TopicId, Steps> committed = new HashMap<>();
   private boolean releasing;
 
@@ -51,13 +51,6 @@ final class Commits {
     this.seat = stay.seat();
     this.syncing = syncing;
     this.stay = stay;
-  }
-
-  /** A cursor that covers all that the member has been given. */
-  Cursor issue() {
-    Cursor cursor = cursorAt(inbox.positions());
-    raise(issued, cursor);
-    return cursor;
   }
 
   /** Whether keys that are being revoked have records that were given out and not committed. */
@@ -80,21 +73,25 @@ final class Commits {
             generation -> {
               if (seat.member().joined().isAfter(generation)) {
                 done.fail(LOST);
-              } else if (isForeign(cursor)) {
+              } else if (!inbox.hasReached(cursor)) {
+                // The coordinator would pass over another member's keys, and answer that all is
+                // well.
+
                 done.fail(FOREIGN);
               } else {
                 attempt(cursor, session.loop().nanoTime() + LIMIT.toNanos(), Outcome.REFUSED, done);
               }
             });
-    checked.complete(cursor.generationIn(seat.group(), stay.assignment().token().generation()));
+    checked.complete(cursor.generationIn(seat.group(), stay.issuer().generation()));
   }
 
   /** Gives up the keys that are being revoked, unless a commit is owed first. */
   void releaseIfDue() {
-    if (!syncing.isStopped() && !releasing && stay.assignment().isRevoking() && !isOwed()) {
+    if (!syncing.isStopped() && !releasing && stay.isRevoking() && !isOwed()) {
       releasing = true;
       session.call(
-          new Commit(seat.group(), seat.member(), token(), cursorAt(Map.of()), true),
+          new Commit(
+              seat.group(), seat.member(), token(), new Cursor(Map.of(), stay.issuer()), true),
           result ->
               syncing.then(
                   () -> {
@@ -102,13 +99,6 @@ final class Commits {
                     releaseIfDue();
                   }));
     }
-  }
-
-  /** The coordinator would pass over another member's keys, and answer that all is well. */
-  private boolean isForeign(Cursor cursor) {
-    return cursor.positions().entrySet().stream()
-        .anyMatch(
-            topic -> topic.getValue().exceeds(issued.getOrDefault(topic.getKey(), Steps.NONE)));
   }
 
   private void attempt(Cursor cursor, long deadlineNanos, Outcome soFar, Callback<Done> done) {
@@ -121,7 +111,9 @@ final class Commits {
         new Commit(seat.group(), seat.member(), token, cursor, false),
         Callback.of(
             ok -> {
-              raise(committed, cursor);
+              cursor
+                  .positions()
+                  .forEach((topic, positions) -> committed.merge(topic, positions, Steps::max));
               stay.accepted(token);
               done.ok(ok);
               releaseIfDue();
@@ -141,14 +133,5 @@ final class Commits {
 
   private Token token() {
     return stay.token();
-  }
-
-  private Cursor cursorAt(Map<TopicId, Steps> positions) {
-    return new Cursor(
-        positions, new Cursor.Issuer(seat.group(), stay.assignment().token().generation()));
-  }
-
-  private static void raise(Map<TopicId, Steps> furthest, Cursor cursor) {
-    cursor.positions().forEach((topic, positions) -> furthest.merge(topic, positions, Steps::max));
   }
 }

@@ -2,6 +2,7 @@ package dev.keel.client.group;
 
 import dev.keel.client.read.Inbox;
 import dev.keel.client.read.Streams;
+import dev.keel.client.session.Recipient;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
@@ -111,26 +112,26 @@ final class Fetching implements Inbox.Owner {
     inbox.poll(
         fetch.max(),
         fetch.maxWait(),
-        () -> false,
-        done.after(
-            records -> {
-              Cursor cursor =
-                  new Cursor(
-                      inbox.positions(),
-                      new Cursor.Issuer(fetch.seat().group(), fetch.token().generation()));
-              Delivery delivery = new Delivery(records, cursor, assignment.isRevoking(), false);
-              inbox
-                  .laggingIn(records)
-                  .ifPresent(
-                      topic ->
-                          session.call(
-                              new ReportLag(fetch.seat().group(), topic), Callback.ignore()));
-              if (records.isEmpty()) {
-                confirm(false, same -> done.ok(delivery));
-              } else {
-                done.ok(delivery);
-              }
-            }));
+        Recipient.of(
+            done.after(
+                records -> {
+                  Cursor cursor =
+                      new Cursor(
+                          inbox.positions(),
+                          new Cursor.Issuer(fetch.seat().group(), fetch.token().generation()));
+                  Delivery delivery = new Delivery(records, cursor, assignment.isRevoking(), false);
+                  inbox
+                      .laggingIn(records)
+                      .ifPresent(
+                          topic ->
+                              session.call(
+                                  new ReportLag(fetch.seat().group(), topic), Callback.ignore()));
+                  if (records.isEmpty()) {
+                    confirm(false, same -> done.ok(delivery));
+                  } else {
+                    done.ok(delivery);
+                  }
+                })));
   }
 
   private void checkLater() {

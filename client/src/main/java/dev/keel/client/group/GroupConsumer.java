@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * One member of a group. Poll it, handle the records, and commit the cursor. It keeps its place
@@ -68,7 +69,23 @@ public final class GroupConsumer implements AutoCloseable {
    */
   public CompletableFuture<Delivery> poll(int max, Duration wait) {
     requireNonNull(wait);
-    return session.submit(done -> participant.poll(max, wait, done));
+    return session.submitPoll(done -> participant.poll(max, wait, done));
+  }
+
+  /**
+   * Polls again and again, and has {@code handler} take each delivery on the client's own thread,
+   * so it must not block. It says how long the next poll may wait, or nothing if there is to be
+   * none. With many small deliveries this costs a good deal less than a future for each.
+   *
+   * <p>The future fails if a poll does, or if the handler throws. Cancelling it ends the polling
+   * and loses no record.
+   */
+  public CompletableFuture<Done> follow(
+      int max, Duration firstWait, Function<Delivery, Optional<Duration>> handler) {
+    requireNonNull(firstWait);
+    requireNonNull(handler);
+    return session.submit(
+        over -> participant.poll(max, firstWait, new Following(participant, max, handler, over)));
   }
 
   /**

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.client.read.Inbox;
 import dev.keel.client.read.ReadRecord;
 import dev.keel.client.read.Streams;
-import dev.keel.client.session.Reply;
+import dev.keel.client.session.Recipient;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
@@ -72,17 +72,27 @@ final class Participant implements Session.Part, Inbox.Owner {
     return Optional.ofNullable(stay).map(Stay::assignment);
   }
 
-  void poll(int max, Duration wait, Reply<Delivery> done) {
+  void poll(int max, Duration wait, Recipient<Delivery> done) {
     inbox.poll(
         max,
         wait,
-        done::isAbandoned,
-        done.after(
-            records -> {
+        new Recipient<>() {
+          @Override
+          public void complete(Result<List<ReadRecord>> result) {
+            if (result instanceof Result.Ok<List<ReadRecord>>(var records)) {
               done.ok(deliveryOf(records));
               restarted &= done.isAbandoned();
-              inbox.laggingIn(records).ifPresent(this::reportLag);
-            }));
+              inbox.laggingIn(records).ifPresent(Participant.this::reportLag);
+            } else {
+              done.complete(result.map(Participant.this::deliveryOf));
+            }
+          }
+
+          @Override
+          public boolean isAbandoned() {
+            return done.isAbandoned();
+          }
+        });
   }
 
   void commit(Cursor cursor, Callback<Done> done) {
@@ -137,7 +147,8 @@ final class Participant implements Session.Part, Inbox.Owner {
       Cursor nowhere = new Cursor(Map.of(), new Cursor.Issuer(join.group(), Generation.NONE));
       return new Delivery(records, nowhere, false, restarted);
     }
-    return new Delivery(records, stay.commits().issue(), stay.commits().isOwed(), restarted);
+    return new Delivery(
+        records, new Cursor(inbox.positions(), stay.issuer()), stay.isOwedACommit(), restarted);
   }
 
   private void left(Result<Done> result) {

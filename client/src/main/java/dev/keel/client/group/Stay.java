@@ -4,6 +4,7 @@ import dev.keel.client.read.Inbox;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Holding;
@@ -33,6 +34,10 @@ final class Stay {
   private final Commits commits;
   private Assignment assignment;
 
+  // What each delivery needs of the assignment, without a walk through it.
+  private Cursor.Issuer issuer;
+  private boolean revoking;
+
   Stay(
       Session session,
       Heartbeats heartbeats,
@@ -45,6 +50,8 @@ final class Stay {
     this.inbox = inbox;
     this.seat = new Seat(group, assignment.member());
     this.assignment = assignment;
+    this.issuer = new Cursor.Issuer(group, assignment.token().generation());
+    this.revoking = assignment.isRevoking();
     this.onLost = onLost;
     this.syncing =
         new Syncing(session, seat, assignment.token(), Callback.of(this::adopt, gone -> lose()));
@@ -68,6 +75,18 @@ final class Stay {
 
   Assignment assignment() {
     return assignment;
+  }
+
+  Cursor.Issuer issuer() {
+    return issuer;
+  }
+
+  boolean isRevoking() {
+    return revoking;
+  }
+
+  boolean isOwedACommit() {
+    return revoking && commits.isOwed();
   }
 
   /**
@@ -133,6 +152,8 @@ final class Stay {
     Assignment old = assignment;
     Assignment next = old.token().isAfter(answer.token()) ? old : answer;
     assignment = next;
+    issuer = new Cursor.Issuer(seat.group(), next.token().generation());
+    revoking = next.isRevoking();
     for (int i = 0; i < next.shares().size(); i++) {
       Assignment.Share was = old.shares().get(i);
       Assignment.Share now = next.shares().get(i);

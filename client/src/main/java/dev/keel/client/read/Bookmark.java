@@ -9,10 +9,10 @@ import dev.keel.protocol.keys.Steps;
  * @param wanted those of its keys that are still being read
  * @param handedOut the positions as of the last record given out; only these have to be committed
  */
-record Bookmark(Feed feed, KeySet wanted, Steps positions, Steps handedOut) {
+record Bookmark(KeySet wanted, Steps positions, Steps handedOut) {
   /** Moves on to {@code reached}, over some records or over none. */
   Bookmark advancedTo(Steps reached, boolean overRecords) {
     return new Bookmark(
-        feed, wanted, positions.max(reached), overRecords ? handedOut.max(reached) : handedOut);
+        wanted, positions.max(reached), overRecords ? handedOut.max(reached) : handedOut);
   }
 }

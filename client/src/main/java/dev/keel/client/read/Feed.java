@@ -35,12 +35,14 @@ final class Feed {
   private final Inbox inbox;
   private final TopicName topic;
   private final TopicId id;
+
   private final Map<SegmentId, Inflow> inflows = new LinkedHashMap<>();
   private final List<SegmentId> suspects = new ArrayList<>();
 
   /** Legs that need no look-up: they follow one that has ended, or were stopped for their token. */
   private final List<Leg> known = new ArrayList<>();
 
+  private Bookmark bookmark;
   private Steps unlocated;
 
   /** Keys that were found merged into a range with another member's. */
@@ -53,13 +55,14 @@ final class Feed {
   private boolean halted;
   private boolean closed;
 
-  Feed(Session session, Streams streams, Inbox inbox, TopicName topic, TopicId id, Steps from) {
+  Feed(Session session, Streams streams, Inbox inbox, TopicName topic, TopicId id, Bookmark from) {
     this.session = session;
     this.streams = streams;
     this.inbox = inbox;
     this.topic = topic;
     this.id = id;
-    this.unlocated = from;
+    this.bookmark = from;
+    this.unlocated = from.wanted().select(from.positions());
   }
 
   TopicName topic() {
@@ -68,6 +71,15 @@ final class Feed {
 
   TopicId id() {
     return id;
+  }
+
+  Bookmark bookmark() {
+    return bookmark;
+  }
+
+  /** Notes that the application has got to {@code reached}, over some records or over none. */
+  void advanceTo(Steps reached, boolean overRecords) {
+    bookmark = bookmark.advancedTo(reached, overRecords);
   }
 
   /** Whether all that may be had has come. What is withheld may stay so for a member's timeout. */
@@ -109,8 +121,11 @@ final class Feed {
   }
 
   void consumed(int bytes) {
+    boolean wasHeldBack = bufferedBytes >= SMALLEST_WINDOW_BYTES;
     bufferedBytes -= bytes;
-    locateSoon();
+    if (wasHeldBack) {
+      locateSoon();
+    }
   }
 
   /** How far a stream's window may grow. */

@@ -1,6 +1,8 @@
 package dev.keel.client.read;
 
+import dev.keel.client.session.Recipient;
 import dev.keel.client.session.Session;
+import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
@@ -18,14 +20,13 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.runtime.Alarm;
 import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where feeds and polls meet. It decides when a poll is answered, and with what. */
@@ -51,6 +52,7 @@ public final class Inbox {
   }
 
   private final Session session;
+  private final Loop loop;
   private final Streams streams;
   private final Owner owner;
   private final Deferred reviewing;
@@ -67,10 +69,11 @@ public final class Inbox {
 
   public Inbox(Session session, Streams streams, Owner owner) {
     this.session = session;
+    this.loop = session.loop();
     this.streams = streams;
     this.owner = owner;
-    this.reviewing = new Deferred(session.loop(), this::review);
-    this.alarm = new Alarm(session.loop(), this::review);
+    this.reviewing = new Deferred(loop, this::review);
+    this.alarm = new Alarm(loop, this::review);
   }
 
   /**
@@ -78,7 +81,7 @@ public final class Inbox {
    * wanted}.
    */
   public void read(TopicName topic, TopicId id, Steps positions, KeySet wanted) {
-    read(topic, id, positions, wanted, handedOut(id));
+    read(topic, id, new Bookmark(wanted, positions, handedOut(id)));
   }
 
   /** Forgets every topic, and any trouble with them. */
@@ -91,15 +94,23 @@ public final class Inbox {
     closed = true;
     alarm.cancel();
     clear();
-    report(Session.CLOSED);
+    if (poll != null) {
+      answer(poll, Result.failed(Session.CLOSED));
+    }
   }
 
   public Map<TopicId, Steps> positions() {
-    Map<TopicId, Steps> positions = new LinkedHashMap<>();
-    backlog
-        .bookmarks()
-        .forEach(bookmark -> positions.put(bookmark.feed().id(), bookmark.positions()));
-    return Collections.unmodifiableMap(positions);
+    return backlog.positions();
+  }
+
+  /** Whether a cursor could have been given out here, since the last {@link #clear}. */
+  public boolean hasReached(Cursor cursor) {
+    for (Map.Entry<TopicId, Steps> topic : cursor.positions().entrySet()) {
+      if (!backlog.hasReached(topic.getKey(), topic.getValue())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The positions as of the last record given out. Only these have to be committed. */
@@ -113,15 +124,12 @@ public final class Inbox {
     boolean lagging =
         backlog.records() > 0
             && !taken.isEmpty()
-            && session.loop().wallMillis() - taken.getLast().timestampMillis() > LAGGING.toMillis();
+            && loop.wallMillis() - taken.getLast().timestampMillis() > LAGGING.toMillis();
     return lagging ? Optional.of(new TopicName(taken.getLast().topic())) : Optional.empty();
   }
 
-  /**
-   * If the answer turns out to be {@code abandoned}, its records are read again for the next poll.
-   */
-  public void poll(
-      int max, Duration wait, BooleanSupplier abandoned, Callback<List<ReadRecord>> done) {
+  /** If the answer turns out to be abandoned, its records are read again for the next poll. */
+  public void poll(int max, Duration wait, Recipient<List<ReadRecord>> done) {
     if (poll != null && poll.isAbandoned()) {
       answer(poll, Result.failed(Session.CLOSED));
     }
@@ -130,7 +138,7 @@ public final class Inbox {
     } else if (poll != null) {
       done.refuse(ErrorCode.CONFLICT, "Wait for one poll to complete before making the next.");
     } else {
-      poll = new Poll(max, session.loop().nanoTime(), wait, abandoned, done);
+      poll = new Poll(max, loop.nanoTime(), wait, done);
       reviewing.request();
     }
   }
@@ -151,14 +159,13 @@ public final class Inbox {
   }
 
   public void resume() {
-    backlog.bookmarks().forEach(bookmark -> bookmark.feed().resume());
+    backlog.feeds().forEach(Feed::resume);
   }
 
   public void skipExpired(Callback<Done> done) {
-    Gather.<Bookmark, Origin>all(
-        backlog.bookmarks(),
-        (bookmark, resolved) ->
-            session.call(new Resolve(bookmark.feed().topic(), Start.EARLIEST), resolved),
+    Gather.<Feed, Origin>all(
+        backlog.feeds(),
+        (feed, resolved) -> session.call(new Resolve(feed.topic(), Start.EARLIEST), resolved),
         done.after(
             origins -> {
               origins.forEach(this::skipTo);
@@ -185,27 +192,21 @@ public final class Inbox {
     backlog.add(parcel);
     if (gathering == null && backlog.records() > 0) {
       gathering =
-          session
-              .loop()
-              .schedule(
-                  GATHERING,
-                  () -> {
-                    gathered = true;
-                    review();
-                  });
+          loop.schedule(
+              GATHERING,
+              () -> {
+                gathered = true;
+                review();
+              });
     }
     reviewing.request();
   }
 
-  private void read(TopicName topic, TopicId id, Steps positions, KeySet wanted, Steps handedOut) {
-    Feed feed = new Feed(session, streams, this, topic, id, wanted.select(positions));
-    backlog.replace(new Bookmark(feed, wanted, positions, handedOut));
+  private void read(TopicName topic, TopicId id, Bookmark from) {
+    Feed feed = new Feed(session, streams, this, topic, id, from);
+    backlog.replace(feed);
     feed.resume();
     reviewing.request();
-  }
-
-  private void readAgainFrom(Bookmark mark) {
-    read(mark.feed().topic(), mark.feed().id(), mark.positions(), mark.wanted(), mark.handedOut());
   }
 
   private void skipTo(Origin oldest) {
@@ -221,7 +222,7 @@ public final class Inbox {
     if (poll == null) {
       return;
     }
-    long now = session.loop().nanoTime();
+    long now = loop.nanoTime();
     backlog.take(0);
     gathered |= onceCaughtUp || backlog.records() >= poll.max() || problem != null;
     if (problem != null && (recordsBeforeProblem <= 0 || backlog.records() == 0)) {
@@ -241,14 +242,18 @@ public final class Inbox {
   }
 
   private void handOut(Poll waiting) {
-    List<Bookmark> before = backlog.bookmarks();
+    List<Feed> feeds = backlog.feeds();
+    Bookmark[] before = new Bookmark[feeds.size()];
+    Arrays.setAll(before, i -> feeds.get(i).bookmark());
     List<ReadRecord> records = backlog.take(waiting.max());
     recordsBeforeProblem -= records.size();
     answer(waiting, Result.ok(records));
     if (!waiting.isAbandoned()) {
       interrupted = false;
     } else if (!records.isEmpty()) {
-      before.forEach(this::readAgainFrom);
+      for (int i = 0; i < before.length; i++) {
+        read(feeds.get(i).topic(), feeds.get(i).id(), before[i]);
+      }
     }
   }
 

@@ -64,6 +64,10 @@ final class Inflow {
     }
   }
 
+  long number() {
+    return number;
+  }
+
   Leg leg() {
     return leg;
   }

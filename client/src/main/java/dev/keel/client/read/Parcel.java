@@ -16,6 +16,9 @@ final class Parcel {
   private @Nullable RecordScanner scanner;
   private long position;
 
+  /** The next in its backlog. */
+  @Nullable Parcel behind;
+
   Parcel(Feed feed, Inflow inflow, Notice.Deliver delivery) {
     this.feed = feed;
     this.inflow = inflow;

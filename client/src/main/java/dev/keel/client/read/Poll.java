@@ -1,13 +1,12 @@
 package dev.keel.client.read;
 
-import dev.keel.protocol.result.Callback;
+import dev.keel.client.session.Recipient;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /** One call of {@code poll} that has not been answered. */
 final class Poll {
@@ -16,24 +15,20 @@ final class Poll {
 
   private static final Duration LONGEST_WAIT = Duration.ofDays(1);
 
+  private static final long ROUNDING_NANOS = (1 << 20) - 1;
+
   private final int max;
   private final long waitsUntilNanos;
-  private final BooleanSupplier abandoned;
-  private final Callback<List<ReadRecord>> done;
+  private final Recipient<List<ReadRecord>> done;
 
-  Poll(
-      int max,
-      long now,
-      Duration wait,
-      BooleanSupplier abandoned,
-      Callback<List<ReadRecord>> done) {
+  Poll(int max, long now, Duration wait, Recipient<List<ReadRecord>> done) {
     if (max < 1) {
       throw KeelException.refused(ErrorCode.BAD_REQUEST, "Ask for at least one record.");
     }
     this.max = max;
     this.waitsUntilNanos =
         now + Math.clamp(TimeUnit.NANOSECONDS.convert(wait), 0, LONGEST_WAIT.toNanos());
-    this.abandoned = abandoned;
+
     this.done = done;
   }
 
@@ -49,13 +44,16 @@ final class Poll {
     return hasWaited(now - EXTRA_NANOS);
   }
 
-  /** When it will have waited, or if it has, when it will be overdue. */
+  /**
+   * When it will have waited, or if it has, when it will be overdue. It is rounded up, so that
+   * polls that wait for the same moment can share an alarm.
+   */
   long nextDeadlineNanos(long now) {
-    return waitsUntilNanos + (hasWaited(now) ? EXTRA_NANOS : 0);
+    return (waitsUntilNanos + (hasWaited(now) ? EXTRA_NANOS : 0)) | ROUNDING_NANOS;
   }
 
   boolean isAbandoned() {
-    return abandoned.getAsBoolean();
+    return done.isAbandoned();
   }
 
   void complete(Result<List<ReadRecord>> result) {

@@ -70,14 +70,12 @@ public final class Reader implements AutoCloseable {
    */
   public CompletableFuture<Page> poll(int max, Duration wait) {
     requireNonNull(wait);
-    return session.submit(
+    return session.submitPoll(
         done ->
             inbox.poll(
                 max,
                 wait,
-                done::isAbandoned,
-                done.after(
-                    records -> done.ok(new Page(records, new Cursor(inbox.positions(), null))))));
+                done.from(records -> new Page(records, new Cursor(inbox.positions(), null)))));
   }
 
   /**

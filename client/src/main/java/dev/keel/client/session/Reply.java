@@ -1,12 +1,11 @@
 package dev.keel.client.session;
 
-import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The loop's end of a future that an application holds. */
-public final class Reply<T> implements Callback<T> {
+public final class Reply<T> implements Recipient<T> {
   private final CompletableFuture<T> future;
   private final Consumer<Reply<T>> onAnswer;
   private boolean received;
@@ -22,11 +21,13 @@ public final class Reply<T> implements Callback<T> {
     received |= Session.complete(future, result);
   }
 
-  /**
-   * Whether the application has cancelled the future or timed it out, and so will never see the
-   * answer. Another thread may do that at any moment, so "no" is final only after {@link
-   * #complete}.
-   */
+  /** Fails the future with what the application's own code has thrown. */
+  public void rethrow(Throwable thrown) {
+    onAnswer.accept(this);
+    future.completeExceptionally(thrown);
+  }
+
+  @Override
   public boolean isAbandoned() {
     return !received && future.isDone();
   }

@@ -27,7 +27,8 @@ import java.util.function.Consumer;
 
 /**
  * One client's hold on the cluster. Applications never see it. Other threads may use only {@link
- * #submit}, {@link #execute} and {@link #shutDown}; everything else belongs to the loop.
+ * #submit}, {@link #submitPoll}, {@link #execute} and {@link #shutDown}; everything else belongs to
+ * the loop.
  */
 public final class Session {
   /** How long one request may take, retries included. */
@@ -68,12 +69,28 @@ public final class Session {
 
   /** Runs an operation on the loop. A {@link KeelException} that it throws fails the future. */
   public <T> CompletableFuture<T> submit(Consumer<Reply<T>> operation) {
+    return begin(
+        outstanding::remove,
+        done -> {
+          outstanding.add(done);
+          operation.accept(done);
+        });
+  }
+
+  /**
+   * The same for a poll, which its {@link Part} fails on an abort. Polls are many, and wait long.
+   */
+  public <T> CompletableFuture<T> submitPoll(Consumer<Reply<T>> operation) {
+    return begin(done -> {}, operation);
+  }
+
+  private <T> CompletableFuture<T> begin(
+      Consumer<Reply<T>> onAnswer, Consumer<Reply<T>> operation) {
     CompletableFuture<T> future = new CompletableFuture<>();
-    Reply<T> done = new Reply<>(future, outstanding::remove);
+    Reply<T> done = new Reply<>(future, onAnswer);
     execute(
         future,
         () -> {
-          outstanding.add(done);
           try {
             operation.accept(done);
           } catch (KeelException e) {

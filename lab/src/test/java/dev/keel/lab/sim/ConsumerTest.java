@@ -15,6 +15,7 @@ import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +109,48 @@ class ConsumerTest {
     cluster.await(member.commit(next.cursor()));
 
     assertThat(valuesOf(next.records())).containsExactly("a1");
+  }
+
+  @Test
+  void aFollowerIsGivenEachDeliveryUntilItWantsNoMore() {
+    var member = join(client, "arrivals");
+    var given = new ArrayList<String>();
+    var over =
+        member.follow(
+            1,
+            A_WHILE,
+            delivery -> {
+              given.addAll(valuesOf(delivery.records()));
+              return given.size() < 2 ? Optional.of(A_WHILE) : Optional.empty();
+            });
+    cluster.publish("arrivals", "a1", "a2", "a3");
+
+    cluster.await(over);
+
+    assertThat(given).containsExactly("a1", "a2");
+    assertThat(valuesOf(poll(member).records())).containsExactly("a3");
+  }
+
+  @Test
+  void aFollowerThatIsCancelledOrThrowsLosesNoLaterRecord() {
+    var member = join(client, "arrivals");
+    var cancelled = member.follow(1, A_WHILE, delivery -> Optional.of(Duration.ofMinutes(1)));
+    cluster.runFor(A_WHILE.multipliedBy(2));
+    cancelled.cancel(false);
+    cluster.publish("arrivals", "a1", "a2");
+    cluster.runFor(A_WHILE);
+
+    var thrown =
+        member.follow(
+            1,
+            A_WHILE,
+            delivery -> {
+              throw new IllegalStateException(valuesOf(delivery.records()).toString());
+            });
+    cluster.runFor(A_WHILE);
+
+    assertThat(thrown.exceptionNow()).hasMessage("[a1]");
+    assertThat(valuesOf(poll(member).records())).containsExactly("a2");
   }
 
   @Test

@@ -62,6 +62,11 @@ public final class Codec<T> {
     return type.cast(shape.readFields(new Input(bytes)));
   }
 
+  /** Which record {@link #decode} would give, for a good deal less work. It checks nothing else. */
+  public Class<?> kindOf(Bytes bytes) {
+    return shape instanceof OneOfShape oneOf ? oneOf.kindOf(new Input(bytes)) : type;
+  }
+
   /**
    * The layout of this type and of all that it contains. Records are examined when first used, so
    * this is also how to learn early that a component's type has no encoding.

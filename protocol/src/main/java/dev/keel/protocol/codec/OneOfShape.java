@@ -68,9 +68,22 @@ final class OneOfShape implements MessageShape {
       }
     }
     if (value == null) {
-      throw new MalformedException("This is no known kind of " + name + ".");
+      throw unknown();
     }
     return value;
+  }
+
+  /** The record that a message begins with, which is the only one if this encoded it. */
+  Class<?> kindOf(Input in) {
+    int index = Arrays.binarySearch(fields, in.nextField());
+    if (index < 0) {
+      throw unknown();
+    }
+    return variants[index].type();
+  }
+
+  private MalformedException unknown() {
+    return new MalformedException("This is no known kind of " + name + ".");
   }
 
   @Override

@@ -133,7 +133,7 @@ public final class Generator {
   }
 
   private void audited(String topic, ByteBuffer key, ByteBuffer value) {
-    Payloads.Event event = stage.recognise(topic, key, value);
+    Payloads.Event event = stage.recognise(topic, stage.payloads.numberOf(topic), key, value);
     if (event != null) {
       stage.recorder.audited(event.id(), event.topic(), event.key());
     }

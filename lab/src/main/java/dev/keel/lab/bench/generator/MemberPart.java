@@ -27,7 +27,15 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
   private final Cast.@Nullable Replacement replacement;
   private final Commits commits;
   private final int batch;
-  private final List<Payloads.Event> polled = new ArrayList<>();
+  private final boolean slow;
+
+  /** Made anew for each poll, since fresh memory is quicker to reach than this member's own. */
+  private @Nullable List<Payloads.Event> polled;
+
+  // The topic of the last record, which is mostly that of the next.
+  private String topicName = "";
+  private int topic = -1;
+
   private int life;
   private long ordinal;
   private long generation;
@@ -44,10 +52,11 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     // A slow member takes about half a second of events at a time, so that it still polls often.
     double rate =
         group.topics().stream()
-                .mapToDouble(topic -> stage.cast.topics().get(topic).warmUpRate())
+                .mapToDouble(each -> stage.cast.topics().get(each).warmUpRate())
                 .sum()
             / group.size();
-    this.batch = group.pace() == Cast.Pace.SLOW ? (int) Math.clamp(rate / 2, 1, BATCH) : BATCH;
+    this.slow = group.pace() == Cast.Pace.SLOW;
+    this.batch = slow ? (int) Math.clamp(rate / 2, 1, BATCH) : BATCH;
     this.assigned = member.joinNanos() != Cast.Member.DURING_SETUP;
     stage.unassigned.add(assigned ? 0 : 1);
   }
@@ -72,11 +81,11 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
       stage.clock.sleepUntil(member.joinNanos());
     }
     List<String> topics =
-        group.topics().stream().map(topic -> stage.cast.topics().get(topic).name()).toList();
+        group.topics().stream().map(each -> stage.cast.topics().get(each).name()).toList();
     GroupMember self = stage.clients.join(member.client(), group.name(), topics, this);
     long exitNanos = replacement == null ? Long.MAX_VALUE : replacement.atNanos();
     while (waitBefore(exitNanos).isPresent()) {
-      if (stage.clock.isStarted() && group.pace() != Cast.Pace.SLOW && !commitsEachBatch()) {
+      if (stage.clock.isStarted() && !slow && !commitsEachBatch()) {
         self.follow(
             batch,
             () -> {
@@ -135,14 +144,25 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
     handle();
   }
 
-  private void take(String topic, ByteBuffer key, ByteBuffer value) {
-    Optional.ofNullable(stage.recognise(topic, key, value)).ifPresent(polled::add);
+  private void take(String from, ByteBuffer key, ByteBuffer value) {
+    if (!from.equals(topicName)) {
+      topicName = from;
+      topic = stage.payloads.numberOf(from);
+    }
+    Payloads.Event event = stage.recognise(from, topic, key, value);
+    if (event != null) {
+      polled = polled == null ? new ArrayList<>(1) : polled;
+      polled.add(event);
+    }
   }
 
   private void handle() {
+    if (polled == null) {
+      return;
+    }
     long polledNanos = stage.clock.now();
     for (Payloads.Event event : polled) {
-      long heldNanos = group.pace() == Cast.Pace.SLOW ? dawdle(event) : polledNanos;
+      long heldNanos = slow ? dawdle(event) : polledNanos;
       stage.recorder.delivered(
           event.id(),
           event.topic(),
@@ -155,7 +175,7 @@ final class MemberPart implements Stage.Part, GroupMember.Witness {
           heldNanos);
       stage.delivered.increment();
     }
-    polled.clear();
+    polled = null;
   }
 
   /** Half speed: an event intended for t is handled at 2t, or when the drain begins. */

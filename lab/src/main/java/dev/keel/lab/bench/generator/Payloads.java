@@ -51,13 +51,17 @@ public final class Payloads {
     return value.putInt(CHECKSUM_AT, checksum(ByteBuffer.wrap(key), value)).array();
   }
 
+  /** A topic's number, or -1 if the cast has none of that name. */
+  int numberOf(String topic) {
+    return topicsByName.getOrDefault(topic, -1);
+  }
+
   /** The event that a record holds, or null if no feed made that record for that topic. */
-  @Nullable Event recognise(String topicName, ByteBuffer lentKey, ByteBuffer lentValue) {
+  @Nullable Event recognise(int topic, ByteBuffer lentKey, ByteBuffer lentValue) {
     ByteBuffer key = lentKey.slice();
     ByteBuffer value = lentValue.slice();
-    Integer topic = topicsByName.get(topicName);
     boolean genuine =
-        topic != null
+        topic >= 0
             && key.remaining() == KEY_BYTES
             && value.remaining() >= HEADER_BYTES
             && key.getInt(8) == topic

@@ -69,8 +69,8 @@ final class Stage {
   }
 
   /** The event in a record. If there is none, the record is noted as invented. */
-  Payloads.@Nullable Event recognise(String topic, ByteBuffer key, ByteBuffer value) {
-    Payloads.Event event = payloads.recognise(topic, key, value);
+  Payloads.@Nullable Event recognise(String topic, int number, ByteBuffer key, ByteBuffer value) {
+    Payloads.Event event = payloads.recognise(number, key, value);
     if (event == null) {
       recorder.invented(
           "A record of "

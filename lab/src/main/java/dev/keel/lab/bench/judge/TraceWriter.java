@@ -4,32 +4,37 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.LongBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers rows into a block for each stream, and writes full blocks on a thread of its own. Callers
- * wait only if the disk falls 256 MiB behind.
+ * Takes rows from any thread, and on one of its own sorts them into a block for each stream and
+ * writes those. One thread's rows keep their order. Callers wait only if the disk falls 256 MiB
+ * behind.
  */
 final class TraceWriter implements AutoCloseable {
-  private static final int MOST_WAITING_BLOCKS = (256 << 20) / Block.MOST_BYTES;
+  /** Enough that busy threads seldom share one, and so find theirs in their own cache. */
+  private static final int TRAYS = 61;
 
-  private final BlockingQueue<Block> full = new LinkedBlockingQueue<>(MOST_WAITING_BLOCKS);
-  private final Block end = new Block(Block.END);
-  private final List<Filling> streams;
+  private static final int TRAY_NUMBERS = 1 << 13;
+  private static final int MOST_WAITING = (256 << 20) / (TRAY_NUMBERS * Long.BYTES);
+
+  private final BlockingQueue<LongBuffer> full = new LinkedBlockingQueue<>(MOST_WAITING);
+  private final Tray[] trays = Stream.generate(Tray::new).limit(TRAYS).toArray(Tray[]::new);
+  private final Layout layout;
   private final CompletableFuture<Void> written = new CompletableFuture<>();
   private volatile boolean closed;
 
   TraceWriter(Path file, Layout layout) {
-    streams = IntStream.range(0, layout.streams()).mapToObj(Filling::new).toList();
-    end.add(new long[] {layout.fingerprint()});
+    this.layout = layout;
     try {
       OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 18);
       Thread.ofPlatform().name("trace").daemon().start(() -> writeAll(out));
@@ -40,7 +45,7 @@ final class TraceWriter implements AutoCloseable {
 
   /** A row that comes after {@link #close} is dropped: the run is over. */
   void add(int stream, long... row) {
-    streams.get(stream).add(row);
+    trays[(int) (Thread.currentThread().threadId() % TRAYS)].add(stream, row);
   }
 
   /** Returns once all is written, and throws if anything could not be. */
@@ -48,55 +53,76 @@ final class TraceWriter implements AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
-      streams.forEach(Filling::flush);
-      enqueue(end);
+      Arrays.stream(trays).forEach(Tray::flush);
+      enqueue(LongBuffer.allocate(0));
     }
     written.join();
   }
 
   private void writeAll(OutputStream out) {
+    @Nullable Block[] blocks = new Block[layout.streams()];
     try (out) {
-      Block block;
-      do {
-        block = full.take();
-        block.writeTo(out);
-      } while (!block.equals(end));
-    } catch (IOException | InterruptedException e) {
+      for (LongBuffer rows = full.take(); rows.hasRemaining(); rows = full.take()) {
+        sort(rows, blocks, out);
+      }
+      for (Block block : blocks) {
+        if (block != null) {
+          block.writeTo(out);
+        }
+      }
+      Block end = new Block(Block.END);
+      end.add(new long[] {layout.fingerprint()});
+      end.writeTo(out);
+    } catch (IOException | InterruptedException | RuntimeException e) {
       written.completeExceptionally(e);
     }
     written.complete(null);
   }
 
-  /** An interrupt must not cost a block, since a trace with rows missing could hide a breach. */
-  private void enqueue(Block block) {
-    while (!written.isDone() && !full.offer(block)) {
+  private static void sort(LongBuffer rows, @Nullable Block[] blocks, OutputStream out)
+      throws IOException {
+    while (rows.hasRemaining()) {
+      int stream = (int) rows.get();
+      long[] row = new long[(int) rows.get()];
+      rows.get(row);
+      Block block = blocks[stream];
+      if (block == null || !block.hasRoomFor(row)) {
+        if (block != null) {
+          block.writeTo(out);
+        }
+        block = new Block(stream);
+        blocks[stream] = block;
+      }
+      block.add(row);
+    }
+  }
+
+  /** An interrupt must not cost a row, since a trace with rows missing could hide a breach. */
+  private void enqueue(LongBuffer rows) {
+    while (!written.isDone() && !full.offer(rows)) {
       LockSupport.parkNanos(1_000_000);
     }
   }
 
-  private final class Filling {
-    private final int stream;
-    private @Nullable Block block;
+  /** Rows as they come, each led by its stream and its length. */
+  private final class Tray {
+    private LongBuffer rows = LongBuffer.allocate(0);
 
-    Filling(int stream) {
-      this.stream = stream;
-    }
-
-    synchronized void add(long[] row) {
+    synchronized void add(int stream, long[] row) {
       if (closed) {
         return;
       }
-      if (block == null || !block.hasRoomFor(row)) {
+      if (rows.remaining() < 2 + row.length) {
         flush();
-        block = new Block(stream);
+        rows = LongBuffer.allocate(TRAY_NUMBERS);
       }
-      block.add(row);
+      rows.put(stream).put(row.length).put(row);
     }
 
     synchronized void flush() {
-      if (block != null) {
-        enqueue(block);
-        block = null;
+      if (rows.position() > 0) {
+        enqueue(rows.flip());
+        rows = LongBuffer.allocate(0);
       }
     }
   }

@@ -8,6 +8,7 @@ import dev.keel.client.group.GroupConsumer;
 import dev.keel.lab.bench.system.Answer;
 import dev.keel.lab.bench.system.Clients;
 import dev.keel.lab.bench.system.GroupMember;
+import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Seat;
@@ -28,7 +29,11 @@ final class KeelMember implements GroupMember {
   private final Wiretap tap;
   private final Witness witness;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(Done.DONE);
-  private @Nullable Delivery last;
+
+  // Of the last delivery. To keep all of it would have the collector copy its records.
+  private @Nullable Cursor cursor;
+  private boolean revoking;
+
   private @Nullable Seat silenced;
 
   KeelMember(GroupName group, GroupConsumer consumer, Wiretap tap, Witness witness) {
@@ -40,50 +45,43 @@ final class KeelMember implements GroupMember {
 
   @Override
   public void poll(int max, Duration wait, Clients.Sink sink) {
-    await(poll(max, wait).thenAccept(delivery -> take(delivery, sink)));
+    commitIfRevoking();
+    await(consumer.poll(max, wait).thenAccept(delivery -> take(delivery, sink)));
   }
 
-  /** Each poll is chained to the last, so no other thread is woken for a delivery. */
+  /** No other thread is woken for a delivery. */
   @Override
   public void follow(int max, Supplier<Optional<Duration>> nextWait, Clients.Sink sink) {
-    var over = new CompletableFuture<Done>();
-    follow(max, nextWait, sink, over);
-    await(over);
-  }
-
-  private void follow(
-      int max,
-      Supplier<Optional<Duration>> nextWait,
-      Clients.Sink sink,
-      CompletableFuture<Done> over) {
-    Optional<Duration> wait = nextWait.get();
-    if (wait.isEmpty()) {
-      over.complete(Done.DONE);
-      return;
+    Optional<Duration> first = beforePoll(nextWait);
+    if (first.isPresent()) {
+      await(
+          consumer.follow(
+              max,
+              first.get(),
+              delivery -> {
+                take(delivery, sink);
+                return beforePoll(nextWait);
+              }));
     }
-    var unused =
-        poll(max, wait.get())
-            .thenAccept(
-                delivery -> {
-                  take(delivery, sink);
-                  follow(max, nextWait, sink, over);
-                })
-            .exceptionally(
-                thrown -> {
-                  over.completeExceptionally(thrown);
-                  return null;
-                });
   }
 
-  private CompletableFuture<Delivery> poll(int max, Duration wait) {
-    if (last != null && last.revoking() && lastCommit.isDone()) {
+  private Optional<Duration> beforePoll(Supplier<Optional<Duration>> nextWait) {
+    Optional<Duration> wait = nextWait.get();
+    if (wait.isPresent()) {
+      commitIfRevoking();
+    }
+    return wait;
+  }
+
+  private void commitIfRevoking() {
+    if (revoking && lastCommit.isDone()) {
       commit(false);
     }
-    return consumer.poll(max, wait);
   }
 
   private void take(Delivery delivery, Clients.Sink sink) {
-    last = delivery;
+    cursor = delivery.cursor();
+    revoking = delivery.revoking();
     if (delivery.restarted()) {
       witness.restarted();
     }
@@ -103,9 +101,9 @@ final class KeelMember implements GroupMember {
 
   @Override
   public void commit(boolean await) {
-    if (last != null) {
+    if (cursor != null) {
       Consumer<Answer> answered = witness.commitBegins();
-      lastCommit = KeelClients.report(consumer.commit(last.cursor()), answered);
+      lastCommit = KeelClients.report(consumer.commit(cursor), answered);
     }
     if (await) {
       lastCommit.join();

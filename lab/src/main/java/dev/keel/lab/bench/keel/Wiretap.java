@@ -25,9 +25,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +37,12 @@ final class Wiretap implements Network {
   /** The counts of all the taps in a process. */
   static final class Totals {
     private final List<Address> brokers;
-    private final AtomicLongArray records;
+    private final List<LongAdder> records;
     private final LongAdder extra = new LongAdder();
 
     Totals(List<Address> brokers) {
       this.brokers = brokers;
-      this.records = new AtomicLongArray(brokers.size());
+      this.records = Stream.generate(LongAdder::new).limit(brokers.size()).toList();
     }
 
     long extraRequests() {
@@ -51,7 +50,7 @@ final class Wiretap implements Network {
     }
 
     long[] recordsSent() {
-      return IntStream.range(0, records.length()).mapToLong(records::get).toArray();
+      return records.stream().mapToLong(LongAdder::sum).toArray();
     }
   }
 
@@ -117,7 +116,7 @@ final class Wiretap implements Network {
       if (held != null) {
         held.add(() -> send(bytes));
       } else if (frame instanceof Frame.Call(long id, Request<?> request)) {
-        if (request instanceof Heartbeat heartbeat) {
+        if (request instanceof Heartbeat heartbeat && !heldBack.isEmpty()) {
           Heartbeat spoken = withoutTheSilent(heartbeat);
           count(id, spoken);
           wire.send(Frame.CODEC.encode(new Frame.Call(id, spoken)));
@@ -132,12 +131,8 @@ final class Wiretap implements Network {
 
     @Override
     public void onFrame(Bytes bytes) {
-      switch (Frame.CODEC.decode(bytes)) {
-        case Frame.Answer answer -> unanswered.remove(answer.id());
-        case Frame.Refusal refusal ->
-            totals.extra.add(requireNonNullElse(unanswered.remove(refusal.id()), 0));
-        case Notice.End end when end.failure() != null -> totals.extra.increment();
-        default -> {}
+      if (Frame.CODEC.kindOf(bytes) != Notice.Deliver.class) {
+        count(Frame.CODEC.decode(bytes));
       }
       client.onFrame(bytes);
     }
@@ -164,10 +159,20 @@ final class Wiretap implements Network {
       return wire.backlogBytes();
     }
 
+    private void count(Frame heard) {
+      switch (heard) {
+        case Frame.Answer answer -> unanswered.remove(answer.id());
+        case Frame.Refusal refusal ->
+            totals.extra.add(requireNonNullElse(unanswered.remove(refusal.id()), 0));
+        case Notice.End end when end.failure() != null -> totals.extra.increment();
+        default -> {}
+      }
+    }
+
     /** A look-up counts at once, and so not again. A batch counts for each group in it. */
     private void count(long id, Request<?> request) {
       if (request instanceof Produce produce && broker >= 0) {
-        totals.records.addAndGet(broker, produce.sequences().length);
+        totals.records.get(broker).add(produce.sequences().length);
       }
       if (request instanceof FindLeader
           || request instanceof Locate

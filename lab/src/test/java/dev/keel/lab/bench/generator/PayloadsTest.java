@@ -39,6 +39,8 @@ class PayloadsTest {
 
   private Payloads.@Nullable Event recognise(int topic, byte[] itsKey, byte[] itsValue) {
     return payloads.recognise(
-        cast.topics().get(topic).name(), ByteBuffer.wrap(itsKey), ByteBuffer.wrap(itsValue));
+        payloads.numberOf(cast.topics().get(topic).name()),
+        ByteBuffer.wrap(itsKey),
+        ByteBuffer.wrap(itsValue));
   }
 }
