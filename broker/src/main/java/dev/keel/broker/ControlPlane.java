@@ -154,6 +154,7 @@ final class ControlPlane implements Service {
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
       case Heartbeat heartbeat -> heartbeat.replyTo(done).ok(vnodes.hear(heartbeat, reply));
+      case Request.Renew renew -> renew.replyTo(done).ok(vnodes.renew(renew));
       case DataRequest<?> misdirected ->
           done.refuse(ErrorCode.BAD_REQUEST, "Records do not travel on a control connection.");
     }

@@ -67,6 +67,7 @@ final class DataPlane implements Service {
   private final Turnstile produces;
   private final Server server;
   private final Crier crier;
+  private final Lookout lookout;
   private @Nullable ClusterView view;
 
   /** {@code control} takes the requests that are not about records. */
@@ -92,6 +93,7 @@ final class DataPlane implements Service {
     this.produces = new Turnstile(loop, TURN_BYTES, LONGEST_QUEUEING);
     this.server = new Server(loop, identity.disk(), marks, this);
     this.crier = new Crier(peers, server);
+    this.lookout = new Lookout(loop, peers, disk -> addressOf(disk).isPresent());
   }
 
   Connection.Handler accept(Connection connection) {
@@ -140,6 +142,7 @@ final class DataPlane implements Service {
   @Override
   public void closed(Caller caller) {
     subscriptions.closed(caller);
+    lookout.closed(caller);
   }
 
   private void serve(Caller caller, DataRequest<?> request, ClusterMap map, Callback<?> done) {
@@ -150,6 +153,7 @@ final class DataPlane implements Service {
               produce.records().length() + BATCH_OVERHEAD_BYTES,
               done,
               () -> writers.produce(produce, produce.replyTo(done)));
+      case DataRequest.Pulse pulse -> lookout.take(caller, pulse, pulse.replyTo(done));
       case Replicate replicate -> copies.replicate(replicate, replicate.replyTo(done));
       case Open open -> open.replyTo(done).complete(writers.open(open, map.maxRecordBytes()));
       case Dismiss dismiss -> writers.dismiss(dismiss, dismiss.replyTo(done));

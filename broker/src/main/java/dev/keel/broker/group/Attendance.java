@@ -26,6 +26,7 @@ final class Attendance {
   static final Duration TICK = Duration.ofMillis(250);
 
   private static final long TIMEOUT_TICKS = Member.TIMEOUT.dividedBy(TICK);
+  private static final long GONE = Long.MIN_VALUE;
 
   /** A member's entry. Hearing from it writes no reference, which the collector would follow. */
   private static final class Entry {
@@ -60,10 +61,13 @@ final class Attendance {
     heard(seat, reply);
   }
 
-  /** The same, and says whether it is a member that seems to be up to date. */
-  boolean hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
+  /** The same, and gives null unless it is a member that seems to be up to date. */
+  @Nullable Renewal hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
     Entry entry = heard(beat.seat(), reply);
-    return entry != null && entry.generation == beat.generation().value();
+    long generation = beat.generation().value();
+    return entry != null && entry.generation == generation
+        ? () -> hearAgain(entry, generation)
+        : null;
   }
 
   /** The same, and gives the nanoseconds since its last commit, or since it became known here. */
@@ -94,8 +98,12 @@ final class Attendance {
     }
   }
 
-  void nudgeAll(@Nullable LeaderHint successor) {
-    entries.forEach((seat, entry) -> entry.reply.accept(new Notice.Nudge(seat, successor)));
+  void resign(@Nullable LeaderHint successor) {
+    entries.forEach(
+        (seat, entry) -> {
+          entry.generation = GONE;
+          entry.reply.accept(new Notice.Nudge(seat, successor));
+        });
   }
 
   void released(Seat seat) {
@@ -103,7 +111,10 @@ final class Attendance {
   }
 
   void forget(Seat seat) {
-    entries.remove(seat);
+    Entry entry = entries.remove(seat);
+    if (entry != null) {
+      entry.generation = GONE;
+    }
     askedToRelease.remove(seat);
   }
 
@@ -149,6 +160,11 @@ final class Attendance {
       }
     }
     return entry;
+  }
+
+  private boolean hearAgain(Entry entry, long generation) {
+    entry.heardTick = now;
+    return entry.generation == generation;
   }
 
   private Entry newcomer() {

@@ -96,7 +96,7 @@ public final class Coordinator {
     timers.forEach(Timer::cancel);
     pacer.release();
     revocations.resign();
-    attendance.nudgeAll(successor);
+    attendance.resign(successor);
   }
 
   /**
@@ -176,8 +176,8 @@ public final class Coordinator {
             }));
   }
 
-  /** Takes a heartbeat, and says whether the member seems to be up to date. */
-  public boolean hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
+  /** Takes a heartbeat, and gives null unless the member seems to be up to date. */
+  public @Nullable Renewal hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
     return attendance.hear(beat, reply);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.cluster.RootCommand;
+import dev.keel.broker.group.Renewal;
 import dev.keel.broker.raft.Leadership;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.RoleListener;
@@ -19,6 +20,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.protocol.wire.VnodeRequest;
@@ -43,6 +45,7 @@ public final class Vnodes {
   private final Membership membership;
   private final Leaders leaders;
   private final RootReplica root;
+  private final Tickets tickets;
   private final Map<VnodeId, VnodeLeader> led = new HashMap<>();
 
   public Vnodes(ControlContext context, RaftHost raft, Membership membership, RootReplica root) {
@@ -51,6 +54,7 @@ public final class Vnodes {
     this.raft = raft;
     this.membership = membership;
     this.leaders = new Leaders(context.loop());
+    this.tickets = new Tickets(context.loop());
   }
 
   /** Keeps just the replicas that the map gives this disk. */
@@ -80,13 +84,25 @@ public final class Vnodes {
 
   public Heartbeat.Behind hear(Heartbeat heartbeat, Consumer<Notice> reply) {
     List<Seat> behind = new ArrayList<>();
+    List<Renewal> renewals = new ArrayList<>();
     for (Heartbeat.Beat beat : heartbeat.beats()) {
       VnodeLeader leader = led.get(context.router().ring().ownerOf(beat.seat().group().value()));
-      if (leader == null || !leader.coordinator().hear(beat, reply)) {
+      Renewal renewal = leader == null ? null : leader.coordinator().hear(beat, reply);
+      if (renewal == null) {
         behind.add(beat.seat());
+      } else {
+        renewals.add(renewal);
       }
     }
+    if (behind.isEmpty()) {
+      tickets.keep(heartbeat.ticket(), renewals);
+    }
     return new Heartbeat.Behind(behind);
+  }
+
+  public Request.Renew.Spent renew(Request.Renew request) {
+    return new Request.Renew.Spent(
+        request.tickets().stream().filter(ticket -> !tickets.renew(ticket)).toList());
   }
 
   private void handle(

@@ -1,5 +1,7 @@
 package dev.keel.client.group;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.Member;
@@ -9,33 +11,43 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.Links;
-import dev.keel.runtime.rpc.Router;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps all of a client's members alive, with one message to each broker that coordinates any. */
+/**
+ * Keeps all of a client's members alive. Each coordinator is sent its members when they change.
+ * While they stay the same, one message to the {@link Lookout} does for all coordinators, and any
+ * that it fails to do for is sent its own.
+ */
 public final class Heartbeats implements Links.Listener {
   private static final Duration PERIOD = Member.TIMEOUT.dividedBy(5);
 
   /** By then other requests have mostly found the new coordinators, and no member need ask. */
   private static final Duration AFTER_A_LOSS = Duration.ofMillis(200);
 
+  /** What a coordinator was last sent, and the ticket that will say so again. */
+  private record Standing(List<Heartbeat.Beat> beats, long ticket) {}
+
   private final Session session;
+  private final Lookout lookout;
   private final Map<Seat, Stay> members = new LinkedHashMap<>();
 
-  /** The coordinators of members that hold no keys, and so have no stream to miss them by. */
+  private final Map<DiskId, Standing> standings = new HashMap<>();
+
+  /** A member that holds no keys has no stream to miss its coordinator by. */
   private List<DiskId> watched = List.of();
 
   private @Nullable Timer timer;
 
   public Heartbeats(Session session) {
     this.session = session;
+    this.lookout = new Lookout(session);
     session.links().listen(this);
   }
 
@@ -52,6 +64,8 @@ public final class Heartbeats implements Links.Listener {
       timer.cancel();
       timer = null;
       watch(List.of());
+      standings.clear();
+      lookout.dismiss();
     }
   }
 
@@ -68,22 +82,37 @@ public final class Heartbeats implements Links.Listener {
   /** A new coordinator can nudge a member only once it has heard from it. */
   @Override
   public void down(DiskId peer) {
+    standings.remove(peer);
     List<Stay> orphans =
         members.values().stream().filter(member -> peer.equals(member.lastCoordinator())).toList();
     if (!orphans.isEmpty()) {
-      session.loop().schedule(AFTER_A_LOSS, () -> beat(orphans));
+      session
+          .loop()
+          .schedule(
+              AFTER_A_LOSS,
+              () ->
+                  byCoordinator(orphans)
+                      .forEach(
+                          (coordinator, beats) -> send(coordinator, beats, Heartbeat.NO_TICKET)));
     }
   }
 
   private void beatAll() {
-    beat(members.values());
-    watch(
-        members.values().stream()
-            .filter(Stay::isIdle)
-            .map(Stay::lastCoordinator)
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList());
+    Map<DiskId, List<Heartbeat.Beat>> due = byCoordinator(members.values());
+    watch(List.copyOf(due.keySet()));
+    standings.keySet().retainAll(due.keySet());
+    Map<DiskId, Long> tickets = new LinkedHashMap<>();
+    due.forEach(
+        (coordinator, beats) -> {
+          Standing last = standings.get(coordinator);
+          if (last != null && last.beats().equals(beats)) {
+            tickets.put(coordinator, last.ticket());
+            standings.put(coordinator, new Standing(beats, last.ticket() + 1));
+          } else {
+            sendAfresh(coordinator, beats);
+          }
+        });
+    lookout.pulse(tickets, missed -> sendAfresh(missed, requireNonNull(due.get(missed))));
   }
 
   private void watch(List<DiskId> coordinators) {
@@ -92,31 +121,35 @@ public final class Heartbeats implements Links.Listener {
     watched = coordinators;
   }
 
-  private void beat(Collection<Stay> these) {
-    Router router = session.router();
+  /** A member whose coordinator is not known syncs instead. */
+  private Map<DiskId, List<Heartbeat.Beat>> byCoordinator(Collection<Stay> these) {
     Map<DiskId, List<Heartbeat.Beat>> byCoordinator = new LinkedHashMap<>();
-    these.forEach(
-        member -> {
-          Seat seat = member.seat();
-          DiskId coordinator = router.leaderOf(router.ring().ownerOf(seat.group().value()));
-          if (coordinator == null) {
-            member.sync();
-          } else {
-            byCoordinator
-                .computeIfAbsent(coordinator, unused -> new ArrayList<>())
-                .add(new Heartbeat.Beat(seat, member.assignment().token().generation()));
-          }
-        });
-    byCoordinator.forEach(
-        (coordinator, beats) ->
-            session
-                .links()
-                .call(
-                    coordinator,
-                    new Heartbeat(beats),
-                    Callback.of(
-                        behind -> behind.seats().forEach(this::sync),
-                        failure -> beats.forEach(beat -> sync(beat.seat())))));
+    for (Stay member : these) {
+      DiskId coordinator = session.router().leaderOf(member.vnode());
+      if (coordinator == null) {
+        member.sync();
+      } else {
+        byCoordinator.computeIfAbsent(coordinator, unused -> new ArrayList<>()).add(member.beat());
+      }
+    }
+    return byCoordinator;
+  }
+
+  private void sendAfresh(DiskId coordinator, List<Heartbeat.Beat> beats) {
+    long ticket = session.loop().random().nextLong();
+    standings.put(coordinator, new Standing(beats, ticket));
+    send(coordinator, beats, ticket);
+  }
+
+  private void send(DiskId coordinator, List<Heartbeat.Beat> beats, long ticket) {
+    session
+        .links()
+        .call(
+            coordinator,
+            new Heartbeat(beats, ticket),
+            Callback.of(
+                behind -> behind.seats().forEach(this::sync),
+                failure -> beats.forEach(beat -> sync(beat.seat()))));
   }
 
   private void sync(Seat seat) {

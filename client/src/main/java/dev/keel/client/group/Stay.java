@@ -4,6 +4,7 @@ import dev.keel.client.read.Inbox;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
@@ -17,7 +18,7 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest.Leave;
-import dev.keel.runtime.rpc.Router;
+import dev.keel.protocol.wire.Request.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +30,15 @@ final class Stay {
   private final Heartbeats heartbeats;
   private final Inbox inbox;
   private final Seat seat;
+  private final VnodeId vnode;
   private final Runnable onLost;
   private final Syncing syncing;
   private final Commits commits;
   private Assignment assignment;
 
-  // What each delivery needs of the assignment, without a walk through it.
+  // What each delivery and heartbeat needs of the assignment, without a walk through it.
   private Cursor.Issuer issuer;
+  private Heartbeat.Beat beat;
   private boolean revoking;
 
   Stay(
@@ -51,6 +54,8 @@ final class Stay {
     this.seat = new Seat(group, assignment.member());
     this.assignment = assignment;
     this.issuer = new Cursor.Issuer(group, assignment.token().generation());
+    this.beat = new Heartbeat.Beat(seat, assignment.token().generation());
+    this.vnode = session.router().ring().ownerOf(group.value());
     this.revoking = assignment.isRevoking();
     this.onLost = onLost;
     this.syncing =
@@ -75,6 +80,14 @@ final class Stay {
 
   Assignment assignment() {
     return assignment;
+  }
+
+  VnodeId vnode() {
+    return vnode;
+  }
+
+  Heartbeat.Beat beat() {
+    return beat;
   }
 
   Cursor.Issuer issuer() {
@@ -114,10 +127,6 @@ final class Stay {
     return leader == null ? null : leader.leader();
   }
 
-  boolean isIdle() {
-    return assignment.shares().stream().allMatch(share -> share.holding().since().isEmpty());
-  }
-
   Commits commits() {
     return commits;
   }
@@ -143,8 +152,7 @@ final class Stay {
   }
 
   private @Nullable LeaderHint lastLeader() {
-    Router router = session.router();
-    return router.lastKnown(router.ring().ownerOf(seat.group().value()));
+    return session.router().lastKnown(vnode);
   }
 
   /** An answer of an earlier term than has been {@link #accepted} since has nothing new in it. */
@@ -153,6 +161,7 @@ final class Stay {
     Assignment next = old.token().isAfter(answer.token()) ? old : answer;
     assignment = next;
     issuer = new Cursor.Issuer(seat.group(), next.token().generation());
+    beat = new Heartbeat.Beat(seat, next.token().generation());
     revoking = next.isRevoking();
     for (int i = 0; i < next.shares().size(); i++) {
       Assignment.Share was = old.shares().get(i);

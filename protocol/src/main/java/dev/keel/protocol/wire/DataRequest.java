@@ -13,10 +13,11 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
-/** A request for a replica of a segment. */
+/** A request for a broker's data loop, mostly as a replica of a segment. */
 public sealed interface DataRequest<R> extends Request<R> {
   /**
    * Appends records, and answers once a majority has flushed them.
@@ -46,6 +47,20 @@ public sealed interface DataRequest<R> extends Request<R> {
         SegmentId segment, ProducerId producer, long previous, long[] sequences, Bytes records) {
       this(segment, producer, previous, sequences, records, NEVER_TRIED);
     }
+  }
+
+  /**
+   * From a client to its lookout, in place of a heartbeat to each of its coordinators and of signs
+   * of life from each of its brokers.
+   *
+   * @param tickets for each of those brokers, its last {@link Request.Heartbeat}'s ticket if that
+   *     still holds, or none
+   */
+  record Pulse(Map<DiskId, Long> tickets) implements DataRequest<Pulse.Echo> {
+    /** For so long after its answer the lookout tells of any that is {@link Notice.Late}. */
+    public static final Duration VOUCHER = Duration.ofSeconds(4);
+
+    public record Echo(List<DiskId> alive, List<DiskId> renewed) {}
   }
 
   /** All that one writing broker has for one follower. It is answered once that is flushed. */

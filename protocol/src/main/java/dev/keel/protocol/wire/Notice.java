@@ -23,6 +23,9 @@ public sealed interface Notice extends Frame {
   /** From a broker to its clients: another has stopped answering it, or is said to be down. */
   record Missing(DiskId broker) implements Notice {}
 
+  /** From a lookout to its clients: it no longer vouches for a broker, which is slow to answer. */
+  record Late(DiskId broker) implements Notice {}
+
   /** From a follower to a writer that may not have heard of the fence. */
   record Fenced(SegmentId segment) implements Notice, BetweenBrokers {}
 

@@ -25,7 +25,8 @@ public sealed interface Request<R>
         Request.Order,
         Request.InspectRoot,
         Request.Relay,
-        Request.Heartbeat {
+        Request.Heartbeat,
+        Request.Renew {
   /**
    * Asks a replica who leads. It waits briefly for a leader of a later term than {@code doubted}.
    *
@@ -52,14 +53,29 @@ public sealed interface Request<R>
     }
   }
 
-  /** Keeps alive all of a client's members that it takes this broker to coordinate. */
-  record Heartbeat(List<Beat> beats) implements Request<Heartbeat.Behind> {
+  /**
+   * Keeps alive all of a client's members that it takes this broker to coordinate.
+   *
+   * @param ticket a random number by which a {@link DataRequest.Pulse} may soon say the same again
+   */
+  record Heartbeat(List<Beat> beats, long ticket) implements Request<Heartbeat.Behind> {
+    public static final long NO_TICKET = 0;
+
     public record Beat(Seat seat, Generation generation) {}
 
     /**
      * The members that should {@link GroupRequest.Sync}. It is only a hint, so it holds no token.
      */
     public record Behind(List<Seat> seats) {}
+  }
+
+  /**
+   * From a lookout to a coordinator: takes the heartbeats of these tickets as sent again. Each then
+   * has the next number.
+   */
+  record Renew(List<Long> tickets) implements Request<Renew.Spent>, BetweenBrokers {
+    /** The tickets that are unknown or too old, or stand for a member that is now behind. */
+    public record Spent(List<Long> tickets) {}
   }
 
   /** Gives back to a callback the type that a {@code switch} on requests cannot carry along. */

@@ -79,6 +79,8 @@ final class Link implements Connection.Handler {
   private long now;
   private long lastUsed;
   private long lastSent;
+  private long lastHeard;
+  private long vouchedUntil;
   private long failedAt;
   private long slowUntil;
   private long partSince = NEVER;
@@ -141,6 +143,31 @@ final class Link implements Connection.Handler {
     return state == State.CLOSED;
   }
 
+  boolean isWatched() {
+    return watchers > 0;
+  }
+
+  boolean isPrompt() {
+    return state == State.UP && silence < shared.patience().ticksToBeLate();
+  }
+
+  void vouchFor(Duration time) {
+    vouchedUntil = now + shared.patience().ticksIn(time);
+  }
+
+  /**
+   * Makes up for the silence that was not counted, as far as if it had pinged when that was due.
+   */
+  void doubt() {
+    if (isVouchedFor()) {
+      vouchedUntil = 0;
+      silence = Math.max(silence, (int) Math.min(now - lastHeard, shared.patience().ticksToPing()));
+      if (!pinged && isPingDue()) {
+        ping();
+      }
+    }
+  }
+
   void addWatchers(int change) {
     watchers += change;
     lastUsed = now;
@@ -149,17 +176,28 @@ final class Link implements Connection.Handler {
   void tick() {
     Patience patience = shared.patience();
     now++;
-    calls.failOlderThan(
-        now - patience.ticksIn(now < slowUntil ? SLOW_CALL_LIMIT : CALL_LIMIT),
-        () -> Failure.unknown(ErrorCode.UNAVAILABLE, "No answer came in time from " + this + "."));
+    if (!calls.isEmpty()) {
+      calls.failOlderThan(
+          now - patience.ticksIn(now < slowUntil ? SLOW_CALL_LIMIT : CALL_LIMIT),
+          () ->
+              Failure.unknown(ErrorCode.UNAVAILABLE, "No answer came in time from " + this + "."));
+    }
     if (watchers == 0 && now - lastUsed > patience.ticksIn(IDLE_LIMIT)) {
       close();
     } else if (state == State.DOWN && connection == null) {
       if (now - failedAt >= ticksToRedial()) {
         dial();
       }
-    } else if (state != State.UP || expecting || watchers > 0 || !calls.isEmpty()) {
+    } else if (watchers > 0 && isVouchedFor() && !isWaiting()) {
+      silence = 0;
+      if (isPingDue()) {
+        ping();
+      }
+    } else if (state != State.UP || watchers > 0 || isWaiting()) {
       silence++;
+      if (state == State.UP && silence == patience.ticksToBeLate()) {
+        report(Links.Listener::late);
+      }
       if (silence >= suspicion.ticksToGiveUp(now)) {
         failOfSilence();
       } else if (connection == null) {
@@ -172,6 +210,7 @@ final class Link implements Connection.Handler {
 
   /** Takes in that others have missed the peer, and finds out now if nothing else would. */
   void accuse() {
+    doubt();
     suspicion.accuse();
     if (state == State.UP && silence >= suspicion.ticksToGiveUp(now)) {
       failOfSilence();
@@ -204,6 +243,7 @@ final class Link implements Connection.Handler {
       return;
     }
     suspicion.heardAfter(silence, now);
+    lastHeard = now;
     silence = 0;
     pinged = false;
     expecting = false;
@@ -240,6 +280,10 @@ final class Link implements Connection.Handler {
     fail();
   }
 
+  private boolean isVouchedFor() {
+    return now < vouchedUntil && state == State.UP;
+  }
+
   private boolean isWaiting() {
     return expecting || !calls.isEmpty();
   }
@@ -256,6 +300,7 @@ final class Link implements Connection.Handler {
     send(new Frame.Ping());
     if (shared.self() == null
         && watchers > 0
+        && !isVouchedFor()
         && (!vigil || silence > shared.patience().ticksToPing())) {
       send(new Frame.Vigil(true));
     }
@@ -263,7 +308,7 @@ final class Link implements Connection.Handler {
 
   /** It does not show that the peer hears, so it is no excuse for a missing answer. */
   private void hearSign() {
-    vigil = watchers > 0;
+    vigil = watchers > 0 && !isVouchedFor();
     if (!vigil) {
       send(new Frame.Vigil(false));
     } else if (!isWaiting()) {
@@ -354,6 +399,7 @@ final class Link implements Connection.Handler {
     State was = state;
     state = next;
     vigil = false;
+    vouchedUntil = 0;
     unsent.clear();
     if (connection != null) {
       connection.close();

@@ -9,6 +9,7 @@ import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,9 @@ public final class Links {
     /** The link broke or went silent. Its calls fail next, and so do later ones until it is up. */
     default void down(DiskId peer) {}
 
+    /** The link has been silent for over half of its usual patience. */
+    default void late(DiskId peer) {}
+
     default void hear(DiskId peer, Notice notice) {}
   }
 
@@ -40,6 +45,10 @@ public final class Links {
   private final Map<DiskId, Link> byDisk = new LinkedHashMap<>();
   private final Map<Address, Link> byAddress = new LinkedHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
+
+  /** Replaced and never changed, because what a link reports may make others. */
+  private List<Link> all = List.of();
+
   private @Nullable Timer ticker;
   private boolean closed;
 
@@ -122,6 +131,39 @@ public final class Links {
     link(peer).addWatchers(-1);
   }
 
+  /** The brokers that are watched, and not down. */
+  public List<DiskId> watched() {
+    List<DiskId> watched = new ArrayList<>();
+    byDisk.forEach(
+        (peer, link) -> {
+          if (link.isWatched() && !link.isDown()) {
+            watched.add(peer);
+          }
+        });
+    return watched;
+  }
+
+  /** Whether the link is up, and not {@link Listener#late}. */
+  public boolean isPrompt(DiskId peer) {
+    return link(peer).isPrompt();
+  }
+
+  /** Spares a watched link its signs of life for a while, since another is watching the peer. */
+  public void vouchFor(DiskId peer, Duration time) {
+    Link link = byDisk.get(peer);
+    if (link != null) {
+      link.vouchFor(time);
+    }
+  }
+
+  /** Ends that, because the other finds the peer late. The link asks for itself. */
+  public void doubt(DiskId peer) {
+    Link link = byDisk.get(peer);
+    if (link != null) {
+      link.doubt();
+    }
+  }
+
   /** Drops every connection, and fails the calls in flight and all later ones. */
   public void close() {
     closed = true;
@@ -129,7 +171,7 @@ public final class Links {
       ticker.cancel();
     }
     listeners.clear();
-    all().forEach(Link::close);
+    all.forEach(Link::close);
   }
 
   /** Passes on that others have missed a peer, and says whether there is a link to check that. */
@@ -157,6 +199,7 @@ public final class Links {
 
   private Link open(@Nullable DiskId peer, Supplier<Optional<Address>> address) {
     Link link = new Link(shared, peer, address);
+    all = Stream.concat(all.stream(), Stream.of(link)).toList();
     if (closed) {
       link.close();
     } else if (ticker == null) {
@@ -166,18 +209,15 @@ public final class Links {
   }
 
   private void tick() {
-    List<Link> all = all();
-    all.forEach(Link::tick);
-    if (all.stream().anyMatch(Link::isClosed)) {
+    boolean anyClosed = false;
+    for (Link link : all) {
+      link.tick();
+      anyClosed |= link.isClosed();
+    }
+    if (anyClosed) {
       byDisk.values().removeIf(Link::isClosed);
       byAddress.values().removeIf(Link::isClosed);
+      all = all.stream().filter(link -> !link.isClosed()).toList();
     }
-  }
-
-  /** A copy, because what a link reports may make others. */
-  private List<Link> all() {
-    List<Link> all = new ArrayList<>(byDisk.values());
-    all.addAll(byAddress.values());
-    return all;
   }
 }

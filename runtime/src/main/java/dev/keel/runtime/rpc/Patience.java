@@ -13,6 +13,11 @@ public record Patience(Duration tick, int ticksToPing, int ticksToGiveUp) {
   /** Clients are many, so they ask for signs of life less often. */
   public static final Patience CLIENT = new Patience(Duration.ofMillis(100), 4, 9);
 
+  /** Early enough that a client which then asks for itself loses no time. */
+  int ticksToBeLate() {
+    return ticksToGiveUp * 3 / 5;
+  }
+
   long ticksIn(Duration duration) {
     // Every link asks at every tick, and Duration.dividedBy goes through BigDecimal.
     return duration.toNanos() / tick.toNanos();

@@ -11,6 +11,7 @@ import dev.keel.protocol.wire.Request;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The calls on one link that have no answer yet, oldest first. */
 final class PendingCalls {
@@ -32,24 +33,28 @@ final class PendingCalls {
   private final SequencedMap<Long, Pending<?>> calls = new LinkedHashMap<>();
   private long lastId;
 
+  /** Every link asks at every tick, and need not reach the map for that. */
+  private int count;
+
   <R> Frame add(Request<R> request, Callback<R> done, long tick) {
+    count++;
     calls.put(++lastId, new Pending<>(request, done, tick));
     return new Frame.Call(lastId, request);
   }
 
   boolean isEmpty() {
-    return calls.isEmpty();
+    return count == 0;
   }
 
   void answer(Frame.Answer answer) {
-    Pending<?> call = calls.remove(answer.id());
+    Pending<?> call = remove(answer.id());
     if (call != null) {
       call.answer(answer.reply());
     }
   }
 
   void fail(Frame.Refusal refusal) {
-    Pending<?> call = calls.remove(refusal.id());
+    Pending<?> call = remove(refusal.id());
     if (call != null) {
       call.done().fail(refusal.failure());
     }
@@ -58,7 +63,14 @@ final class PendingCalls {
   /** Fails the calls that were made before {@code tick}. */
   void failOlderThan(long tick, Supplier<Failure> failure) {
     while (!calls.isEmpty() && calls.firstEntry().getValue().tick() < tick) {
+      count--;
       calls.pollFirstEntry().getValue().done().fail(failure.get());
     }
+  }
+
+  private @Nullable Pending<?> remove(long id) {
+    Pending<?> call = calls.remove(id);
+    count = calls.size();
+    return call;
   }
 }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest.Commit;
@@ -23,6 +25,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -60,6 +63,9 @@ final class Wiretap implements Network {
 
   /** For each silent member, the sending of what it has tried to say. */
   private final Map<Seat, List<Runnable>> heldBack = new HashMap<>();
+
+  /** How many were in the last heartbeat to each. A pulse stands for them all. */
+  private final Map<Integer, Integer> groupsByBroker = new HashMap<>();
 
   Wiretap(Loop loop, Network network, Totals totals) {
     this.loop = loop;
@@ -116,14 +122,9 @@ final class Wiretap implements Network {
       if (held != null) {
         held.add(() -> send(bytes));
       } else if (frame instanceof Frame.Call(long id, Request<?> request)) {
-        if (request instanceof Heartbeat heartbeat && !heldBack.isEmpty()) {
-          Heartbeat spoken = withoutTheSilent(heartbeat);
-          count(id, spoken);
-          wire.send(Frame.CODEC.encode(new Frame.Call(id, spoken)));
-        } else {
-          count(id, request);
-          wire.send(bytes);
-        }
+        Request<?> spoken = heldBack.isEmpty() ? request : withoutTheSilent(request);
+        count(id, spoken);
+        wire.send(heldBack.isEmpty() ? bytes : Frame.CODEC.encode(new Frame.Call(id, spoken)));
       } else {
         wire.send(bytes);
       }
@@ -179,17 +180,37 @@ final class Wiretap implements Network {
           || request instanceof Sync
           || request instanceof ClusterRequest.View) {
         totals.extra.increment();
-      } else if (request instanceof Heartbeat(var beats)) {
-        unanswered.put(
-            id, (int) beats.stream().map(beat -> beat.seat().group()).distinct().count());
+      } else if (request instanceof Heartbeat heartbeat) {
+        int groups =
+            (int) heartbeat.beats().stream().map(beat -> beat.seat().group()).distinct().count();
+        unanswered.put(id, groups);
+        groupsByBroker.merge(
+            broker,
+            groups,
+            (was, now) -> heartbeat.ticket() == Heartbeat.NO_TICKET ? Math.max(was, now) : now);
+      } else if (request instanceof DataRequest.Pulse) {
+        unanswered.put(id, groupsByBroker.values().stream().mapToInt(Integer::intValue).sum());
       } else {
         unanswered.put(id, 1);
       }
     }
 
-    private Heartbeat withoutTheSilent(Heartbeat heartbeat) {
-      return new Heartbeat(
-          heartbeat.beats().stream().filter(beat -> !heldBack.containsKey(beat.seat())).toList());
+    /** No ticket may stand for a silent member, nor later for the others without it. */
+    private Request<?> withoutTheSilent(Request<?> request) {
+      return switch (request) {
+        case Heartbeat heartbeat ->
+            new Heartbeat(
+                heartbeat.beats().stream()
+                    .filter(beat -> !heldBack.containsKey(beat.seat()))
+                    .toList(),
+                Heartbeat.NO_TICKET);
+        case DataRequest.Pulse pulse -> {
+          Map<DiskId, Long> tickets = new LinkedHashMap<>(pulse.tickets());
+          tickets.replaceAll((coordinator, ticket) -> Heartbeat.NO_TICKET);
+          yield new DataRequest.Pulse(tickets);
+        }
+        default -> request;
+      };
     }
 
     private void cutOff() {

@@ -1,0 +1,129 @@
+package dev.keel.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client's members wait at the cost of one message to one broker, and lose nothing by that. */
+class LookoutTest {
+  private static final int GROUPS = 30;
+
+  private final SimCluster cluster = new SimCluster(new World(1), 5, 10, StorageSettings.TINY);
+  private final SimClient client = cluster.newClient();
+
+  private SimBroker lookout = cluster.brokers().getFirst();
+
+  @BeforeEach
+  void joinAndWait() {
+    for (int i = 0; i < GROUPS; i++) {
+      cluster.createTopic("berth-" + i);
+      cluster.await(client.keel().join("group-" + i, List.of("berth-" + i), Start.EARLIEST));
+    }
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof DataRequest.Pulse) {
+                lookout =
+                    cluster.brokers().stream()
+                        .filter(broker -> broker.machine().name().equals(sent.to()))
+                        .findFirst()
+                        .orElseThrow();
+              }
+            });
+    cluster.runFor(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void onlyTheLookoutHasMuchToDoWithAClientThatWaits() {
+    var others = new ArrayList<Frame>();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              var ends = List.of(sent.from(), sent.to());
+              if (ends.contains(client.machine().name())
+                  && !ends.contains(lookout.machine().name())) {
+                others.add(Frame.CODEC.decode(sent.frame()));
+              }
+            });
+
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(others).hasSizeLessThanOrEqualTo(4 * 6).containsOnly(new Frame.Ping());
+    assertThat(seated()).hasSize(GROUPS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void anyBrokerThatFreezesIsGivenUpAsSoonAsByTheOthers(int victim) {
+    SimBroker frozen = cluster.brokers().get(victim);
+    var dialledAgain = new CompletableFuture<Done>();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (sent.from().equals(client.machine().name())
+                  && sent.to().equals(frozen.machine().name())
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Hello) {
+                dialledAgain.complete(Done.DONE);
+              }
+            });
+
+    frozen.machine().pause();
+    cluster.runFor(Duration.ofMillis(800));
+
+    assertThat(dialledAgain).isDone();
+  }
+
+  @Test
+  void membersKeepTheirPlacesWhenTheLookoutCannotReachTheirCoordinators() {
+    var before = seated();
+    cluster.isolate(lookout);
+
+    cluster.runFor(Member.TIMEOUT.multipliedBy(2));
+
+    cluster.world().heal();
+    assertThat(seated()).isEqualTo(before);
+  }
+
+  @Test
+  void theLookoutDoesNotKeepDeadMembersAlive() {
+    client.machine().pause();
+
+    cluster.runFor(Duration.ofSeconds(11));
+
+    assertThat(seated()).isEmpty();
+  }
+
+  private List<MemberId> seated() {
+    return IntStream.range(0, GROUPS)
+        .boxed()
+        .flatMap(
+            i ->
+                cluster
+                    .await(cluster.admin().describeGroup("group-" + i))
+                    .description()
+                    .members()
+                    .stream())
+        .map(Member::id)
+        .toList();
+  }
+}
