@@ -88,6 +88,13 @@ public final class Recorder {
     tape.add(operation);
   }
 
+  /**
+   * Records no more calls, so that an audit can come after them all. Those under way are unknown.
+   */
+  public void conclude() {
+    tape.conclude();
+  }
+
   /** All so far. Calls that have not ended are unknown, and faults last until now. */
   public History history() {
     return new History(tape.operations());

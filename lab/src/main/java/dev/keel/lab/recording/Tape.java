@@ -23,6 +23,7 @@ final class Tape {
   private final Map<Event, Event> events = new ConcurrentHashMap<>();
   private final Map<Event, String> ids = new ConcurrentHashMap<>();
   private long last = Long.MIN_VALUE;
+  private boolean concluded;
 
   Tape(LongSupplier clock) {
     this.clock = clock;
@@ -40,7 +41,9 @@ final class Tape {
   /** Gives the time of the beginning, which also names it. */
   synchronized long begin(Unfinished fallback) {
     long began = now();
-    unfinished.put(began, fallback);
+    if (!concluded) {
+      unfinished.put(began, fallback);
+    }
     return began;
   }
 
@@ -55,6 +58,14 @@ final class Tape {
     long now = now();
     unfinished.forEach((began, fallback) -> all.addAll(fallback.between(began, now)));
     return all;
+  }
+
+  /** Ends what has begun as it stands, and takes no note of what begins later. */
+  synchronized void conclude() {
+    long now = now();
+    unfinished.forEach((began, fallback) -> operations.addAll(fallback.between(began, now)));
+    unfinished.clear();
+    concluded = true;
   }
 
   /** Whether a record was not last delivered with this id. */

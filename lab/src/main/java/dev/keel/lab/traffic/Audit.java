@@ -6,6 +6,7 @@ import dev.keel.lab.history.Event;
 import dev.keel.lab.recording.Received;
 import dev.keel.lab.recording.RecordedReader;
 import dev.keel.lab.traffic.Bookmarks.Bookmark;
+import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
@@ -14,14 +15,21 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
-/** Reads, once all else is over, from every bookmark and then from the start of every topic. */
+/**
+ * Reads, once all else is over, from some bookmarks and from the start of every topic. A record of
+ * unknown outcome may land even now, and be given to a member. So the history is then concluded,
+ * and each topic is read on to where it ends after that.
+ */
 final class Audit {
   private static final Duration WAIT = Duration.ofMillis(200);
 
   private final Stage stage;
   private final Station station;
+  private final List<Runnable> readingOn = new ArrayList<>();
   private int unfinished;
+  private int audited;
 
   Audit(Stage stage, Station station) {
     this.stage = stage;
@@ -37,7 +45,7 @@ final class Audit {
   }
 
   boolean isDone() {
-    return unfinished == 0;
+    return audited == stage.lasting.size();
   }
 
   private void resume(Bookmark bookmark) {
@@ -47,7 +55,7 @@ final class Audit {
           if (opened instanceof Result.Ok<RecordedReader>(var reader)) {
             readOn(bookmark.topic(), reader, new HashSet<>());
           } else {
-            unfinished--;
+            finishOne();
           }
         });
   }
@@ -72,27 +80,51 @@ final class Audit {
 
   private void end(RecordedReader reader) {
     reader.close();
-    unfinished--;
+    finishOne();
+  }
+
+  private void finishOne() {
+    if (--unfinished == 0) {
+      station.recorder.conclude();
+      readingOn.forEach(Runnable::run);
+    }
   }
 
   private void readAll(String topic) {
-    station.then(
-        station.keel.read(topic, Start.EARLIEST),
-        reader -> readAll(topic, reader, new ArrayList<>()));
+    List<ReadRecord> records = new ArrayList<>();
+    Consumer<Cursor> report =
+        end -> {
+          station.recorder.audit(records);
+          audited++;
+        };
+    read(
+        topic,
+        Start.EARLIEST,
+        records,
+        end -> {
+          readingOn.add(() -> read(topic, Start.from(end), records, report));
+          finishOne();
+        });
   }
 
-  private void readAll(String topic, Reader reader, List<ReadRecord> records) {
+  /**
+   * A new reader gives an empty page only once it has had all that was there when it was opened.
+   */
+  private void read(String topic, Start start, List<ReadRecord> records, Consumer<Cursor> atEnd) {
+    station.then(station.keel.read(topic, start), reader -> read(topic, reader, records, atEnd));
+  }
+
+  private void read(String topic, Reader reader, List<ReadRecord> records, Consumer<Cursor> atEnd) {
     station.then(
         reader.poll(Integer.MAX_VALUE, WAIT),
         page -> {
           records.addAll(page.records());
           if (page.records().isEmpty()
               && stage.hasLastWordsOf(topic, new HashSet<>(station.recorder.eventsOf(records)))) {
-            station.recorder.audit(records);
             reader.close();
-            unfinished--;
+            atEnd.accept(page.cursor());
           } else {
-            readAll(topic, reader, records);
+            read(topic, reader, records, atEnd);
           }
         });
   }

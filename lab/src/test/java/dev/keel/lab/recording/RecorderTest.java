@@ -9,6 +9,7 @@ import dev.keel.lab.history.Operation.Fault;
 import dev.keel.lab.history.Operation.Produce;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.result.Done;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,24 @@ class RecorderTest {
     assertThat(produce.isUnknown()).isTrue();
     assertThat(produce.host()).isEqualTo("left");
     assertThat(fault.returned()).isGreaterThan(produce.invoked());
+  }
+
+  @Test
+  void noCallEndsAfterTheConclusion() {
+    var answer = new CompletableFuture<Done>();
+    var early =
+        recorder.produceAll("feed", "arrivals", List.of(NewRecord.of("k", "early")), () -> answer);
+
+    recorder.conclude();
+    long concluded = recorder.now();
+    var late =
+        recorder.produceAll("feed", "arrivals", List.of(NewRecord.of("k", "late")), () -> answer);
+    answer.complete(Done.DONE);
+
+    assertThat(List.of(early, late)).allMatch(CompletableFuture::isDone);
+    assertThat(recorder.history().all(Produce.class).map(Produce::call))
+        .singleElement()
+        .matches(call -> call.isUnknown() && call.returned() < concluded);
   }
 
   @Test
