@@ -28,8 +28,8 @@ public final class Witness {
   private final Loop diskLoop;
   private final Loop loop;
   private final Talker data;
-  private final Lookout onControl;
-  private final Lookout onData;
+  private final Spotter onControl;
+  private final Spotter onData;
   private final Sightings sightings = new Sightings();
   private long gatherings;
   private boolean telling;
@@ -42,8 +42,8 @@ public final class Witness {
     this.diskLoop = diskLoop;
     this.loop = control.loop();
     this.data = data;
-    this.onControl = new Lookout(identity, control.journalUnits());
-    this.onData = new Lookout(identity, data.journalUnits());
+    this.onControl = new Spotter(identity, control.journalUnits());
+    this.onData = new Spotter(identity, data.journalUnits());
     files.marks().forEach(sightings::add);
     loop.execute(() -> loop.every(GATHERING_PERIOD, this::keepUp));
   }

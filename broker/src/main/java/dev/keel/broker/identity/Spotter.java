@@ -7,13 +7,13 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's share in telling and hearing marks. It belongs to that loop. */
-final class Lookout implements Marks {
+final class Spotter implements Marks {
   private final Identity identity;
   private final LongSupplier journalUnits;
   private final Sightings heard = new Sightings();
   private @Nullable Mark own;
 
-  Lookout(Identity identity, LongSupplier journalUnits) {
+  Spotter(Identity identity, LongSupplier journalUnits) {
     this.identity = identity;
     this.journalUnits = journalUnits;
   }
