@@ -129,7 +129,7 @@ public final class BrokerNode {
             settings.listen(),
             Map.of(Plane.CONTROL, control, Plane.DATA, data, Plane.CLIENTS, data));
     node.controlLoop.execute(node.control::get);
-    node.dataLoop.execute(() -> node.dataLoop.every(DataReport.PERIOD, node::reportOnData));
+    node.dataLoop.execute(() -> node.dataLoop.inStep(DataReport.PERIOD, node::reportOnData));
     return node;
   }
 

@@ -1,23 +1,24 @@
 package dev.keel.runtime;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 
 /** A timer that sets itself again each time it fires. */
 final class Repeating implements Timer {
   private final Loop loop;
-  private final Duration period;
+  private final Supplier<Duration> gap;
   private final Runnable task;
   private Timer next;
 
-  Repeating(Loop loop, Duration period, Runnable task) {
+  Repeating(Loop loop, Supplier<Duration> gap, Runnable task) {
     this.loop = loop;
-    this.period = period;
+    this.gap = gap;
     this.task = task;
-    this.next = loop.schedule(period, this::fire);
+    this.next = loop.schedule(gap.get(), this::fire);
   }
 
   private void fire() {
-    next = loop.schedule(period, this::fire);
+    next = loop.schedule(gap.get(), this::fire);
     task.run();
   }
 

@@ -113,7 +113,7 @@ public final class Membership {
     headcount.onChange(() -> declare(declared));
     clearance.whenCleared(witness::beginTelling);
     loop.defer(this::runRound);
-    loop.every(ROUND, this::runRound);
+    loop.inStep(ROUND, this::runRound);
   }
 
   /** An immutable snapshot, which any loop may keep; or null until this broker has a cluster. */

@@ -45,7 +45,7 @@ public final class Witness {
     this.onControl = new Spotter(identity, control.journalUnits());
     this.onData = new Spotter(identity, data.journalUnits());
     files.marks().forEach(sightings::add);
-    loop.execute(() -> loop.every(GATHERING_PERIOD, this::keepUp));
+    loop.execute(() -> loop.inStep(GATHERING_PERIOD, this::keepUp));
   }
 
   public Marks controlMarks() {

@@ -203,7 +203,9 @@ public final class Links {
     if (closed) {
       link.close();
     } else if (ticker == null) {
-      ticker = shared.loop().every(shared.patience().tick(), this::tick);
+      // Clients that kept in step would all dial a broker at the same moment.
+Duration tick = shared.patience().tick();
+ticker = shared.self() == null ? shared.loop().every(tick, this::tick) : shared.loop().inStep(tick, this::tick);
     }
     return link;
   }

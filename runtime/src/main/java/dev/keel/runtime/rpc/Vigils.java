@@ -69,7 +69,7 @@ final class Vigils {
   private void keepTicking() {
     if (ticker == null) {
       nowNanos = loop.nanoTime();
-      ticker = loop.every(TICK, this::tick);
+      ticker = loop.inStep(TICK, this::tick);
     }
   }
 
