@@ -67,7 +67,7 @@ class LookoutTest {
 
     cluster.runFor(Duration.ofSeconds(30));
 
-    assertThat(others).hasSizeLessThanOrEqualTo(4 * 6).containsOnly(new Frame.Ping());
+    assertThat(others).hasSizeLessThanOrEqualTo(4 * 4).containsOnly(new Frame.Alive());
     assertThat(seated()).hasSize(GROUPS);
   }
 
@@ -75,17 +75,7 @@ class LookoutTest {
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void anyBrokerThatFreezesIsGivenUpAsSoonAsByTheOthers(int victim) {
     SimBroker frozen = cluster.brokers().get(victim);
-    var dialledAgain = new CompletableFuture<Done>();
-    cluster
-        .world()
-        .tap(
-            sent -> {
-              if (sent.from().equals(client.machine().name())
-                  && sent.to().equals(frozen.machine().name())
-                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Hello) {
-                dialledAgain.complete(Done.DONE);
-              }
-            });
+    var dialledAgain = nextDial(frozen);
 
     frozen.machine().pause();
     cluster.runFor(Duration.ofMillis(800));
@@ -94,7 +84,17 @@ class LookoutTest {
   }
 
   @Test
-  void membersKeepTheirPlacesWhenTheLookoutCannotReachTheirCoordinators() {
+void aClientFindsOutByItselfThatItsOwnPathIsCut() {
+  SimBroker far = cluster.othersThan(lookout).getFirst();
+  var dialledAgain = nextDial(far);
+
+  cluster.world().cut(far.machine(), client.machine());
+  cluster.runFor(Duration.ofMillis(11_500));
+
+  assertThat(dialledAgain).isDone();
+}
+
+@Test void membersKeepTheirPlacesWhenTheLookoutCannotReachTheirCoordinators() {
     var before = seated();
     cluster.isolate(lookout);
 
@@ -113,7 +113,17 @@ class LookoutTest {
     assertThat(seated()).isEmpty();
   }
 
-  private List<MemberId> seated() {
+  private CompletableFuture<Done> nextDial(SimBroker broker) {
+ var dialled = new CompletableFuture<Done>();
+ cluster.world().tap(sent -> {
+      if (sent.from().equals(client.machine().name()) && sent.to().equals(broker.machine().name()) && Frame.CODEC.decode(sent.frame()) instanceof Frame.Hello) {
+        dialled.complete(Done.DONE);
+      }
+    });
+ return dialled;
+}
+
+private List<MemberId> seated() {
     return IntStream.range(0, GROUPS)
         .boxed()
         .flatMap(

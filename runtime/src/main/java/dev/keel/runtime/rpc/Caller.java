@@ -1,5 +1,6 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.protocol.wire.Frame.Hello;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Mark;
@@ -105,7 +106,7 @@ public final class Caller implements Connection.Handler {
     switch (frame) {
       case Frame.Hello first when hello == null -> greet(first);
       case Frame.Ping ping when hello != null -> send(bytes);
-      case Frame.Vigil asked when hello != null -> vigil.want(asked.wanted());
+      case Frame.Vigil asked when hello != null -> vigil.want(asked.pace());
       case Frame.Call call when mayAsk(call.request()) ->
           serve(call.id(), call.request(), bytes.length() + CALL_OVERHEAD_BYTES);
       case Frame.Flushed flushed when mayAsk(flushed) -> marks.hear(flushed.mark());
@@ -132,7 +133,7 @@ public final class Caller implements Connection.Handler {
     if (!closed) {
       closed = true;
       connection.close();
-      vigil.want(false);
+      vigil.want(Frame.Vigil.Pace.NEVER);
       callers.remove(this);
       service.closed(this);
     }

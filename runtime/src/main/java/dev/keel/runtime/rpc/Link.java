@@ -10,6 +10,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Frame.Vigil.Pace;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Connection;
@@ -31,7 +32,11 @@ final class Link implements Connection.Handler {
   /** On a slow line, sending a call again would only put it further back. */
   private static final Duration SLOW_CALL_LIMIT = Duration.ofMinutes(3);
 
-  private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
+  /** A {@link Server} closes a connection that says nothing for a minute. */
+private static final Duration LONGEST_HUSH = Duration.ofSeconds(45);
+
+private static final Duration SELDOM_SIGN_LIMIT = Vigils.LONG_GAP.plusSeconds(1);
+private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
   private static final Duration TURNED_AWAY_REDIAL = Duration.ofMillis(700);
   private static final Duration UNWANTED_REDIAL = Duration.ofSeconds(2);
@@ -92,8 +97,7 @@ final class Link implements Connection.Handler {
   /** Whether the peer was asked for a sign of life since it was last heard. */
   private boolean pinged;
 
-  /** Whether the peer is sending signs of life by itself. */
-  private boolean vigil;
+  /** How often the peer has been asked to send signs of life by itself. */ private Pace pace = Pace.NEVER;
 
   private boolean wentSilent;
 
@@ -189,10 +193,7 @@ final class Link implements Connection.Handler {
         dial();
       }
     } else if (watchers > 0 && isVouchedFor() && !isWaiting()) {
-      silence = 0;
-      if (isPingDue()) {
-        ping();
-      }
+      silence = 0; if (now - lastHeard > patience.ticksIn(SELDOM_SIGN_LIMIT) || now - lastSent > patience.ticksIn(LONGEST_HUSH)) { ping(); }
     } else if (state != State.UP || watchers > 0 || isWaiting()) {
       silence++;
       if (state == State.UP && silence == patience.ticksToBeLate()) {
@@ -290,7 +291,7 @@ final class Link implements Connection.Handler {
 
   private boolean isPingDue() {
     Patience patience = shared.patience();
-    int ticks = patience.ticksToPing() + (vigil && !isWaiting() ? LATE_SIGN_TICKS : 0);
+    int ticks = patience.ticksToPing() + (pace == Pace.OFTEN && !isWaiting() ? LATE_SIGN_TICKS : 0);
     return (silence >= ticks && !pinged) || now - lastSent > patience.ticksIn(CALL_LIMIT);
   }
 
@@ -298,23 +299,18 @@ final class Link implements Connection.Handler {
   private void ping() {
     pinged = true;
     send(new Frame.Ping());
-    if (shared.self() == null
-        && watchers > 0
-        && !isVouchedFor()
-        && (!vigil || silence > shared.patience().ticksToPing())) {
-      send(new Frame.Vigil(true));
-    }
+    if (shared.self() == null) { askForSigns(); }
   }
 
   /** It does not show that the peer hears, so it is no excuse for a missing answer. */
   private void hearSign() {
-    vigil = watchers > 0 && !isVouchedFor();
-    if (!vigil) {
-      send(new Frame.Vigil(false));
-    } else if (!isWaiting()) {
-      silence = 0;
-    }
-  }
+    askForSigns();
+ if (!isWaiting()) { silence = 0; lastHeard = now; } }
+
+private void askForSigns() {
+  Pace wanted = watchers == 0 ? Pace.NEVER : isVouchedFor() ? Pace.SELDOM : Pace.OFTEN;
+  if (wanted != pace) { pace = wanted; send(new Frame.Vigil(pace)); }
+}
 
   private void noteSlowLine() {
     slowUntil = now + shared.patience().ticksIn(CALL_LIMIT);
@@ -398,7 +394,7 @@ final class Link implements Connection.Handler {
   private void drop(State next) {
     State was = state;
     state = next;
-    vigil = false;
+    pace = Pace.NEVER;
     vouchedUntil = 0;
     unsent.clear();
     if (connection != null) {

@@ -1,5 +1,6 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.protocol.wire.Frame;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Vigils {
   private static final Duration TICK = Duration.ofMillis(50);
-  private static final long GAP_NANOS =
+  static final Duration LONG_GAP = Duration.ofSeconds(9);
+private static final long SHORT_GAP_NANOS =
       Patience.CLIENT
           .tick()
           .multipliedBy(Patience.CLIENT.ticksToPing())
@@ -25,34 +27,54 @@ final class Vigils {
   final class Vigil {
     private final Runnable sign;
     private long sentNanos;
-    private long dueNanos;
-    private boolean wanted;
-    private boolean queued;
+
+    /** Zero while no signs are wanted. */
+    private long gapNanos;
+
+    private @Nullable Look next;
 
     private Vigil(Runnable sign) {
       this.sign = sign;
     }
 
-    void want(boolean signs) {
-      wanted = signs;
-      if (wanted && !queued) {
+    void want(Frame.Vigil.Pace pace) {
+      gapNanos = switch (pace) { case NEVER -> 0; case SELDOM -> LONG_GAP.toNanos(); case OFTEN -> SHORT_GAP_NANOS; };
+      if (gapNanos > 0) {
         keepTicking();
         noteSent();
-        enqueue(this);
-      }
-      if (wanted) {
         sign.run();
+        lookAgain();
       }
     }
 
     void noteSent() {
       sentNanos = nowNanos;
     }
+
+    private void look() {
+      next = null;
+      if (gapNanos > 0) {
+        if (nowNanos - sentNanos >= gapNanos) {
+          noteSent();
+          sign.run();
+        }
+        lookAgain();
+      }
+    }
+
+    private void lookAgain() {
+      if (next == null || sentNanos + gapNanos - next.dueNanos() < 0) {
+        next = new Look(this, sentNanos + gapNanos);
+        queue.add(next);
+      }
+    }
   }
 
+  private record Look(Vigil vigil, long dueNanos) {}
+
   private final Loop loop;
-  private final Queue<Vigil> queue =
-      new PriorityQueue<>((one, other) -> Long.signum(one.dueNanos - other.dueNanos));
+  private final Queue<Look> queue =
+      new PriorityQueue<>((one, other) -> Long.signum(one.dueNanos() - other.dueNanos()));
   private @Nullable Timer ticker;
 
   /** As of the last tick. */
@@ -73,22 +95,12 @@ final class Vigils {
     }
   }
 
-  private void enqueue(Vigil vigil) {
-    vigil.dueNanos = vigil.sentNanos + GAP_NANOS;
-    vigil.queued = queue.add(vigil);
-  }
-
   private void tick() {
     nowNanos = loop.nanoTime();
-    while (!queue.isEmpty() && queue.element().dueNanos - nowNanos <= 0) {
-      Vigil vigil = queue.remove();
-      vigil.queued = false;
-      if (vigil.wanted) {
-        if (nowNanos - vigil.sentNanos >= GAP_NANOS) {
-          vigil.noteSent();
-          vigil.sign.run();
-        }
-        enqueue(vigil);
+    while (!queue.isEmpty() && queue.element().dueNanos() - nowNanos <= 0) {
+      Look due = queue.remove();
+      if (due.equals(due.vigil().next)) {
+        due.vigil().look();
       }
     }
     if (queue.isEmpty() && ticker != null) {
