@@ -13,6 +13,9 @@ public final class Turns {
   /** After a flush this slow, an idle loop times another, to find out if the disk has recovered. */
   private static final Duration SLOW = Duration.ofMillis(100);
 
+  /** A flush that is too quick for that must not stand for the disk for good, either. */
+  private static final Duration REMEMBERED = Duration.ofSeconds(1);
+
   private record Waiter(long units, Runnable task) {}
 
   private final Loop loop;
@@ -25,6 +28,7 @@ public final class Turns {
   private long begunUnits;
   private long flushedUnits;
   private long lastFlushNanos;
+  private long lastFlushedAtNanos;
   private long journalUnits;
 
   /** {@code cut} gives all that has been written since it was last called. */
@@ -59,7 +63,11 @@ public final class Turns {
   /** The time that the last unit took to be flushed, or that the next has taken, if longer. */
   public Duration flushDelay() {
     Long since = unflushedSinceNanos.peek();
-    return Duration.ofNanos(Math.max(lastFlushNanos, since == null ? 0 : loop.nanoTime() - since));
+    long now = loop.nanoTime();
+    if (since != null) {
+      return Duration.ofNanos(Math.max(lastFlushNanos, now - since));
+    }
+    return Duration.ofNanos(now - lastFlushedAtNanos < REMEMBERED.toNanos() ? lastFlushNanos : 0);
   }
 
   /** Deferred tasks write too, so this steps behind them for as long as the unit keeps growing. */
@@ -81,7 +89,8 @@ public final class Turns {
   private void onUnitFlushed(long units) {
     journalUnits = units;
     flushedUnits++;
-    lastFlushNanos = loop.nanoTime() - unflushedSinceNanos.remove();
+    lastFlushedAtNanos = loop.nanoTime();
+    lastFlushNanos = lastFlushedAtNanos - unflushedSinceNanos.remove();
     release();
     if (begunUnits == flushedUnits && lastFlushNanos >= SLOW.toNanos()) {
       begunUnits++;
