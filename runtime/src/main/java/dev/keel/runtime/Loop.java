@@ -25,16 +25,21 @@ public interface Loop {
    * up, so counting them measures only the time for which this loop was awake.
    */
   default Timer every(Duration period, Runnable task) {
-    return new Repeating(this, () -> period, task); }
+    return new Repeating(this, () -> period, task);
+  }
 
-/**
- * The same, but on the nearest multiples of {@code period}, so a gap may be up to half longer or shorter. Light chores
- * that keep in step share one waking, which on an idle loop is most of what they cost.
- */
-default Timer inStep(Duration period, Runnable task) {
-  long nanos = period.toNanos();
-  return new Repeating(this, () -> Duration.ofNanos(nanos + nanos / 2 - Math.floorMod(nanoTime() + nanos / 2, nanos)), task);
-}
+  /**
+   * The same, but on the nearest multiples of {@code period}, so a gap may be up to half longer or
+   * shorter. Light chores that keep in step share one waking, which on an idle loop is most of what
+   * they cost.
+   */
+  default Timer inStep(Duration period, Runnable task) {
+    long nanos = period.toNanos();
+    return new Repeating(
+        this,
+        () -> Duration.ofNanos(nanos + nanos / 2 - Math.floorMod(nanoTime() + nanos / 2, nanos)),
+        task);
+  }
 
   /** A clock for deciding when to act. No answer's rightness may rest on it. */
   long nanoTime();

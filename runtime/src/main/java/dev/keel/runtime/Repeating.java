@@ -1,7 +1,7 @@
 package dev.keel.runtime;
 
-import java.util.function.Supplier;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /** A timer that sets itself again each time it fires. */
 final class Repeating implements Timer {

@@ -84,17 +84,18 @@ class LookoutTest {
   }
 
   @Test
-void aClientFindsOutByItselfThatItsOwnPathIsCut() {
-  SimBroker far = cluster.othersThan(lookout).getFirst();
-  var dialledAgain = nextDial(far);
+  void aClientFindsOutByItselfThatItsOwnPathIsCut() {
+    SimBroker far = cluster.othersThan(lookout).getFirst();
+    var dialledAgain = nextDial(far);
 
-  cluster.world().cut(far.machine(), client.machine());
-  cluster.runFor(Duration.ofMillis(11_500));
+    cluster.world().cut(far.machine(), client.machine());
+    cluster.runFor(Duration.ofMillis(11_500));
 
-  assertThat(dialledAgain).isDone();
-}
+    assertThat(dialledAgain).isDone();
+  }
 
-@Test void membersKeepTheirPlacesWhenTheLookoutCannotReachTheirCoordinators() {
+  @Test
+  void membersKeepTheirPlacesWhenTheLookoutCannotReachTheirCoordinators() {
     var before = seated();
     cluster.isolate(lookout);
 
@@ -114,16 +115,21 @@ void aClientFindsOutByItselfThatItsOwnPathIsCut() {
   }
 
   private CompletableFuture<Done> nextDial(SimBroker broker) {
- var dialled = new CompletableFuture<Done>();
- cluster.world().tap(sent -> {
-      if (sent.from().equals(client.machine().name()) && sent.to().equals(broker.machine().name()) && Frame.CODEC.decode(sent.frame()) instanceof Frame.Hello) {
-        dialled.complete(Done.DONE);
-      }
-    });
- return dialled;
-}
+    var dialled = new CompletableFuture<Done>();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (sent.from().equals(client.machine().name())
+                  && sent.to().equals(broker.machine().name())
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Hello) {
+                dialled.complete(Done.DONE);
+              }
+            });
+    return dialled;
+  }
 
-private List<MemberId> seated() {
+  private List<MemberId> seated() {
     return IntStream.range(0, GROUPS)
         .boxed()
         .flatMap(

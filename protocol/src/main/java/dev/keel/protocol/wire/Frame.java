@@ -46,14 +46,14 @@ public sealed interface Frame
   record Ping() implements Frame {}
 
   /** Says how often a client wants {@link Alive} from now on, to spare it from pinging. */
-record Vigil(Pace pace) implements Frame {
-  public enum Pace {
-    NEVER,
-    /** Another broker vouches for this one, so only the path between them is in doubt. */
-    SELDOM,
-    OFTEN
+  record Vigil(Pace pace) implements Frame {
+    public enum Pace {
+      NEVER,
+      /** Another broker vouches for this one, so only the path between them is in doubt. */
+      SELDOM,
+      OFTEN
+    }
   }
-}
 
   /** A sign of life that was not asked for just now, and so does not show that the sender hears. */
   record Alive() implements Frame {}

@@ -1,6 +1,5 @@
 package dev.keel.runtime.rpc;
 
-import dev.keel.protocol.wire.Frame.Hello;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Mark;

@@ -33,10 +33,10 @@ final class Link implements Connection.Handler {
   private static final Duration SLOW_CALL_LIMIT = Duration.ofMinutes(3);
 
   /** A {@link Server} closes a connection that says nothing for a minute. */
-private static final Duration LONGEST_HUSH = Duration.ofSeconds(45);
+  private static final Duration LONGEST_HUSH = Duration.ofSeconds(45);
 
-private static final Duration SELDOM_SIGN_LIMIT = Vigils.LONG_GAP.plusSeconds(1);
-private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
+  private static final Duration SELDOM_SIGN_LIMIT = Vigils.LONG_GAP.plusSeconds(1);
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
   private static final Duration TURNED_AWAY_REDIAL = Duration.ofMillis(700);
   private static final Duration UNWANTED_REDIAL = Duration.ofSeconds(2);
@@ -97,7 +97,8 @@ private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   /** Whether the peer was asked for a sign of life since it was last heard. */
   private boolean pinged;
 
-  /** How often the peer has been asked to send signs of life by itself. */ private Pace pace = Pace.NEVER;
+  /** How often the peer has been asked to send signs of life by itself. */
+  private Pace pace = Pace.NEVER;
 
   private boolean wentSilent;
 
@@ -193,7 +194,11 @@ private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
         dial();
       }
     } else if (watchers > 0 && isVouchedFor() && !isWaiting()) {
-      silence = 0; if (now - lastHeard > patience.ticksIn(SELDOM_SIGN_LIMIT) || now - lastSent > patience.ticksIn(LONGEST_HUSH)) { ping(); }
+      silence = 0;
+      if (now - lastHeard > patience.ticksIn(SELDOM_SIGN_LIMIT)
+          || now - lastSent > patience.ticksIn(LONGEST_HUSH)) {
+        ping();
+      }
     } else if (state != State.UP || watchers > 0 || isWaiting()) {
       silence++;
       if (state == State.UP && silence == patience.ticksToBeLate()) {
@@ -299,18 +304,27 @@ private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private void ping() {
     pinged = true;
     send(new Frame.Ping());
-    if (shared.self() == null) { askForSigns(); }
+    if (shared.self() == null) {
+      askForSigns();
+    }
   }
 
   /** It does not show that the peer hears, so it is no excuse for a missing answer. */
   private void hearSign() {
     askForSigns();
- if (!isWaiting()) { silence = 0; lastHeard = now; } }
+    if (!isWaiting()) {
+      silence = 0;
+      lastHeard = now;
+    }
+  }
 
-private void askForSigns() {
-  Pace wanted = watchers == 0 ? Pace.NEVER : isVouchedFor() ? Pace.SELDOM : Pace.OFTEN;
-  if (wanted != pace) { pace = wanted; send(new Frame.Vigil(pace)); }
-}
+  private void askForSigns() {
+    Pace wanted = watchers == 0 ? Pace.NEVER : isVouchedFor() ? Pace.SELDOM : Pace.OFTEN;
+    if (wanted != pace) {
+      pace = wanted;
+      send(new Frame.Vigil(pace));
+    }
+  }
 
   private void noteSlowLine() {
     slowUntil = now + shared.patience().ticksIn(CALL_LIMIT);

@@ -204,8 +204,11 @@ public final class Links {
       link.close();
     } else if (ticker == null) {
       // Clients that kept in step would all dial a broker at the same moment.
-Duration tick = shared.patience().tick();
-ticker = shared.self() == null ? shared.loop().every(tick, this::tick) : shared.loop().inStep(tick, this::tick);
+      Duration tick = shared.patience().tick();
+      ticker =
+          shared.self() == null
+              ? shared.loop().every(tick, this::tick)
+              : shared.loop().inStep(tick, this::tick);
     }
     return link;
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Vigils {
   private static final Duration TICK = Duration.ofMillis(50);
   static final Duration LONG_GAP = Duration.ofSeconds(9);
-private static final long SHORT_GAP_NANOS =
+  private static final long SHORT_GAP_NANOS =
       Patience.CLIENT
           .tick()
           .multipliedBy(Patience.CLIENT.ticksToPing())
@@ -38,7 +38,12 @@ private static final long SHORT_GAP_NANOS =
     }
 
     void want(Frame.Vigil.Pace pace) {
-      gapNanos = switch (pace) { case NEVER -> 0; case SELDOM -> LONG_GAP.toNanos(); case OFTEN -> SHORT_GAP_NANOS; };
+      gapNanos =
+          switch (pace) {
+            case NEVER -> 0;
+            case SELDOM -> LONG_GAP.toNanos();
+            case OFTEN -> SHORT_GAP_NANOS;
+          };
       if (gapNanos > 0) {
         keepTicking();
         noteSent();

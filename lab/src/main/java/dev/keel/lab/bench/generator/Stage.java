@@ -1,6 +1,5 @@
 package dev.keel.lab.bench.generator;
 
-import dev.keel.lab.history.Event;
 import dev.keel.lab.bench.judge.Recorder;
 import dev.keel.lab.bench.system.Clients;
 import dev.keel.lab.workload.Cast;

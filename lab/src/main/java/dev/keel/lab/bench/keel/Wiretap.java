@@ -106,8 +106,13 @@ final class Wiretap implements Network {
     private final Connection.Handler client;
     private final Connection wire;
 
-    /** For each call, what it adds to the extra requests if it is refused or cut off. */
-    private final Map<Long, Integer> unanswered = new HashMap<>();
+    /**
+     * What unanswered calls add to the extra requests if they are refused or cut off, where that is
+     * not one.
+     */
+    private final Map<Long, Integer> weights = new HashMap<>();
+
+    private int unanswered;
 
     Line(Address address, Plane plane, Connection.Handler client) {
       this.broker = totals.brokers.indexOf(address);
@@ -162,9 +167,8 @@ final class Wiretap implements Network {
 
     private void count(Frame heard) {
       switch (heard) {
-        case Frame.Answer answer -> unanswered.remove(answer.id());
-        case Frame.Refusal refusal ->
-            totals.extra.add(requireNonNullElse(unanswered.remove(refusal.id()), 0));
+        case Frame.Answer answer -> settle(answer.id());
+        case Frame.Refusal refusal -> totals.extra.add(settle(refusal.id()));
         case Notice.End end when end.failure() != null -> totals.extra.increment();
         default -> {}
       }
@@ -172,6 +176,7 @@ final class Wiretap implements Network {
 
     /** A look-up counts at once, and so not again. A batch counts for each group in it. */
     private void count(long id, Request<?> request) {
+      unanswered++;
       if (request instanceof Produce produce && broker >= 0) {
         totals.records.get(broker).add(produce.sequences().length);
       }
@@ -180,18 +185,17 @@ final class Wiretap implements Network {
           || request instanceof Sync
           || request instanceof ClusterRequest.View) {
         totals.extra.increment();
+        weights.put(id, 0);
       } else if (request instanceof Heartbeat heartbeat) {
         int groups =
             (int) heartbeat.beats().stream().map(beat -> beat.seat().group()).distinct().count();
-        unanswered.put(id, groups);
+        weights.put(id, groups);
         groupsByBroker.merge(
             broker,
             groups,
             (was, now) -> heartbeat.ticket() == Heartbeat.NO_TICKET ? Math.max(was, now) : now);
       } else if (request instanceof DataRequest.Pulse) {
-        unanswered.put(id, groupsByBroker.values().stream().mapToInt(Integer::intValue).sum());
-      } else {
-        unanswered.put(id, 1);
+        weights.put(id, groupsByBroker.values().stream().mapToInt(Integer::intValue).sum());
       }
     }
 
@@ -213,9 +217,16 @@ final class Wiretap implements Network {
       };
     }
 
+    private int settle(long id) {
+      unanswered--;
+      return weights.isEmpty() ? 1 : requireNonNullElse(weights.remove(id), 1);
+    }
+
     private void cutOff() {
-      unanswered.values().forEach(totals.extra::add);
-      unanswered.clear();
+      totals.extra.add(unanswered - weights.size());
+      weights.values().forEach(totals.extra::add);
+      weights.clear();
+      unanswered = 0;
     }
   }
 }
