@@ -100,6 +100,9 @@ final class Link implements Connection.Handler {
   /** How often the peer has been asked to send signs of life by itself. */
   private Pace pace = Pace.NEVER;
 
+  /** Whether it is sending them often. */
+  private boolean vigil;
+
   private boolean wentSilent;
 
   /** Whether the last dial was refused: no broker runs there, and none starts in an instant. */
@@ -296,7 +299,7 @@ final class Link implements Connection.Handler {
 
   private boolean isPingDue() {
     Patience patience = shared.patience();
-    int ticks = patience.ticksToPing() + (pace == Pace.OFTEN && !isWaiting() ? LATE_SIGN_TICKS : 0);
+    int ticks = patience.ticksToPing() + (vigil && !isWaiting() ? LATE_SIGN_TICKS : 0);
     return (silence >= ticks && !pinged) || now - lastSent > patience.ticksIn(CALL_LIMIT);
   }
 
@@ -311,6 +314,7 @@ final class Link implements Connection.Handler {
 
   /** It does not show that the peer hears, so it is no excuse for a missing answer. */
   private void hearSign() {
+    vigil = pace == Pace.OFTEN;
     askForSigns();
     if (!isWaiting()) {
       silence = 0;
@@ -322,6 +326,7 @@ final class Link implements Connection.Handler {
     Pace wanted = watchers == 0 ? Pace.NEVER : isVouchedFor() ? Pace.SELDOM : Pace.OFTEN;
     if (wanted != pace) {
       pace = wanted;
+      vigil = false;
       send(new Frame.Vigil(pace));
     }
   }
@@ -409,6 +414,7 @@ final class Link implements Connection.Handler {
     State was = state;
     state = next;
     pace = Pace.NEVER;
+    vigil = false;
     vouchedUntil = 0;
     unsent.clear();
     if (connection != null) {
