@@ -24,15 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane {
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
-
-  /**
-   * With so many on their way, records wait for an answer or for enough others to be worth a batch.
-   */
-  private static final int SMALL_BATCHES_IN_FLIGHT = 3;
-
-  private static final int WORTH_SENDING_BYTES = 16 << 10;
   private static final int PACKING_BYTES = 12;
-
   private static final Failure RETIRED =
       Failure.refused(ErrorCode.MOVED, "The range has been merged.");
 
@@ -50,8 +42,6 @@ final class Lane {
   private final List<Outgoing> unacknowledged = new ArrayList<>();
   private @Nullable Failure broken;
   private boolean proven;
-  private long unsentBytes;
-  private boolean awaitingTurn;
 
   Lane(Throttle throttle, Outbox outbox, ProducerId producer, Leg leg) {
     this.throttle = throttle;
@@ -70,8 +60,9 @@ final class Lane {
 
   void add(Outgoing record) {
     unsent.add(record);
-    unsentBytes += bytesOf(record);
-    awaitTurn();
+    if (unsent.size() == 1) {
+      awaitTurn();
+    }
   }
 
   /** Breaks the lane, because its segment is known to be sealed. */
@@ -87,7 +78,6 @@ final class Lane {
     }
     unacknowledged.addAll(unsent);
     unsent.clear();
-    unsentBytes = 0;
     List<Outgoing> all = List.copyOf(unacknowledged);
     unacknowledged.clear();
     return all;
@@ -100,7 +90,6 @@ final class Lane {
     }
     unacknowledged.removeIf(overdue);
     unsent.removeIf(overdue);
-    unsentBytes = unsent.stream().mapToLong(Lane::bytesOf).sum();
   }
 
   /** How long its next record has waited. */
@@ -109,7 +98,6 @@ final class Lane {
   }
 
   void sendBatch(int maxBytes) {
-    awaitingTurn = false;
     if (!maySend()) {
       return;
     }
@@ -118,26 +106,19 @@ final class Lane {
     int bytes = 0;
     do {
       batch.records.add(unsent.removeFirst());
-      bytes += bytesOf(batch.records.getLast());
+      bytes += (int) batch.records.getLast().size + PACKING_BYTES;
     } while (!unsent.isEmpty() && bytes + unsent.getFirst().size <= maxBytes);
-    unsentBytes -= bytes;
     inFlight.add(batch);
     throttle.send(pack(batch.records, bytes, previous), result -> answered(batch, result));
     awaitTurn();
   }
 
   private boolean maySend() {
-    int most = unsentBytes < WORTH_SENDING_BYTES ? SMALL_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT;
-    return broken == null && !unsent.isEmpty() && inFlight.size() < most;
-  }
-
-  private static int bytesOf(Outgoing record) {
-    return (int) record.size + PACKING_BYTES;
+    return broken == null && !unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT;
   }
 
   private void awaitTurn() {
-    if (!awaitingTurn && maySend()) {
-      awaitingTurn = true;
+    if (maySend()) {
       throttle.await(this);
     }
   }
@@ -189,7 +170,8 @@ final class Lane {
     } else if (broken.code() == ErrorCode.OVERLOADED) {
       outbox.note(broken);
       broken = null;
-      stop().forEach(this::add);
+      unsent.addAll(stop());
+      awaitTurn();
     } else {
       outbox.dissolve(this, stop(), broken);
     }
