@@ -60,6 +60,9 @@ public record Venue(
             // As for brokers: a first failure must not send busy code back to the interpreter.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:CompilerThreadPriority=10",
+            "-XX:-PrintWarnings",
             "-XX:ActiveProcessorCount=" + Math.max(2, cores / count),
             "-cp",
             System.getProperty("java.class.path"),
