@@ -50,6 +50,7 @@ final class ControlPlane implements Service {
   private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(2);
 
   private final Membership membership;
+  private final Grapevine grapevine;
   private final RaftHost raft;
   private final Router router;
   private final RootReplica root;
@@ -81,6 +82,7 @@ final class ControlPlane implements Service {
             disk -> view().isFit(disk),
             disk -> view().isStrained(disk));
     this.router = new Router(loop, peers, retries);
+    this.grapevine = new Grapevine(loop, self, peers, replicas, router);
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =
         new Vnodes(
@@ -102,9 +104,8 @@ final class ControlPlane implements Service {
           @Override
           public void down(DiskId peer) {
             raft.suspect(peer);
-            // The link to its data plane is mostly idle, and would wait out the same silence anew.
             if (view != null && peers.wentSilent(peer)) {
-              replicas.giveUp(peer);
+              grapevine.report(peer, view.map());
             }
           }
         });
@@ -153,7 +154,7 @@ final class ControlPlane implements Service {
               .complete(raft.order(order.group(), order.move()).map(Move.Report::new));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
-      case Heartbeat heartbeat -> heartbeat.replyTo(done).ok(vnodes.hear(heartbeat, reply));
+      case Heartbeat heartbeat -> vnodes.hear(heartbeat, reply, heartbeat.replyTo(done));
       case Request.Renew renew -> renew.replyTo(done).ok(vnodes.renew(renew));
       case DataRequest<?> misdirected ->
           done.refuse(ErrorCode.BAD_REQUEST, "Records do not travel on a control connection.");
@@ -165,6 +166,8 @@ final class ControlPlane implements Service {
     DiskId from = caller.broker();
     if (from != null && notice instanceof Notice.Raft(var group, var message)) {
       raft.receive(from, group, message);
+    } else if (from != null && view != null && notice instanceof Notice.Missing(var missed)) {
+      grapevine.hear(missed);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.Links;
 import dev.keel.runtime.rpc.Server;
 
@@ -15,8 +16,10 @@ import dev.keel.runtime.rpc.Server;
 final class Crier implements Links.Listener {
   private final Links peers;
   private final Server server;
+  private final Hearsay hearsay;
 
-  Crier(Links peers, Server server) {
+  Crier(Loop loop, Links peers, Server server) {
+    this.hearsay = new Hearsay(loop);
     this.peers = peers;
     this.server = server;
     peers.listen(this);
@@ -25,7 +28,13 @@ final class Crier implements Links.Listener {
   @Override
   public void down(DiskId peer) {
     if (peers.wentSilent(peer)) {
-      server.tellClients(new Notice.Missing(peer));
+      cry(peer);
+    }
+  }
+
+  void cry(DiskId missed) {
+    if (hearsay.isNews(missed)) {
+      server.tellClients(new Notice.Missing(missed));
     }
   }
 
@@ -34,7 +43,7 @@ final class Crier implements Links.Listener {
     for (Broker broker : now.map().roster()) {
       DiskId disk = broker.disk();
       if (before.isUp(disk) && !now.isUp(disk) && !peers.isDown(disk)) {
-        server.tellClients(new Notice.Missing(disk));
+        cry(disk);
       }
     }
   }

@@ -92,7 +92,7 @@ final class DataPlane implements Service {
     this.subscriptions = new Subscriptions(context, writers);
     this.produces = new Turnstile(loop, TURN_BYTES, LONGEST_QUEUEING);
     this.server = new Server(loop, identity.disk(), marks, this);
-    this.crier = new Crier(peers, server);
+    this.crier = new Crier(loop, peers, server);
     this.lookout = new Lookout(loop, peers, disk -> addressOf(disk).isPresent());
   }
 
@@ -135,6 +135,10 @@ final class DataPlane implements Service {
       case Notice.Grant grant -> subscriptions.grant(caller, grant);
       case Notice.Cancel cancel -> subscriptions.cancel(caller, cancel);
       case Notice.Fenced fenced -> writers.abandon(fenced.segment());
+      case Notice.Missing(var missed) when caller.broker() != null -> {
+        router.doubt(missed);
+        crier.cry(missed);
+      }
       default -> {}
     }
   }

@@ -5,17 +5,23 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.Notice;
 import org.jspecify.annotations.Nullable;
 
 /** Sees one member's stream past the {@link Gate}, or round it while it has a permit. */
 final class Escort {
+  /** A second's worth, or more. Then the member had better try again by itself. */
+  private static final int MOST_QUESTIONS = 40;
+
   private final Gate gate;
   private final Permits.Permit permit;
   private final Notice.Subscribe.Pass pass;
   private final TopicId topic;
   private final KeySet keys;
+  private boolean closed;
 
   Escort(Gate gate, Permits permits, Notice.Subscribe.Pass pass, TopicId topic, KeySet keys) {
     this.gate = gate;
@@ -36,19 +42,36 @@ final class Escort {
 
   /** Asks whether it may go. */
   void ask(@Nullable KeyRange active, Callback<Done> done) {
+    ask(new Claim(pass.seat(), pass.token(), topic, keys, active), MOST_QUESTIONS, done);
+  }
+
+  void close() {
+    closed = true;
+    permit.close();
+  }
+
+  /** A group that is changing hands will soon have done so, and its member need not be troubled. */
+  private void ask(Claim claim, int questionsLeft, Callback<Done> done) {
     permit.ask();
     gate.confirm(
-        new Claim(pass.seat(), pass.token(), topic, keys, active),
-        done.after(
+        claim,
+        Callback.of(
             permitted -> {
               if (permitted) {
                 permit.grant();
               }
               done.ok(Done.DONE);
+            },
+            refusal -> {
+              if (isChangingHands(refusal) && questionsLeft > 1 && !closed) {
+                gate.afterPause(() -> ask(claim, questionsLeft - 1, done));
+              } else {
+                done.fail(refusal);
+              }
             }));
   }
 
-  void close() {
-    permit.close();
+  private static boolean isChangingHands(Failure refusal) {
+    return refusal.code() == ErrorCode.UNAVAILABLE && refusal.redirect() != null;
   }
 }

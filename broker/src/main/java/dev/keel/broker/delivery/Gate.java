@@ -37,6 +37,8 @@ final class Gate {
    */
   private static final int FULL_STEPS = 3000;
 
+  private static final Duration PAUSE = Duration.ofMillis(25);
+
   /** For each vnode. So a coordinator that is slow gets larger questions, and not more of them. */
   private static final int MAX_UNANSWERED = 2;
 
@@ -53,6 +55,7 @@ final class Gate {
   private final Deferred asking;
   private final Map<VnodeId, Line> lines = new HashMap<>();
   private final SequencedSet<VnodeId> due = new LinkedHashSet<>();
+  private final List<Runnable> pausing = new ArrayList<>();
 
   Gate(Loop loop, Router router) {
     this.loop = loop;
@@ -68,6 +71,20 @@ final class Gate {
         .waiting
         .add(new Asker(claim, loop.nanoTime(), done));
     askSoon(vnode);
+  }
+
+  /** Those who must ask again do so together, and so share their questions. */
+  void afterPause(Runnable again) {
+    pausing.add(again);
+    if (pausing.size() == 1) {
+      loop.schedule(
+          PAUSE,
+          () -> {
+            List<Runnable> rested = List.copyOf(pausing);
+            pausing.clear();
+            rested.forEach(Runnable::run);
+          });
+    }
   }
 
   private void askSoon(VnodeId vnode) {

@@ -91,6 +91,10 @@ public final class Coordinator {
     groups.all().forEach(attendance::update);
   }
 
+  public void revokeEarlierTerms() {
+    revocations.sweep();
+  }
+
   /** A member that reads by permit would not find out until its next commit or heartbeat. */
   public void resign(@Nullable LeaderHint successor) {
     timers.forEach(Timer::cancel);

@@ -26,7 +26,8 @@ import java.util.Optional;
  * group's topics are asked to reach every writer, or else seal its segment. No permit is granted
  * meanwhile, so once they have answered there is none.
  *
- * <p>When the first group needs a new term, that is done for all of them, in a few messages.
+ * <p>After a failure, or else when the first group needs a new term, that is done for all of them,
+ * in a few messages.
  */
 final class Revocations {
   private final Leadership<?, ?> leadership;
@@ -77,12 +78,17 @@ final class Revocations {
     }
   }
 
-  /** Sets about making a group clear, and gives those who wait for that. */
-  List<Callback<Done>> begin(Group group) {
+  /** Sets about making every group clear of earlier terms, once. */
+  void sweep() {
     if (!swept) {
       swept = true;
-      groups.all().stream().filter(other -> !isClear(other)).forEach(this::begin);
+      groups.all().stream().filter(group -> !isClear(group)).forEach(this::begin);
     }
+  }
+
+  /** Sets about making a group clear, and gives those who wait for that. */
+  List<Callback<Done>> begin(Group group) {
+    sweep();
     List<Callback<Done>> waiting = underWay.get(group.name());
     if (waiting == null) {
       waiting = new ArrayList<>();

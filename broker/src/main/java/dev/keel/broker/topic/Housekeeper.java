@@ -13,10 +13,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Sees that replicas do their chores, a few at a time, and strikes off those that are done. */
 final class Housekeeper {
   private static final int AT_ONCE_FOR_A_REPLICA = 8;
+
+  private static final int SHORTEST_REST_ROUNDS = 3;
+  private static final int LONGEST_REST_ROUNDS = 10;
 
   private final TopicContext context;
   private final Runnable onProgress;
@@ -26,6 +30,8 @@ final class Housekeeper {
   /** Those that have failed since the last round, and wait for the next. */
   private final Map<DiskId, Set<SegmentId>> resting = new HashMap<>();
 
+  private @Nullable DiskId mourned;
+  private int restRounds;
   private boolean resigned;
 
   /** {@code onProgress} hears each time that a chore is struck off. */
@@ -39,7 +45,20 @@ final class Housekeeper {
     assigning.request();
   }
 
+  /**
+   * The chores of a failover can wait until its clients are served, and each vnode takes them up at
+   * another moment. If the broker returns, it is filled in at once.
+   */
+  void restAfterLossOf(DiskId broker) {
+    if (!broker.equals(mourned)) {
+      mourned = broker;
+      restRounds = context.loop().random().nextInt(SHORTEST_REST_ROUNDS, LONGEST_REST_ROUNDS + 1);
+    }
+  }
+
   void newRound() {
+    mourned = mourned != null && context.replicas().isDown(mourned) ? mourned : null;
+    restRounds = mourned == null ? 0 : Math.max(0, restRounds - 1);
     resting.clear();
     wake();
   }
@@ -49,6 +68,9 @@ final class Housekeeper {
   }
 
   private void assign() {
+    if (restRounds > 0) {
+      return;
+    }
     Chores chores = context.topics().chores();
     for (DiskId replica : chores.debtors()) {
       if (!resigned && context.isUsable(replica)) {

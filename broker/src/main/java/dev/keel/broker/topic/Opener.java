@@ -75,7 +75,7 @@ final class Opener {
   }
 
   private void ask(Topic topic, Range range, Callback<Progress> done) {
-    if (range.sealing() != null) {
+    if (sealer.isEnding(range)) {
       done.refuse(ErrorCode.MOVED, "The segment is being sealed.");
       return;
     }

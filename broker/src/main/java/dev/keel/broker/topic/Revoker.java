@@ -64,12 +64,18 @@ final class Revoker {
     }
     Gather.<Range, Done>all(
         List.copyOf(topic.ranges()),
-        (range, ended) ->
-            drops.add(
-                range.writer(),
-                new Drop(
-                    readers.group(), Callback.of(ended::ok, silent -> seal(topic, range, ended)))),
+        (range, ended) -> revoke(readers.group(), topic, range, ended),
         done.after(all -> done.ok(Done.DONE)));
+  }
+
+  private void revoke(GroupName group, Topic topic, Range range, Callback<Done> done) {
+    if (context.replicas().isDown(range.writer())) {
+      seal(topic, range, done);
+    } else {
+      drops.add(
+          range.writer(),
+          new Drop(group, Callback.of(done::ok, silent -> seal(topic, range, done))));
+    }
   }
 
   private void tell(DiskId writer, List<Drop> bundle) {

@@ -92,10 +92,7 @@ final class Sealer {
    */
   void replace(Topic topic, Plan plan, Callback<Done> changed) {
     Job job = new Job(topic, plan);
-    Optional<Range> inTheWay =
-        job.ranges.stream()
-            .filter(range -> range.sealing() != null || beginning.contains(range.id()))
-            .findFirst();
+    Optional<Range> inTheWay = job.ranges.stream().filter(this::isEnding).findFirst();
     if (inTheWay.isPresent()) {
       waiters.await(inTheWay.get().id(), WAIT, changed);
     } else {
@@ -112,6 +109,10 @@ final class Sealer {
     } else {
       changed.ok(Done.DONE);
     }
+  }
+
+  boolean isEnding(Range range) {
+    return range.sealing() != null || beginning.contains(range.id());
   }
 
   private void begin(Job job, Callback<Done> changed) {
@@ -152,13 +153,14 @@ final class Sealer {
 
   private void findEnd(Range range, Callback<Tally> done) {
     Segment segment = range.segment();
-    context
-        .replicas()
-        .call(
-            segment.placement().writer(),
-            new Stop(segment),
-            Callback.of(
-                done::ok, failure -> new Fencing(context.replicas(), segment, done).start()));
+    Runnable fence = () -> new Fencing(context.replicas(), segment, done).start();
+    if (context.replicas().isDown(range.writer())) {
+      fence.run();
+    } else {
+      context
+          .replicas()
+          .call(range.writer(), new Stop(segment), Callback.of(done::ok, failure -> fence.run()));
+    }
   }
 
   private void commit(Job job, List<Tally> ends, Callback<Done> done) {

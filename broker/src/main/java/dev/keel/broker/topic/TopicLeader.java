@@ -4,6 +4,7 @@ import dev.keel.broker.topic.state.Plan;
 import dev.keel.broker.topic.state.Range;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
@@ -50,6 +51,7 @@ public final class TopicLeader {
   private final Housekeeper housekeeper;
   private final Sealer sealer;
   private final Opener opener;
+  private final Undertaker undertaker;
   private final Locator locator;
   private final Surveyor surveyor;
   private final Reshaper reshaper;
@@ -78,6 +80,7 @@ public final class TopicLeader {
               rebuilder.noteSealed(segment);
             });
     this.opener = new Opener(context, sealer, open);
+    this.undertaker = new Undertaker(context, sealer, opener, housekeeper);
     this.locator = new Locator(context, opener);
     this.surveyor = new Surveyor(context, opener, locator);
     this.reshaper = new Reshaper(context, sealer);
@@ -105,8 +108,18 @@ public final class TopicLeader {
     housekeeper.resign();
   }
 
+  /** The last leader may have written segments too. */
+  public void takeOverFrom(DiskId predecessor) {
+    undertaker.buryIfMissed(predecessor);
+  }
+
   /** Nothing is read before a quorum round has shown that the term still stands. */
   public void handle(TopicRequest<?> request, Callback<?> done) {
+    if (request instanceof Locate locate) {
+      locate
+          .suspects()
+          .forEach(undertaker::hearComplaint); // It only proposes, so it need not wait.
+    }
     context.leadership().confirm(done.after(term -> serve(request, done)));
   }
 

@@ -8,6 +8,7 @@ import dev.keel.broker.topic.Census;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.TopicLeader;
 import dev.keel.broker.topic.state.Topics;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
@@ -94,6 +95,12 @@ final class VnodeLeader {
 
   Coordinator coordinator() {
     return coordinator;
+  }
+
+  /** Its clients will all come, so what they would wait for begins before they ask. */
+  void takeOverFrom(DiskId failed) {
+    topicLeader.takeOverFrom(failed);
+    coordinator.revokeEarlierTerms();
   }
 
   void resign() {

@@ -19,6 +19,7 @@ import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
@@ -82,11 +83,31 @@ public final class Vnodes {
     handle(request.vnodeIn(context.router().ring()), request, reply, HOLDS, done);
   }
 
-  public Heartbeat.Behind hear(Heartbeat heartbeat, Consumer<Notice> reply) {
+  /**
+   * Members hear of a new leader a moment before it serves, and should not be sent away for that.
+   */
+  public void hear(Heartbeat heartbeat, Consumer<Notice> reply, Callback<Heartbeat.Behind> done) {
+    Heartbeat.Behind behind = hear(heartbeat, reply);
+    Gather.<VnodeId, Done>each(
+        behind.seats().stream().map(this::vnodeOf).filter(this::isAboutToLead).distinct().toList(),
+        (vnode, waited) -> leaders.afterNews(vnode, () -> waited.ok(Done.DONE)),
+        waits -> done.ok(waits.isEmpty() ? behind : hear(heartbeat, reply)));
+  }
+
+  private VnodeId vnodeOf(Seat seat) {
+    return context.router().ring().ownerOf(seat.group().value());
+  }
+
+  private boolean isAboutToLead(VnodeId vnode) {
+    LeaderHint hint = leaders.of(vnode);
+    return hint != null && hint.leader().equals(context.self()) && !led.containsKey(vnode);
+  }
+
+  private Heartbeat.Behind hear(Heartbeat heartbeat, Consumer<Notice> reply) {
     List<Seat> behind = new ArrayList<>();
     List<Renewal> renewals = new ArrayList<>();
     for (Heartbeat.Beat beat : heartbeat.beats()) {
-      VnodeLeader leader = led.get(context.router().ring().ownerOf(beat.seat().group().value()));
+      VnodeLeader leader = led.get(vnodeOf(beat.seat()));
       Renewal renewal = leader == null ? null : leader.coordinator().hear(beat, reply);
       if (renewal == null) {
         behind.add(beat.seat());
@@ -172,8 +193,11 @@ public final class Vnodes {
 
     @Override
     public void lead(Leadership<VnodeCommand, Done> leadership) {
-      led.put(vnode, new VnodeLeader(context, raft, vnode, leadership, state));
-      if (predecessor != null) {
+      VnodeLeader leader = new VnodeLeader(context, raft, vnode, leadership, state);
+      led.put(vnode, leader);
+      if (predecessor != null && context.replicas().isDown(predecessor)) {
+        leader.takeOverFrom(predecessor);
+      } else if (predecessor != null) {
         checkOn(predecessor);
       }
     }
@@ -188,6 +212,8 @@ public final class Vnodes {
       if (leader != null) {
         membership.leaderIs(leader);
         predecessor = leader.leader().equals(context.self()) ? predecessor : leader.leader();
+      } else if (predecessor != null) {
+        checkOn(predecessor);
       }
     }
   }

@@ -16,9 +16,11 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.protocol.wire.VnodeRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * One member's commits and releases. It gives up keys only by its own release, and only once their
@@ -106,15 +108,16 @@ final class Commits {
       done.fail(LOST.withOutcome(soFar));
       return;
     }
-    Token token = token();
-    session.call(
-        new Commit(seat.group(), seat.member(), token, cursor, false),
+    Wording wording = new Wording(cursor);
+    session.callAfresh(
+        stay.vnode(),
+        wording,
         Callback.of(
             ok -> {
               cursor
                   .positions()
                   .forEach((topic, positions) -> committed.merge(topic, positions, Steps::max));
-              stay.accepted(token);
+              stay.accepted(wording.token);
               done.ok(ok);
               releaseIfDue();
             },
@@ -123,7 +126,7 @@ final class Commits {
               Runnable again = () -> attempt(cursor, deadlineNanos, outcome, done);
               if (session.loop().nanoTime() - deadlineNanos >= 0) {
                 done.fail(failure.withOutcome(outcome));
-              } else if (token().isAfter(token)) {
+              } else if (token().isAfter(wording.token)) {
                 again.run();
               } else {
                 syncing.then(again);
@@ -133,5 +136,21 @@ final class Commits {
 
   private Token token() {
     return stay.token();
+  }
+
+  /** A commit that has waited for a new coordinator goes to it under the new term. */
+  private final class Wording implements Supplier<VnodeRequest<Done>> {
+    final Cursor cursor;
+    Token token = token();
+
+    Wording(Cursor cursor) {
+      this.cursor = cursor;
+    }
+
+    @Override
+    public Commit get() {
+      token = token();
+      return new Commit(seat.group(), seat.member(), token, cursor, false);
+    }
   }
 }

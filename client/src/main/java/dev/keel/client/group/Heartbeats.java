@@ -9,6 +9,7 @@ import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.Links;
 import java.time.Duration;
@@ -16,8 +17,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,14 @@ public final class Heartbeats implements Links.Listener {
 
   private final Map<DiskId, Standing> standings = new HashMap<>();
 
+  /**
+   * Members whose coordinator has just been found. It can nudge them once it has heard from them.
+   */
+  private final Set<Stay> rehomed = new LinkedHashSet<>();
+
+  private final Deferred following;
+  private final Deferred greeting;
+
   /** A member that holds no keys has no stream to miss its coordinator by. */
   private List<DiskId> watched = List.of();
 
@@ -48,7 +59,11 @@ public final class Heartbeats implements Links.Listener {
   public Heartbeats(Session session) {
     this.session = session;
     this.lookout = new Lookout(session);
+
+    this.following = new Deferred(session.loop(), this::followTerms);
+    this.greeting = new Deferred(session.loop(), this::greetCoordinators);
     session.links().listen(this);
+    session.router().onNewTerm(following::request);
   }
 
   void add(Stay member) {
@@ -60,6 +75,7 @@ public final class Heartbeats implements Links.Listener {
 
   void remove(Stay member) {
     members.remove(member.seat());
+    rehomed.remove(member);
     if (members.isEmpty() && timer != null) {
       timer.cancel();
       timer = null;
@@ -79,7 +95,6 @@ public final class Heartbeats implements Links.Listener {
     }
   }
 
-  /** A new coordinator can nudge a member only once it has heard from it. */
   @Override
   public void down(DiskId peer) {
     standings.remove(peer);
@@ -91,10 +106,32 @@ public final class Heartbeats implements Links.Listener {
           .schedule(
               AFTER_A_LOSS,
               () ->
-                  byCoordinator(orphans)
-                      .forEach(
-                          (coordinator, beats) -> send(coordinator, beats, Heartbeat.NO_TICKET)));
+                  orphans.stream()
+                      .filter(member -> peer.equals(member.lastCoordinator()))
+                      .forEach(this::findCoordinator));
     }
+  }
+
+  private void followTerms() {
+    members.values().stream().filter(Stay::followTerm).forEach(this::rehome);
+  }
+
+  private void findCoordinator(Stay member) {
+    session.router().find(member.vnode(), PERIOD, () -> rehome(member));
+  }
+
+  private void rehome(Stay member) {
+    if (member.equals(members.get(member.seat()))) {
+      rehomed.add(member);
+      greeting.request();
+    }
+  }
+
+  private void greetCoordinators() {
+    List<Stay> these = List.copyOf(rehomed);
+    rehomed.clear();
+    byCoordinator(these)
+        .forEach((coordinator, beats) -> send(coordinator, beats, Heartbeat.NO_TICKET));
   }
 
   private void beatAll() {
@@ -121,13 +158,13 @@ public final class Heartbeats implements Links.Listener {
     watched = coordinators;
   }
 
-  /** A member whose coordinator is not known syncs instead. */
+  /** A member whose coordinator is not known has its heartbeat once that has been found. */
   private Map<DiskId, List<Heartbeat.Beat>> byCoordinator(Collection<Stay> these) {
     Map<DiskId, List<Heartbeat.Beat>> byCoordinator = new LinkedHashMap<>();
     for (Stay member : these) {
       DiskId coordinator = session.router().leaderOf(member.vnode());
       if (coordinator == null) {
-        member.sync();
+        findCoordinator(member);
       } else {
         byCoordinator.computeIfAbsent(coordinator, unused -> new ArrayList<>()).add(member.beat());
       }
@@ -149,7 +186,14 @@ public final class Heartbeats implements Links.Listener {
             new Heartbeat(beats, ticket),
             Callback.of(
                 behind -> behind.seats().forEach(this::sync),
-                failure -> beats.forEach(beat -> sync(beat.seat()))));
+                failure -> unanswered(coordinator, beats)));
+  }
+
+  /** The loss of a link is seen to for all its members together. */
+  private void unanswered(DiskId coordinator, List<Heartbeat.Beat> beats) {
+    if (!session.links().isDown(coordinator)) {
+      beats.forEach(beat -> sync(beat.seat()));
+    }
   }
 
   private void sync(Seat seat) {

@@ -4,6 +4,7 @@ import dev.keel.client.read.Inbox;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
@@ -41,6 +42,9 @@ final class Stay {
   private Heartbeat.Beat beat;
   private boolean revoking;
 
+  /** The latest under which its streams were opened. */
+  private Term followed;
+
   Stay(
       Session session,
       Heartbeats heartbeats,
@@ -52,11 +56,14 @@ final class Stay {
     this.heartbeats = heartbeats;
     this.inbox = inbox;
     this.seat = new Seat(group, assignment.member());
+
     this.assignment = assignment;
     this.issuer = new Cursor.Issuer(group, assignment.token().generation());
     this.beat = new Heartbeat.Beat(seat, assignment.token().generation());
     this.vnode = session.router().ring().ownerOf(group.value());
     this.revoking = assignment.isRevoking();
+
+    this.followed = token().term();
     this.onLost = onLost;
     this.syncing =
         new Syncing(session, seat, assignment.token(), Callback.of(this::adopt, gone -> lose()));
@@ -112,6 +119,17 @@ final class Stay {
     return leader != null && leader.term().isAfter(given.term())
         ? new Token(leader.term(), given.generation())
         : given;
+  }
+
+  /** Opens its streams again if the term has changed, and says whether it has. */
+  boolean followTerm() {
+    Term latest = token().term();
+    if (!latest.isAfter(followed)) {
+      return false;
+    }
+    followed = latest;
+    inbox.resume();
+    return true;
   }
 
   void accepted(Token token) {

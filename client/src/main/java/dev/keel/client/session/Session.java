@@ -2,6 +2,7 @@ package dev.keel.client.session;
 
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One client's hold on the cluster. Applications never see it. Other threads may use only {@link
@@ -130,6 +132,15 @@ public final class Session {
                     request,
                     limit.minusNanos(loop.nanoTime() - startNanos),
                     Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))))));
+  }
+
+  /** For a member, which has a picture of the cluster, and a request that carries its token. */
+  public <R> void callAfresh(VnodeId vnode, Supplier<VnodeRequest<R>> request, Callback<R> done) {
+    router.callAfresh(
+        vnode,
+        request,
+        REQUEST_LIMIT,
+        Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))));
   }
 
   /** The picture of the cluster that the client has, or its first. */

@@ -3,8 +3,14 @@ package dev.keel.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.produce.Producer;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A client that had no business with a broker when it froze need not find that out the slow way.
@@ -26,5 +32,24 @@ class MissingBrokerTest {
     cluster.await(producer.send("berth-0", "a", "a1"));
 
     assertThat(cluster.world().now().minus(start)).isLessThan(Duration.ofMillis(100));
+  }
+
+  /** With twelve brokers, most leaders share no vnode and no segment with the one that freezes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void brokersThatHadNoBusinessWithItDoNotWaitItOutAnew(long seed) {
+    SimCluster wide = new SimCluster(new World(seed), 12, 12, StorageSettings.DEFAULT);
+    Producer producer = wide.newClient().keel().producer();
+    List<String> topics = IntStream.range(0, 120).mapToObj(i -> "berth-" + i).toList();
+    for (String topic : topics) {
+      wide.createTopic(topic);
+      wide.await(producer.send(topic, "a", "a0"));
+    }
+
+    wide.writerOf("berth-0").machine().pause();
+    Duration start = wide.world().now();
+    topics.stream().map(topic -> producer.send(topic, "a", "a1")).toList().forEach(wide::await);
+
+    assertThat(wide.world().now().minus(start)).isLessThan(Duration.ofSeconds(1));
   }
 }

@@ -91,6 +91,7 @@ class PermitTest {
   void aNewGenerationEndsPermitsBeforeItIsShown(Sight sight) {
     var stream = streamWithPermit();
 
+    slowDownRevocations();
     see(sight, newGeneration());
 
     assertIsFenced(stream);
@@ -101,6 +102,7 @@ class PermitTest {
   void aNewTermEndsPermitsBeforeItIsShown(Sight sight) {
     var stream = streamWithPermit();
 
+    slowDownRevocations();
     see(sight, newTerm());
 
     assertIsFenced(stream);
@@ -110,6 +112,7 @@ class PermitTest {
   void aJoinEndsPermitsBeforeItShowsTheGenerationThatItMade() {
     var stream = streamWithPermit();
 
+    slowDownRevocations();
     see(Sight.JOIN, token);
 
     assertIsFenced(stream);
@@ -132,17 +135,23 @@ class PermitTest {
 
   @Test
   void aGuessedGenerationFetchesNothingWhileOldPermitsStand() {
-    streamWithPermit();
+    var stream = streamWithPermit();
+    slowDownRevocations();
 
     assertThat(new OpenStream(cluster, segment, holder, newGeneration(), WIDE).awaitServed())
-        .isFalse();
+        .isTrue();
+
+    assertIsFenced(stream);
   }
 
   @Test
   void aGuessedTermFetchesNothingWhileOldPermitsStand() {
-    streamWithPermit();
+    var stream = streamWithPermit();
+    slowDownRevocations();
 
-    assertThat(new OpenStream(cluster, segment, holder, newTerm(), WIDE).awaitServed()).isFalse();
+    assertThat(new OpenStream(cluster, segment, holder, newTerm(), WIDE).awaitServed()).isTrue();
+
+    assertIsFenced(stream);
   }
 
   @Test
@@ -286,7 +295,7 @@ class PermitTest {
   }
 
   /** Word is slow to reach the writer, so a coordinator that did not wait for it is found out. */
-  private void see(Sight sight, Token guess) {
+  private void slowDownRevocations() {
     cluster
         .world()
         .tap(
@@ -296,6 +305,9 @@ class PermitTest {
                 sent.hold(A_WHILE);
               }
             });
+  }
+
+  private void see(Sight sight, Token guess) {
     Token seen =
         switch (sight) {
           case JOIN -> join().token();

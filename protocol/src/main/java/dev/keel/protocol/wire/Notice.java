@@ -20,7 +20,10 @@ public sealed interface Notice extends Frame {
   /** From one Raft replica to another. */
   record Raft(VnodeId group, Bytes message) implements Notice, BetweenBrokers {}
 
-  /** From a broker to its clients: another has stopped answering it, or is said to be down. */
+  /**
+   * From a broker to its clients and peers: another has stopped answering it, or is said to be
+   * down.
+   */
   record Missing(DiskId broker) implements Notice {}
 
   /** From a lookout to its clients: it no longer vouches for a broker, which is slow to answer. */

@@ -207,7 +207,7 @@ final class Link implements Connection.Handler {
       if (state == State.UP && silence == patience.ticksToBeLate()) {
         report(Links.Listener::late);
       }
-      if (silence >= suspicion.ticksToGiveUp(now)) {
+      if (suspicion.isRoused(silence, now)) {
         failOfSilence();
       } else if (connection == null) {
         connect();
@@ -220,8 +220,8 @@ final class Link implements Connection.Handler {
   /** Takes in that others have missed the peer, and finds out now if nothing else would. */
   void accuse() {
     doubt();
-    suspicion.accuse();
-    if (state == State.UP && silence >= suspicion.ticksToGiveUp(now)) {
+    suspicion.accuse(now);
+    if (state == State.UP && suspicion.isRoused(silence, now)) {
       failOfSilence();
     } else if (state == State.UP && !pinged) {
       ping();
@@ -350,6 +350,7 @@ final class Link implements Connection.Handler {
 
   private void dial() {
     turnedAway = false;
+    suspicion.dropAccusation();
     silence = 0;
     expecting = true;
     partSince = NEVER;

@@ -121,6 +121,11 @@ public final class Links {
     link(peer).giveUp();
   }
 
+  /** Finds out quickly whether a peer that others have missed answers here, dialling if need be. */
+  public void checkOn(DiskId peer) {
+    link(peer).accuse();
+  }
+
   /** Keeps a link connected and checked for life, even when nothing is asked of it. */
   public void watch(DiskId peer) {
     link(peer).addWatchers(1);

@@ -18,11 +18,16 @@ import org.jspecify.annotations.Nullable;
  * also mends the routes that went to the same broker.
  */
 final class Route {
+  /** What waits for a leader. */
+  interface Rider {
+    void sendTo(LeaderHint leader);
+  }
+
   private final VnodeId vnode;
   private final Links links;
   private final Retries retries;
   private final Router router;
-  private final Set<RoutedCall<?>> waiting = new LinkedHashSet<>();
+  private final Set<Rider> waiting = new LinkedHashSet<>();
   private List<DiskId> replicas = List.of();
   private @Nullable LeaderHint hint;
 
@@ -53,7 +58,7 @@ final class Route {
   }
 
   /** Sends {@code call} to the leader, as soon as one is known. */
-  void dispatch(RoutedCall<?> call) {
+  void dispatch(Rider call) {
     LeaderHint leader = leader();
     if (leader != null) {
       call.sendTo(leader);
@@ -84,7 +89,7 @@ final class Route {
         });
   }
 
-  void abandon(RoutedCall<?> call) {
+  void abandon(Rider call) {
     waiting.remove(call);
   }
 
@@ -112,13 +117,16 @@ final class Route {
   void release() {
     LeaderHint leader = waiting.isEmpty() ? null : leader();
     if (leader != null) {
-      List<RoutedCall<?>> released = List.copyOf(waiting);
+      List<Rider> released = List.copyOf(waiting);
       waiting.clear();
       released.forEach(call -> call.sendTo(leader));
     }
   }
 
   private void trust(LeaderHint news, @Nullable DiskId through) {
+    if (hint != null && news.term().isAfter(hint.term())) {
+      router.reportNewTerm();
+    }
     hint = news;
     relay = through;
     trusted = true;

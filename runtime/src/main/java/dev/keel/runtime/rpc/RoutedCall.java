@@ -10,11 +10,12 @@ import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its way to a vnode's leader, through as many attempts as its time allows. */
-final class RoutedCall<R> {
-  private final Request<R> request;
+final class RoutedCall<R> implements Route.Rider {
+  private final Supplier<? extends Request<R>> request;
   private final Route route;
   private final Retries retries;
   private final Callback<R> done;
@@ -27,7 +28,7 @@ final class RoutedCall<R> {
 
   RoutedCall(
       Loop loop,
-      Request<R> request,
+      Supplier<? extends Request<R>> request,
       Route route,
       Retries retries,
       Duration limit,
@@ -45,11 +46,12 @@ final class RoutedCall<R> {
     }
   }
 
-  void sendTo(LeaderHint leader) {
+  @Override
+  public void sendTo(LeaderHint leader) {
     inFlight = true;
     route.send(
         leader.leader(),
-        request,
+        request.get(),
         result -> {
           inFlight = false;
           if (result instanceof Result.Failed<R>(var failure) && failure.isTransient()) {

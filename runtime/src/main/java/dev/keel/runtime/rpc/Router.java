@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes requests to the leaders of vnodes, with one cached route for each vnode. */
@@ -28,6 +29,7 @@ public final class Router {
   private final Map<VnodeId, Route> routes = new LinkedHashMap<>();
   private @Nullable ClusterMap map;
   private Runnable onLost = () -> {};
+  private Runnable onNewTerm = () -> {};
 
   public Router(Loop loop, Links links, Retries retries) {
     this.loop = loop;
@@ -45,8 +47,8 @@ public final class Router {
 
           @Override
           public void hear(DiskId peer, Notice notice) {
-            if (notice instanceof Notice.Missing(var broker) && !links.accuse(broker)) {
-              routes.values().forEach(route -> route.doubtIfLedBy(broker));
+            if (notice instanceof Notice.Missing(var broker)) {
+              doubt(broker);
             }
           }
         });
@@ -70,6 +72,13 @@ public final class Router {
     route(hint.vnode()).learn(hint);
   }
 
+  /** Others have missed a broker. Its link checks that, or if it has none, its routes do. */
+  public void doubt(DiskId broker) {
+    if (!links.accuse(broker)) {
+      routes.values().forEach(route -> route.doubtIfLedBy(broker));
+    }
+  }
+
   /** The latest leader of a vnode that has been heard of, trusted or not. */
   public @Nullable LeaderHint lastKnown(VnodeId vnode) {
     Route route = routes.get(vnode);
@@ -79,6 +88,11 @@ public final class Router {
   /** Names who hears that no replica of a vnode knew its leader. They may all have moved. */
   public void onLost(Runnable listener) {
     onLost = listener;
+  }
+
+  /** Names who hears that some vnode is about to be known to have a later term. */
+  public void onNewTerm(Runnable listener) {
+    onNewTerm = listener;
   }
 
   public Ring ring() {
@@ -98,7 +112,21 @@ public final class Router {
 
   /** The same, for any request and any Raft group, the root included. */
   public <R> void call(VnodeId vnode, Request<R> request, Duration limit, Callback<R> done) {
+    callAfresh(vnode, () -> request, limit, done);
+  }
+
+  /** The same, for a request that is made anew for each attempt, once its leader is known. */
+  public <R> void callAfresh(
+      VnodeId vnode, Supplier<? extends Request<R>> request, Duration limit, Callback<R> done) {
     new RoutedCall<>(loop, request, route(vnode), retries, limit, done).attempt();
+  }
+
+  /** Runs {@code found} as soon as a vnode's leader is known, unless {@code limit} passes first. */
+  public void find(VnodeId vnode, Duration limit, Runnable found) {
+    Route route = route(vnode);
+    Route.Rider rider = leader -> found.run();
+    loop.schedule(limit, () -> route.abandon(rider));
+    route.dispatch(rider);
   }
 
   /** The other vnodes whose last known leader is the same broker. */
@@ -109,6 +137,10 @@ public final class Router {
             other -> other != null && other.leader().equals(hint.leader()) && !other.equals(hint))
         .map(LeaderHint::vnode)
         .toList();
+  }
+
+  void reportNewTerm() {
+    onNewTerm.run();
   }
 
   void reportLost() {

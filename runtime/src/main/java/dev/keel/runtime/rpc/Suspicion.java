@@ -15,11 +15,13 @@ final class Suspicion {
   /** Longer than the longest patience, so that one slow answer carries it on to the next. */
   private static final Duration CALM = Duration.ofSeconds(4);
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Patience patience;
   private int doublings;
-  private boolean accused;
 
   // In the link's ticks.
+  private long accusedAt = NEVER;
   private long mistakenUntil;
   private long calmAt;
 
@@ -27,17 +29,29 @@ final class Suspicion {
     this.patience = patience;
   }
 
-  int ticksToGiveUp(long now) {
+  /** Whether so many ticks of silence are too many. */
+  boolean isRoused(int silentTicks, long now) {
     if (now >= calmAt) {
       doublings = 0;
     }
-    int ticks = patience.ticksToGiveUp() << doublings;
-    return accused && doublings == 0 ? ticks * 2 / 3 : ticks;
+    int ticks = patience.ticksToGiveUp();
+    if (accusedAt == NEVER || doublings > 0) {
+      return silentTicks >= ticks << doublings;
+    }
+    return silentTicks >= ticks * 2 / 3 || now - accusedAt >= ticks / 3;
   }
 
-  /** Others have missed the peer too, so until it is heard from, less silence is enough. */
-  void accuse() {
-    accused = true;
+  /**
+   * Others have missed the peer too. So until it is heard from, less silence is enough, and a ping
+   * that is sent now gets only a third of the usual time.
+   */
+  void accuse(long now) {
+    accusedAt = Math.min(accusedAt, now);
+  }
+
+  /** An accusation is spent once the link has failed, or no new connection would have time. */
+  void dropAccusation() {
+    accusedAt = NEVER;
   }
 
   void raised(long now) {
@@ -54,7 +68,7 @@ final class Suspicion {
 
   /** An answer is slow if a ping for it would have waited for more than a tick. */
   void heardAfter(int silentTicks, long now) {
-    accused = false;
+    dropAccusation();
     if (silentTicks > patience.ticksToPing() + 1) {
       calmAt = now + patience.ticksIn(CALM);
     }
