@@ -1,33 +1,50 @@
 # What waiting costs
 
-**The target** is one core for twelve brokers that hold 20,000 idle topics and 60,000 idle groups. `workloads/idle.json` is that, with 1,600
-consuming clients. **It is met with 160 such clients, and by estimate missed with 1,600.**
+**The target** is one core for twelve brokers that hold 20,000 idle topics and 60,000 idle groups, and the aim 0.3. `workloads/idle.json` is that, with
+1,600 consuming clients. **The target is just met, and the aim is not.**
 
-All figures are single runs, with the whole cluster and its generators on four cores of a busy machine. There a loopback write took 15 to 20 µs,
-so a quiet machine should do better. They include the JIT, which had not finished.
+Single runs, with the brokers and their generators on one virtual machine of eight AMD EPYC cores. There a loopback write costs about 24 µs, and by arithmetic the waking of an idle
+loop about twice that. The total is of the scored minute, and includes the JIT. The parts are from six seconds of it.
 
-| Run | Commit | Cores |
-|---|---|---|
-| A quarter of `idle.json`'s counts, with a profiler | b00e7f9 | 1.2 |
-| The same | fcd6043 | 1.05 |
-| `idle.json` with 500 members to a client, not 50 | 1c6aa47 | 0.85: control loops 0.39, porters 0.15, data loops 0.14, JIT 0.09 |
-| Three brokers, each with the topics, groups and connections that one has in `idle.json` | d9c54e7 | 0.75, of which porters 0.31 and JIT 0.15 |
+| | Commit | Cores | Porters | Data loops | Control loops |
+|---|---|---|---|---|---|
+| A quarter of the counts, before, with a profiler | 19a36c9 | 1.27 | 0.48 | 0.25 | 0.40 |
+| The same, with lookouts | e2764e1 | 1.07 | 0.14 | 0.27 | 0.37 |
+| `idle.json`, with lookouts, while the host withheld CPU | e2764e1 | 1.25 | 0.29 | 0.34 | 0.35 |
+| `idle.json`, with seldom signs and chores in step | a5d300b | **0.95** | 0.23 | 0.23 | 0.30 |
 
-The last suggests about 2.4 cores for the file as it is, without the JIT. Writes to sockets also became cheaper between the first two.
+The whole file was not run before; from parts of it, it was put at 2.4 cores.
 
-**The cost is for each pair of a client and a broker**, of which the file has 19,000. Topics, groups and vnodes are the small part. A client
-that waits for records must notice a frozen broker within 0.9 s, so it pinged every 0.4 s, and it sends a heartbeat to each coordinator every 2 s.
-Each of those woke a porter, the data loop and the porter again, and a heartbeat the control loop too.
+## The problem
 
-**What was done.**
+**The cost was for each pair of a client and a broker**, of which the file has 19,000. A client that waits must notice a frozen broker within 0.9 s. Pings for that
+had already become signs of life that are sent unasked (`Vigils`), but those were 43,000 writes a second. Heartbeats were 9,600 calls a second, and each woke a porter,
+the data loop and the control loop.
 
-- A client that only watches asks once, and is then *sent* a sign of life whenever it has had no frame for 0.4 s (`Vigils`). Signs leave together, for
-  one write each. A sign does not count while the client waits for an answer, or it would hide a broker that can send but not hear.
-- Heartbeats cross to the control loop together, every 50 ms (`Crossing`), and each member's costs one look-up and makes no lasting object.
-- All of a broker's Raft heartbeats fall on one tick, and none goes to a follower that has just been sent something.
-- `Mover` looks at a vnode's ranges only when a topic or a broker has changed. This came after the runs above.
+## The lookout
 
-**What would close the gap, and why it was not built.** The signs are still 43,000 writes a second. One broker could vouch for the others that it
-hears from, so that a client needs signs from only a few. But then a client whose own path to a healthy broker is cut would find out only at its
-next heartbeat, seconds later. Quick detection ranks above idle cost. The heartbeats alone are 9,600 calls a second, and to send them less often
-would shorten the pause that a member survives.
+A client with members sends one `Pulse` every 2 s, to one broker: its *lookout*. Clients choose among four, so that few brokers talk to all the others.
+
+- **Heartbeats go by ticket.** A coordinator is sent the members only when they change, with a random ticket. A pulse names the tickets, and the lookout passes on
+  200 ms of them in one `Renew` for each broker. Whatever is not confirmed within 0.5 s, the client sends directly, so no member's place rests on its lookout. A ticket is good once
+  and for 3 s, so one that a paused lookout held up cannot keep a dead member alive.
+- **The lookout vouches for the brokers that answered**, and they send a sign every 9 s in place of 0.4. When one has been silent to it for 0.35 s it tells its clients (`Late`),
+  which then ping for themselves. In 60 simulated freezes of one broker in six, a waiting client began to look elsewhere after 501 ms at the median and 578 at most
+  before, and after 500 and 579 since.
+
+**What it gives up.** If only one client's own path to one broker fails, silently, while it asks that broker nothing, it notices within 11 s and not 0.9. Meanwhile the lookout keeps
+its members' places at that broker. No promise covers such a client, but for recovery within 15 s of the heal, which stands. It could not have read from that writer in any case.
+If the lookout freezes together with another broker, that one may take up to 0.9 s more. Readers outside groups, in a client with no member, are watched as before.
+
+Not built:
+
+- *Giving a broker up on the lookout's word alone.* A broker that is cut off from the others would have had every quiet client drop every other link.
+- *Asking only once a broker is `Missing`.* The ping would have added up to 0.2 s to a freeze. Hence the earlier notice.
+- *Fewer heartbeats*, which would shorten the pause that a member survives.
+
+A wrong guess: that a ping every 10 s on each vouched link would cost nothing. It was 1,760 a second, each with its wakings. Seldom signs leave together.
+
+## What is left
+
+Mostly wakings, some 5,000 a second, that have nothing to do with topics or groups: Raft's heartbeats and its clock, and the pings between brokers. Light chores now
+fall on the same ticks (`Loop.inStep`). To slow the rest would slow a failover. The lookouts' own signs are 4,000 writes a second.
