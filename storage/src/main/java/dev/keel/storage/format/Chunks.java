@@ -26,24 +26,24 @@ public final class Chunks {
 
   /** The contents of a chunk that is known to have been flushed. */
   public static ByteBuffer read(DiskFile file, String name, long offset, int chunkBytes) {
-    return find(readUnchecked(file, name, offset, chunkBytes), 0, chunkBytes)
+    return find(readUnchecked(file, name, offset, ByteBuffer.allocate(chunkBytes)), 0, chunkBytes)
         .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
   }
 
   /** Bytes that are known to have been flushed, and whose checksum is kept elsewhere. */
   public static ByteBuffer read(DiskFile file, String name, long offset, int length, int checksum) {
-    ByteBuffer bytes = readUnchecked(file, name, offset, length);
+    ByteBuffer bytes = readUnchecked(file, name, offset, ByteBuffer.allocate(length));
     if (bytes.limit() < length || checksumOf(bytes.slice()) != checksum) {
       throw new DamageException(name, "is damaged at byte " + offset);
     }
     return bytes;
   }
 
-  /** Bytes in which to {@link #find} chunks. There are fewer if the file ends first. */
-  public static ByteBuffer readUnchecked(DiskFile file, String name, long offset, int length) {
-    ByteBuffer bytes = ByteBuffer.allocate(length);
+  /** Fills a buffer with bytes in which to {@link #find} chunks, unless the file ends first. */
+  public static ByteBuffer readUnchecked(
+      DiskFile file, String name, long offset, ByteBuffer bytes) {
     try {
-      file.read(offset, bytes);
+      file.read(offset, bytes.clear());
     } catch (UncheckedIOException e) {
       throw new DamageException(
           name, "cannot be read at byte " + offset, requireNonNull(e.getCause()));

@@ -27,6 +27,9 @@ public final class JournalScrub implements Pass {
   private long offset = FileKind.HEADER_BYTES;
   private long checkedUnits;
 
+  /** One for the whole pass: the collector gives each buffer this large a place of its own. */
+  private ByteBuffer window = ByteBuffer.allocate(0);
+
   /** {@code onDamage} hears the number of each file that is damaged. */
   public JournalScrub(
       Disk disk, Spares spares, List<Filled> filled, BiConsumer<Long, DamageException> onDamage) {
@@ -63,7 +66,9 @@ public final class JournalScrub implements Pass {
     String name = FileKind.JOURNAL.fileName(filled.file().number());
     try (DiskFile file = disk.openUncached(name)) {
       long salt = FileKind.JOURNAL.readHeader(file, name);
-      ByteBuffer window = Chunks.readUnchecked(file, name, offset, bytes);
+      window =
+          Chunks.readUnchecked(
+              file, name, offset, window.capacity() == bytes ? window : ByteBuffer.allocate(bytes));
       for (int at = 0; filled.file().unit() + checkedUnits < filled.endUnit(); checkedUnits++) {
         if (at > bytes - UnitHeader.BYTES) {
           return false;
