@@ -2,13 +2,13 @@ package dev.keel.runtime.real;
 
 import dev.keel.runtime.Timer;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A loop's long timers, of which there may be tens of thousands, nearly all to be cancelled. Those
- * that fall due within a few milliseconds of each other share one of the loop's own, so setting or
- * cancelling one costs the same however many there are.
+ * that fall due within a few milliseconds of each other share a page, and the loop's own timer is
+ * set only for the next page. So setting or cancelling one costs the same however many there are.
  */
 final class Calendar {
   static final long SHORTEST_NANOS = Duration.ofMillis(200).toNanos();
@@ -18,29 +18,37 @@ final class Calendar {
   /** A page covers two to this power of nanoseconds, which is about two milliseconds. */
   private static final int PAGE_BITS = 21;
 
+  /** They are used in rotation. The few timers beyond these 17 s are left to the loop. */
+  private static final int PAGES = 1 << 13;
+
+  private static final long NO_PAGE = Long.MAX_VALUE;
+
   /** A link in a page's ring. */
   private final class Entry implements Timer {
-    final Page page;
+    final int slot;
     final Runnable task;
     Entry previous = this;
     Entry next = this;
 
-    Entry(Page page, Runnable task) {
-      this.page = page;
+    Entry(int slot, Runnable task) {
+      this.slot = slot;
       this.task = task;
+      Entry first = firsts[slot];
+      if (first == null) {
+        setFirst(slot, this);
+      } else {
+        previous = first.previous;
+        next = first;
+        previous.next = this;
+        first.previous = this;
+      }
     }
 
     @Override
     public void cancel() {
-      if (!next.equals(this)) {
-        unlink();
-        if (page.isEmpty() && pages.remove(page.number, page)) {
-          page.timer.cancel();
-        }
+      if (equals(firsts[slot])) {
+        setFirst(slot, equals(next) ? null : next);
       }
-    }
-
-    void unlink() {
       previous.next = next;
       next.previous = previous;
       previous = this;
@@ -48,48 +56,57 @@ final class Calendar {
     }
   }
 
-  private final class Page {
-    final long number;
-    final Entry ring = new Entry(this, () -> {});
-    final Timer timer;
-
-    Page(long number) {
-      this.number = number;
-      this.timer = loop.scheduleExactly((number << PAGE_BITS) - loop.nanoTime(), this::turn);
-    }
-
-    boolean isEmpty() {
-      return ring.next.equals(ring);
-    }
-
-    Entry add(Runnable task) {
-      Entry entry = new Entry(this, task);
-      entry.previous = ring.previous;
-      entry.next = ring;
-      ring.previous.next = entry;
-      ring.previous = entry;
-      return entry;
-    }
-
-    private void turn() {
-      pages.remove(number);
-      while (!isEmpty()) {
-        Entry first = ring.next;
-        first.unlink();
-        loop.run(first.task);
-      }
-    }
-  }
-
   private final RealLoop loop;
-  private final Map<Long, Page> pages = new HashMap<>();
+  private final @Nullable Entry[] firsts = new Entry[PAGES];
+  private final BitSet used = new BitSet(PAGES);
+  private long nextPage = NO_PAGE;
+  private Timer turning = () -> {};
 
   Calendar(RealLoop loop) {
     this.loop = loop;
   }
 
   Timer schedule(long delayNanos, Runnable task) {
-    long number = ((loop.nanoTime() + Math.min(delayNanos, LONGEST_NANOS)) >> PAGE_BITS) + 1;
-    return pages.computeIfAbsent(number, Page::new).add(task);
+    long now = loop.nanoTime();
+    long nanos = Math.min(delayNanos, LONGEST_NANOS);
+    long page = ((now + nanos) >> PAGE_BITS) + 1;
+    if (page - Math.min(nextPage, now >> PAGE_BITS) >= PAGES) {
+      return loop.scheduleExactly(nanos, task);
+    }
+    if (page < nextPage) {
+      turning.cancel();
+      nextPage = page;
+      awaitNextPage();
+    }
+    return new Entry(slotOf(page), task);
+  }
+
+  private void turn() {
+    for (long today = loop.nanoTime() >> PAGE_BITS; nextPage <= today; ) {
+      int slot = slotOf(nextPage);
+      for (Entry first = firsts[slot]; first != null; first = firsts[slot]) {
+        first.cancel();
+        loop.run(first.task);
+      }
+      int later = used.nextSetBit(slot);
+      int next = later >= 0 ? later : used.nextSetBit(0);
+      nextPage = next < 0 ? NO_PAGE : nextPage + slotOf(next - slot);
+    }
+    if (nextPage != NO_PAGE) {
+      awaitNextPage();
+    }
+  }
+
+  private void awaitNextPage() {
+    turning = loop.scheduleExactly((nextPage << PAGE_BITS) - loop.nanoTime(), this::turn);
+  }
+
+  private void setFirst(int slot, @Nullable Entry first) {
+    firsts[slot] = first;
+    used.set(slot, first != null);
+  }
+
+  private static int slotOf(long page) {
+    return (int) page & (PAGES - 1);
   }
 }

@@ -99,6 +99,26 @@ class RealLoopTest {
   }
 
   @Test
+  void longTimersOnManyPagesFireInOrderHoweverTheyWereSet() throws Exception {
+    Duration least = Duration.ofNanos(Calendar.SHORTEST_NANOS);
+    loop.execute(
+        () -> {
+          loop.schedule(
+              least.multipliedBy(3),
+              () -> {
+                ran.add("c");
+                loop.schedule(least, () -> done.complete(true));
+              });
+          loop.schedule(least, () -> ran.add("cancelled")).cancel();
+          loop.schedule(least.plusMillis(50), () -> ran.add("a"));
+          loop.schedule(least.multipliedBy(2), () -> ran.add("b"));
+        });
+
+    done.get();
+    assertThat(ran).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void timersFireInOrderUnlessCancelled() throws Exception {
     loop.execute(
         () -> {
