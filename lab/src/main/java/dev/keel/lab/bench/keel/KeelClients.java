@@ -174,7 +174,10 @@ final class KeelClients implements Clients {
         name,
         unused -> {
           int number = made.getAndIncrement();
-          Loop loop = loops.get(number % loops.size());
+          // A few clients get a loop each. Many are packed, since a busy loop wakes less for each
+          // frame.
+          int sharing = number < loops.size() ? loops.size() : Math.ceilDiv(2 * loops.size(), 3);
+          Loop loop = loops.get(number % sharing);
           Wiretap tap = new Wiretap(loop, host.network(), totals);
           List<Address> seeds = new ArrayList<>(brokers);
           Collections.rotate(seeds, number);
