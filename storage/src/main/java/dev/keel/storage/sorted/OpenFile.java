@@ -54,7 +54,7 @@ final class OpenFile implements AutoCloseable {
 
   /** Begins at the first block that can be found. */
   Walk walk() {
-    return scan(0);
+    return scan(sorted.annex().isPresent() ? ANNEX_WINDOW_BYTES : 0);
   }
 
   /** The same, for one who will read most blocks, and so should read ahead. */
@@ -218,9 +218,14 @@ final class OpenFile implements AutoCloseable {
         return List.of();
       }
       Extent extent = root.get(pageNumber);
-      return attempt(
-              () -> readIndex(extent.offset(), extent.length()), lastBeforePage(), extent.edition())
-          .orElse(List.of());
+      return attempt(() -> readIndex(extent), lastBeforePage(), extent.edition()).orElse(List.of());
+    }
+
+    /** The pages that point into an annex are many, and lie close together. */
+    private List<Extent> readIndex(Extent at) {
+      return sorted.annex().isPresent()
+          ? getAll(window.read(at.offset(), at.length()), Extent::get)
+          : OpenFile.this.readIndex(at.offset(), at.length());
     }
 
     private EditionId lastBeforePage() {
