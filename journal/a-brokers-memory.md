@@ -1,0 +1,32 @@
+# A broker's memory
+
+## The problem
+
+A broker should stay within 512 MiB at the full counts, and be flat over an hour with retention on. It took 602 MiB, and nothing had run for an hour.
+
+## Where it went
+
+Three brokers with a quarter of `tidewater-one-machine`, on 8 cores, at 19a36c9; from `smaps` and native memory tracking, in MiB:
+
+| Heap, of which 57 live | Tape | Freed by the compiler, and kept by the C library | The JVM's library and archive of classes | Code | The collector's tables, metaspace, stacks, Netty and the rest | In all |
+|---|---|---|---|---|---|---|
+| 262 | 53 | 36 | 27 | 26 | 102 | 506 |
+
+## The soak
+
+`keel-lab soak workloads/soak.json` keeps 400 topics for 30 s each, so that every range rolls each 15 s, with splits and a new member every second.
+The live heap and the disk were flat from the first. **The resident size was not**, for three reasons, each hidden behind the last:
+
+| | Resident, of the two brokers that the run does not collect | Why the heap grew |
+|---|---|---|
+| 19a36c9 | 720 and 714 MiB after 10 minutes, rising by 30 a minute | G1 sizes it when marking ends, and counts dead old objects too. It was told to keep 60% free, and began to mark at over 40% full |
+| Marking from 40%, and 45% kept free | 521 and 536 after 9, and rising | Young took all the free room. Survivors and large arrays then needed more, and young took that too |
+| Young at most 55%, marking from 35% (0abf133) | SOAK3 | The journal's scrub made an array of 2 MiB four times a second. Each took 4 MiB of the 10% that was left over |
+| One array for each pass (f6d2f4a) | SOAK4 | |
+
+The old flags were chosen on runs of a minute or two. The C library now has two arenas and is trimmed every 5 s, and the tape lets go of pages that it has not needed for a minute (0f7bad5).
+Those are freed only when the collector next marks the heap. A start after an overload may still need 224 MiB outside the heap, so that limit no longer follows the heap's.
+
+## What it costs
+
+RESULT
