@@ -7,13 +7,13 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writing end of a socket, on the socket's own loop. A few frames with nothing queued before
- * them go straight to the kernel, which for small ones costs a good deal less than Netty's queue.
+ * The writing end of a socket, on the socket's own loop. All that it is given in a turn leaves
+ * together, so the further that loop falls behind, the less each frame costs it. A few frames with
+ * nothing queued before them go straight to the kernel, which is cheaper than Netty's queue.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The connection hears of a close.
 final class Outlet {
@@ -24,11 +24,16 @@ final class Outlet {
   private static final ThreadLocal<ByteBuffer> SHORTCUT =
       ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(SHORTCUT_BYTES));
 
-  private final List<Bytes> early = new ArrayList<>(0);
+  private final RealLoop loop;
+  private @Nullable List<Bytes> gathered;
   private @Nullable Channel channel;
   private @Nullable Socket socket;
   private long queuedBytes;
   private volatile long writtenBytes;
+
+  Outlet(RealLoop loop) {
+    this.loop = loop;
+  }
 
   static int sizeOf(Bytes frame) {
     return Integer.BYTES + frame.length();
@@ -42,22 +47,30 @@ final class Outlet {
   void attach(Channel connected) {
     channel = connected;
     socket = connected instanceof UnixChannel unix && unix.fd() instanceof Socket raw ? raw : null;
-    write(List.copyOf(early));
-    early.clear();
+    flush();
   }
 
+  /** Takes the list too. */
   void write(List<Bytes> frames) {
+    if (gathered == null) {
+      gathered = frames;
+      loop.flushLater(this);
+    } else {
+      gathered.addAll(frames);
+    }
+  }
+
+  void flush() {
+    List<Bytes> frames = gathered;
+    if (channel == null || frames == null) {
+      return;
+    }
+    gathered = null;
     long bytes = 0;
     for (Bytes frame : frames) {
       bytes += sizeOf(frame);
     }
-    if (channel == null) {
-      early.addAll(frames);
-    } else if (socket != null
-        && socket.isOpen()
-        && queuedBytes == 0
-        && 0 < bytes
-        && bytes <= SHORTCUT_BYTES) {
+    if (socket != null && socket.isOpen() && queuedBytes == 0 && bytes <= SHORTCUT_BYTES) {
       writeAtOnce(channel, socket, frames);
     } else {
       enqueue(channel, frames, bytes);
@@ -65,7 +78,8 @@ final class Outlet {
   }
 
   void close() {
-    early.clear();
+    flush();
+    gathered = null;
     if (channel != null) {
       channel.close();
     }

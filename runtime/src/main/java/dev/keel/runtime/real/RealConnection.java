@@ -31,7 +31,7 @@ final class RealConnection implements Connection {
   private final RealLoop loop;
   private final RealLoop socketLoop;
   private final FrameReader reader = new FrameReader();
-  private final Outlet outlet = new Outlet();
+  private final Outlet outlet;
   private @Nullable Handler handler;
 
   /** The frames of this turn, which are handed to the kernel together. */
@@ -44,6 +44,7 @@ final class RealConnection implements Connection {
   RealConnection(RealLoop loop, RealLoop socketLoop) {
     this.loop = loop;
     this.socketLoop = socketLoop;
+    this.outlet = new Outlet(socketLoop);
   }
 
   @Override

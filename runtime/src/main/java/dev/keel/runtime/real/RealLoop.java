@@ -27,6 +27,7 @@ final class RealLoop implements Loop {
   private final RandomGenerator random = new SplittableRandom();
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
+  private final Queue<Outlet> unflushed = new ArrayDeque<>();
   private final Map<RealLoop, Ferry> ferries = new HashMap<>();
   private final Breather breather = new Breather();
   private final Calendar calendar = new Calendar(this);
@@ -130,6 +131,11 @@ final class RealLoop implements Loop {
     writes.add(write);
   }
 
+  /** Flushes {@code outlet} after that, and after other loops have been sent their work. */
+  void flushLater(Outlet outlet) {
+    unflushed.add(outlet);
+  }
+
   void stop() {
     submit(() -> lastTurn = true);
   }
@@ -153,6 +159,7 @@ final class RealLoop implements Loop {
     }
     runWaiting(writes);
     ferries.values().forEach(ferry -> ferry.cross(porter));
+    run(this::flushOutlets);
     if (lastTurn) {
       stopped = true;
       netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -161,6 +168,12 @@ final class RealLoop implements Loop {
       submit(() -> {});
     } else {
       breather.endTurn();
+    }
+  }
+
+  private void flushOutlets() {
+    while (!unflushed.isEmpty()) {
+      unflushed.remove().flush();
     }
   }
 
