@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * a single caller waiting for each answer, never does.
  *
  * <p>A loop that wakes late from its rests is on a machine that is short of cores, and rests
- * longer.
+ * longer, unless its turn held enough work to be worth the waking.
  */
 final class Breather {
   private static final long SHORTEST_TURN_NANOS = Duration.ofMillis(1).toNanos();
@@ -20,6 +20,7 @@ final class Breather {
   private static final long USUAL_LATENESS_NANOS = 100_000;
 
   private static final int TURN_FOR_LATENESS = 10;
+  private static final int WORTHY_TURN_FOR_LATENESS = 3;
   private static final int RESTS_AVERAGED = 64;
 
   private static final long WINDOW_NANOS = Duration.ofMillis(20).toNanos();
@@ -42,7 +43,7 @@ final class Breather {
       frames = 0;
       windowBeganNanos = now;
     }
-    long endNanos = turnBeganNanos + turnNanos();
+    long endNanos = turnBeganNanos + turnNanos(now - turnBeganNanos);
     if (busy && now - endNanos < 0) {
       LockSupport.parkNanos(endNanos - now);
       now = System.nanoTime();
@@ -52,7 +53,10 @@ final class Breather {
     turnBeganNanos = now;
   }
 
-  private long turnNanos() {
+  private long turnNanos(long workedNanos) {
+    if (workedNanos >= WORTHY_TURN_FOR_LATENESS * latenessNanos) {
+      return SHORTEST_TURN_NANOS;
+    }
     return Math.clamp(
         SHORTEST_TURN_NANOS + TURN_FOR_LATENESS * (latenessNanos - USUAL_LATENESS_NANOS),
         SHORTEST_TURN_NANOS,
