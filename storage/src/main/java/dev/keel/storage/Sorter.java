@@ -18,7 +18,9 @@ import dev.keel.storage.sorted.SortedFile;
 import dev.keel.storage.space.Space;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 
@@ -34,6 +36,12 @@ final class Sorter {
   /** A checkpoint may wait until this many times its size has been sorted. */
   private static final int SORTED_BYTES_PER_CHECKPOINT_BYTE = 16;
 
+  /** Tidying flat out would fill the disk's queue, in which the journal's flushes wait too. */
+  private static final int REST_FOR_TIDYING = 3;
+
+  /** A device may go on trimming a deleted file after the call has returned. */
+  private static final Duration REST_AFTER_DELETING = Duration.ofMillis(100);
+
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   private final Disk disk;
@@ -44,6 +52,7 @@ final class Sorter {
   private final Catalog catalog;
   private final Archive archive;
   private final List<SortedFile> retired = new ArrayList<>();
+  private final Deque<SortedFile> unused = new ArrayDeque<>();
   private final Tape tape;
   private final Runs runs;
   private final ByteBuffer buffer;
@@ -194,13 +203,17 @@ final class Sorter {
     savedUnits = sortedUnits;
     List<SortedFile> gone = List.copyOf(retired);
     retired.clear();
-    holdings.publish(
-        archive.shelf(), appliedEnd, gone, () -> loop.execute(() -> gone.forEach(this::delete)));
+    holdings.publish(archive.shelf(), appliedEnd, gone, () -> loop.execute(() -> onUnused(gone)));
     spares.releaseBelow(keepFrom.number());
   }
 
   private void keep(Annex annex) {
     spares.keep(annex.number());
+  }
+
+  private void onUnused(List<SortedFile> files) {
+    unused.addAll(files);
+    beginTidying();
   }
 
   private void delete(SortedFile file) {
@@ -232,6 +245,9 @@ final class Sorter {
    */
   private void keepUpWithDeletions(long sortedBytes) {
     long owedBytes = TIDIED_BYTES_PER_SORTED_BYTE * sortedBytes;
+    for (long left = owedBytes; left > 0 && !unused.isEmpty(); delete(unused.remove())) {
+      left -= unused.element().bytes();
+    }
     while (owedBytes > 0 && archive.mayFreeSpace(measure()) && archive.tidy(measure())) {
       owedBytes -= settings.sorted().stepBytes();
     }
@@ -243,10 +259,21 @@ final class Sorter {
     }
   }
 
+  /** Takes one step, and rests before the next unless room is short. */
   private void tidy() {
-    tidying = archive.tidy(measure());
+    Space space = measure();
+    long beganNanos = loop.nanoTime();
+    Duration rest;
+    if (unused.isEmpty()) {
+      tidying = archive.tidy(space);
+      rest = Duration.ofNanos(REST_FOR_TIDYING * (loop.nanoTime() - beganNanos));
+    } else {
+      tidying = true;
+      delete(unused.remove());
+      rest = REST_AFTER_DELETING;
+    }
     if (tidying) {
-      loop.execute(this::tidy);
+      loop.schedule(space.isTight() ? Duration.ZERO : rest, this::tidy);
     }
   }
 }
