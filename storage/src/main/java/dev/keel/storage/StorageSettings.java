@@ -36,7 +36,7 @@ public record StorageSettings(
       new StorageSettings(
           new JournalSettings(32 * MIB, 8, 512 * KIB),
           new SortedSettings(
-              32 * KIB, 128, 2 * MIB, 16, 128 * KIB, 8 * MIB, 2048L * MIB, 512, 16 * KIB, 32),
+              32 * KIB, 128, 2 * MIB, 16, 16 * KIB, 8 * MIB, 2048L * MIB, 512, 16 * KIB, 32),
           32 * MIB,
           Duration.ofSeconds(10),
           48 * MIB,

@@ -52,6 +52,23 @@ class SortingTest {
   }
 
   @Test
+  void oneReadGathersAQuietSegmentFromSeveralFiles() {
+    List<Batch> quiet = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      quiet.add(rig.append(FIRST, 10));
+      rig.fill(List.of(segment(2, 0)), 1, 20_000);
+    }
+    rig.idle();
+    List<Result<List<Batch>>> answers = new ArrayList<>();
+
+    rig.segments().read(FIRST, 3, 40, 1_000, answers::add);
+    rig.world.runUntil(() -> !answers.isEmpty());
+
+    assertThat(rig.files(FileKind.SORTED)).hasSize(40);
+    assertThat(answers).containsExactly(Result.ok(quiet.subList(3, 19)));
+  }
+
+  @Test
   void aLargeCatalogIsNotWrittenAfterEverySortAndARecoverySortsAgain() {
     LongStream.range(0, 500).forEach(number -> rig.segments().fence(segment(2, number)));
     rig.idle();

@@ -12,6 +12,12 @@ import java.util.function.Predicate;
 
 /** Finds batches in sorted files, keeping only the most recently used files open. It blocks. */
 public final class Reader {
+  /** A read goes on into this many more files at most, so that none takes long. */
+  private static final int FURTHER_FILES = 15;
+
+  /** A block, in the file with that index. */
+  private record Place(int file, OpenFile.Walk walk) {}
+
   private final Disk disk;
   private final int maxOpenFiles;
   private final Consumer<Damage> onDamage;
@@ -25,15 +31,25 @@ public final class Reader {
 
   /** Reads from the one file that holds the first position wanted. Empty if none does. */
   public Optional<List<Batch>> read(List<SortedFile> files, EditionId edition, Reading reading) {
-    locate(files, edition, block -> block.end() > reading.from())
-        .ifPresent(walk -> gather(walk, edition, reading));
+    Predicate<Extent> test = orBeyond(edition, block -> block.end() > reading.from());
+    locate(files, edition, test)
+        .ifPresent(
+            first -> {
+              boolean wantsMore = gather(first.walk(), edition, reading);
+              int last = Math.min(first.file() + FURTHER_FILES, files.size() - 1);
+              for (int next = first.file() + 1; wantsMore && next <= last; next++) {
+                wantsMore = gather(open(files.get(next)).walkFrom(test), edition, reading);
+              }
+            });
     return Optional.of(reading.batches()).filter(batches -> !batches.isEmpty());
   }
 
   /** The position of the first batch in these files that is stamped at or after a time. */
   public Optional<Long> seek(List<SortedFile> files, EditionId edition, long timestampMillis) {
-    return locate(files, edition, block -> block.lastTimestampMillis() >= timestampMillis).stream()
-        .flatMap(walk -> walk.batches().stream())
+    Predicate<Extent> test =
+        orBeyond(edition, block -> block.lastTimestampMillis() >= timestampMillis);
+    return locate(files, edition, test).stream()
+        .flatMap(place -> place.walk().batches().stream())
         .filter(batch -> batch.timestampMillis() >= timestampMillis)
         .map(Batch::position)
         .findFirst();
@@ -46,24 +62,30 @@ public final class Reader {
     }
   }
 
-  private static void gather(OpenFile.Walk walk, EditionId edition, Reading reading) {
-    while (walk.isAt(edition) && reading.offer(walk.batches())) {
-      walk.advance();
+  /** Says whether the reading has taken all that the file has of the edition, and wants more. */
+  private static boolean gather(OpenFile.Walk walk, EditionId edition, Reading reading) {
+    for (; walk.isAt(edition); walk.advance()) {
+      if (!reading.offer(walk.batches())) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  private static Predicate<Extent> orBeyond(EditionId edition, Predicate<Extent> farEnough) {
+    return block -> {
+      int order = block.edition().compareTo(edition);
+      return order > 0 || (order == 0 && farEnough.test(block));
+    };
   }
 
   /**
    * Finds the edition's first block that is {@code farEnough}, by a binary search of the files that
    * steps over those in which the edition has nothing, or nothing that can be found.
    */
-  private Optional<OpenFile.Walk> locate(
-      List<SortedFile> files, EditionId edition, Predicate<Extent> farEnough) {
-    Predicate<Extent> test =
-        block -> {
-          int order = block.edition().compareTo(edition);
-          return order > 0 || (order == 0 && farEnough.test(block));
-        };
-    Optional<SortedFile> earliest = Optional.empty();
+  private Optional<Place> locate(
+      List<SortedFile> files, EditionId edition, Predicate<Extent> test) {
+    Optional<Integer> earliest = Optional.empty();
     int low = 0;
     int high = files.size();
     int middle = high / 2;
@@ -72,11 +94,11 @@ public final class Reader {
       OpenFile.Walk walk = open(files.get(probe)).walkFrom(test);
       if (walk.follows(edition)) {
         if (walk.isAt(edition)) {
-          return Optional.of(walk);
+          return Optional.of(new Place(probe, walk));
         }
         low = probe + 1;
       } else if (walk.isAt(edition)) {
-        earliest = Optional.of(files.get(probe));
+        earliest = Optional.of(probe);
         high = middle;
       } else if (++probe < high) {
         continue;
@@ -86,7 +108,7 @@ public final class Reader {
       middle = (low + high) / 2;
       probe = middle;
     }
-    return earliest.map(file -> open(file).walkFrom(test));
+    return earliest.map(file -> new Place(file, open(files.get(file)).walkFrom(test)));
   }
 
   private OpenFile open(SortedFile file) {
