@@ -8,6 +8,8 @@ import java.util.SequencedSet;
  * The memory and time that all of a broker's streams share. Streams that keep up read what is in
  * memory anyway. Those that are behind take turns here, a connection at a time, so that however
  * many there are they hold little, keep the disk's queue short, and leave the loop to the others.
+ * Every other turn is for a stream that has just been opened near its end, as after a split or a
+ * failover, which would otherwise wait for all who read history.
  */
 final class Commons {
   private static final long MAX_CATCHING_UP_BYTES = 32 << 20;
@@ -24,6 +26,8 @@ final class Commons {
 
   private final Loop loop;
   private final SequencedSet<Subscriber> waiting = new LinkedHashSet<>();
+  private final SequencedSet<Subscriber> hurried = new LinkedHashSet<>();
+  private boolean hurriedWentLast;
   private int subscribers;
   private long steps;
   private long catchingUpBytes;
@@ -68,8 +72,17 @@ final class Commons {
     turnSoon();
   }
 
+  void hurry(Subscriber subscriber) {
+    hurried.add(subscriber);
+    turnSoon();
+  }
+
+  private boolean mayGiveTurn() {
+    return !(waiting.isEmpty() && hurried.isEmpty()) && catchingUpBytes < MAX_CATCHING_UP_BYTES;
+  }
+
   private void turnSoon() {
-    if (!turnDue && !waiting.isEmpty() && catchingUpBytes < MAX_CATCHING_UP_BYTES) {
+    if (!turnDue && mayGiveTurn()) {
       turnDue = true;
       loop.execute(this::giveTurns);
     }
@@ -77,10 +90,9 @@ final class Commons {
 
   private void giveTurns() {
     turnBytes = 0;
-    while (!waiting.isEmpty()
-        && catchingUpBytes < MAX_CATCHING_UP_BYTES
-        && turnBytes < TURN_BYTES) {
-      waiting.removeFirst().takeTurn();
+    while (mayGiveTurn() && turnBytes < TURN_BYTES) {
+      hurriedWentLast = waiting.isEmpty() || (!hurried.isEmpty() && !hurriedWentLast);
+      (hurriedWentLast ? hurried : waiting).removeFirst().takeTurn();
     }
     turnDue = false;
     turnSoon();

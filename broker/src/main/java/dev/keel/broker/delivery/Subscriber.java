@@ -97,6 +97,12 @@ final class Subscriber {
     queueUp();
   }
 
+  /** The same for a stream's first read, when that is likely to be the only one it needs. */
+  void awaitEarlyTurn(Subscription subscription) {
+    behind.addFirst(subscription);
+    commons.hurry(this);
+  }
+
   /** Counts bytes that have been read, for a stream that is behind. */
   void spend(int bytes) {
     commons.spend(bytes);

@@ -21,6 +21,8 @@ final class Subscription implements Tail.Listener {
   /** A read takes several turns of a busy loop. Reads of 2 MiB raised the p99 of delivery. */
   private static final int MAX_READ_BYTES = 1000 << 10;
 
+  private static final int NEAR_RECORDS = 1000;
+
   private static final Failure ABANDONED =
       Failure.refused(ErrorCode.MOVED, "The segment's writer has stopped.");
 
@@ -116,6 +118,8 @@ final class Subscription implements Tail.Listener {
       keepingUp = keepingUp && credit > 0 && subscriber.hasRoomAtTail();
       if (keepingUp) {
         read(MAX_READ_BYTES);
+      } else if (credit > 0 && next == request.from().lowest() && limit() - next <= NEAR_RECORDS) {
+        subscriber.awaitEarlyTurn(this);
       } else if (credit > 0) {
         subscriber.awaitTurn(this);
       }
