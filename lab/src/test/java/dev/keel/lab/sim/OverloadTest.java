@@ -25,21 +25,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OverloadTest {
   private static final Duration A_WHILE = Duration.ofSeconds(5);
   private static final StorageSettings USUAL = StorageSettings.DEFAULT;
+  private static final int NO_BATCH_IS_LARGE = Integer.MAX_VALUE;
   private static final NewRecord LARGE = NewRecord.of("a", "a".repeat(10_000));
 
   /** How many records were stored when far too many were offered, and what was refused. */
   private record Outcome(long stored, Set<String> refusals) {}
 
+  /** The sorter flushes four times for each sort, and so falls behind the journal. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain(long seed) {
+    StorageSettings settings = sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() / 4);
+    assertThat(overloadSlowDisks(seed, settings).refusals()).contains("OVERLOADED");
+  }
+
   @Test
-  void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain() {
-    int noBatchIsLarge = Integer.MAX_VALUE;
-    assertThat(overloadSlowDisks(1, sixteenth(noBatchIsLarge)).refusals()).contains("OVERLOADED");
+  void soDoDisksWhoseSorterKeepsUp() {
+    assertThat(
+            overloadSlowDisks(1, sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes())).stored())
+        .isGreaterThan(5_000);
   }
 
   /** Here the sorter only just keeps up, or just fails to. */
   @Test
   void soDoDisksThatKeepManySmallAnnexes() {
-    assertThat(overloadSlowDisks(1, sixteenth(USUAL.sorted().largeBatchBytes())).stored())
+    assertThat(
+            overloadSlowDisks(
+                    1, sixteenth(USUAL.sorted().largeBatchBytes(), USUAL.sorted().stepBytes()))
+                .stored())
         .isGreaterThan(5_000);
   }
 
@@ -54,10 +67,10 @@ class OverloadTest {
   }
 
   /** A sixteenth of the usual, so that it is soon overloaded. */
-  private static StorageSettings sixteenth(int largeBatchBytes) {
+  private static StorageSettings sixteenth(int largeBatchBytes, int stepBytes) {
     return new StorageSettings(
         new JournalSettings(1 << 20, 8, 1 << 20),
-        sorted(USUAL.sorted().smallFileBytes(), largeBatchBytes),
+        sorted(USUAL.sorted().smallFileBytes(), largeBatchBytes, stepBytes),
         2 << 20,
         Duration.ofSeconds(10),
         2 << 20,
@@ -74,7 +87,10 @@ class OverloadTest {
     JournalSettings journal = USUAL.journal();
     return new StorageSettings(
         new JournalSettings(journal.fileBytes() / 4, journal.filesKept(), journal.bufferBytes()),
-        sorted(USUAL.sorted().smallFileBytes() / 4, USUAL.sorted().largeBatchBytes()),
+        sorted(
+            USUAL.sorted().smallFileBytes() / 4,
+            USUAL.sorted().largeBatchBytes(),
+            USUAL.sorted().stepBytes()),
         USUAL.sortBytes() / 4,
         USUAL.sortPeriod(),
         USUAL.cacheBytes() / 4,
@@ -84,12 +100,12 @@ class OverloadTest {
         USUAL.readers());
   }
 
-  private static SortedSettings sorted(int smallFileBytes, int largeBatchBytes) {
+  private static SortedSettings sorted(int smallFileBytes, int largeBatchBytes, int stepBytes) {
     SortedSettings usual = USUAL.sorted();
     return new SortedSettings(
         usual.blockBytes(),
         usual.pageExtents(),
-        usual.stepBytes(),
+        stepBytes,
         usual.mergeWidth(),
         usual.longRunBytes(),
         smallFileBytes,
