@@ -19,11 +19,6 @@ public interface Connection {
   /** Queues a frame. All of a turn's frames leave together. Does nothing once closed. */
   void send(Bytes frame);
 
-  /** The same, but the frame may wait for others to go with it. */
-  default void sendSoon(Bytes frame) {
-    send(frame);
-  }
-
   /** How many bytes are queued and not yet taken by the network. It may fall at any moment. */
   long backlogBytes();
 

@@ -32,10 +32,6 @@ final class Breather {
   private int frames;
   private boolean busy;
 
-  boolean isBusy() {
-    return busy;
-  }
-
   void noteFrame() {
     frames++;
   }
@@ -57,28 +53,7 @@ final class Breather {
     turnBeganNanos = now;
   }
 
-  long base = -1;
-
   private long turnNanos(long workedNanos) {
-    if (base < 0) {
-      String n = Thread.currentThread().getName();
-      base =
-          1000L
-              * Long.getLong(
-                  "keel.turnMicros."
-                      + (n.contains("porter")
-                          ? "porter"
-                          : n.contains("data")
-                              ? "data"
-                              : n.contains("control")
-                                  ? "control"
-                                  : n.contains("clients") ? "clients" : "other"),
-                  1000);
-    }
-    return base == 0 ? 0 : turnNanos0(workedNanos) - SHORTEST_TURN_NANOS + base;
-  }
-
-  private long turnNanos0(long workedNanos) {
     if (workedNanos >= WORTHY_TURN_FOR_LATENESS * latenessNanos) {
       return SHORTEST_TURN_NANOS;
     }

@@ -37,7 +37,6 @@ final class RealConnection implements Connection {
   /** The frames of this turn, which are handed to the kernel together. */
   private @Nullable List<Bytes> unsent;
 
-  private boolean due;
   private long sentBytes;
   private volatile boolean closed;
   private boolean silenced;
@@ -50,27 +49,6 @@ final class RealConnection implements Connection {
 
   @Override
   public void send(Bytes frame) {
-    queue(frame);
-    if (unsent != null && !due) {
-      due = true;
-      loop.writeLater(this::write);
-    }
-  }
-
-  @Override
-  public void sendSoon(Bytes frame) {
-    if (!loop.holds()) {
-      send(frame);
-      return;
-    }
-    boolean first = unsent == null;
-    queue(frame);
-    if (first) {
-      loop.writeSoon(this::write);
-    }
-  }
-
-  private void queue(Bytes frame) {
     loop.checkCurrent();
     if (closed) {
       return;
@@ -82,6 +60,7 @@ final class RealConnection implements Connection {
     }
     if (unsent == null) {
       unsent = new ArrayList<>(2);
+      loop.writeLater(this::write);
     }
     unsent.add(frame);
     sentBytes += Outlet.sizeOf(frame);
@@ -164,7 +143,6 @@ final class RealConnection implements Connection {
 
   private void write() {
     List<Bytes> frames = unsent;
-    due = false;
     unsent = null;
     if (frames != null) {
       loop.post(socketLoop, () -> outlet.write(frames));

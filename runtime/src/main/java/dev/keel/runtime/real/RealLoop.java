@@ -21,11 +21,6 @@ final class RealLoop implements Loop {
   /** Tasks that defer each other for longer than this go on after a look at the sockets. */
   private static final int DEFERRED_ROUNDS_PER_TURN = 64;
 
-  private static final long HOLD_NANOS = 1_000_000L * Integer.getInteger("keel.holdAcksMillis", 0);
-
-  private record Held(long dueNanos, Runnable write) {}
-
-  private final Queue<Held> held = new ArrayDeque<>();
   private final Fuse fuse;
   private final boolean porter;
   private final EventLoop netty;
@@ -139,30 +134,6 @@ final class RealLoop implements Loop {
   /** Flushes {@code outlet} after that, and after other loops have been sent their work. */
   void flushLater(Outlet outlet) {
     unflushed.add(outlet);
-  }
-
-  boolean holds() {
-    return HOLD_NANOS > 0 && breather.isBusy();
-  }
-
-  /**
-   * Runs {@code write} with some later turn's. They are spread out, so that none makes a turn long.
-   */
-  void writeSoon(Runnable write) {
-    held.add(new Held(nanoTime() + HOLD_NANOS, write));
-    if (held.size() == 1) {
-      scheduleExactly(HOLD_NANOS, this::releaseHeld);
-    }
-  }
-
-  private void releaseHeld() {
-    long now = nanoTime();
-    while (!held.isEmpty() && held.element().dueNanos() - now <= 0) {
-      writes.add(held.remove().write());
-    }
-    if (!held.isEmpty()) {
-      scheduleExactly(Math.max(1_000_000, held.element().dueNanos() - now), this::releaseHeld);
-    }
   }
 
   void stop() {

@@ -178,11 +178,6 @@ public final class Caller implements Connection.Handler {
                 case Result.Failed<R>(var failure) -> new Frame.Refusal(id, failure);
               };
           Bytes frame = Frame.CODEC.encode(answer);
-          if (request instanceof dev.keel.protocol.wire.DataRequest.Produce
-              && answer instanceof Frame.Answer) {
-            connection.sendSoon(frame);
-            return;
-          }
           send(
               frame.length() <= Network.MAX_FRAME_BYTES
                   ? frame
