@@ -81,6 +81,10 @@ final class Attendance {
     return entry.committedNanos - last;
   }
 
+  boolean isAskedToRelease(Seat seat) {
+    return askedToRelease.containsKey(seat);
+  }
+
   /**
    * Takes in a group that is new to this leader or has a new generation, and nudges its members.
    */

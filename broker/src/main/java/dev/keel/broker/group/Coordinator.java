@@ -115,9 +115,9 @@ public final class Coordinator {
       case Commit commit -> {
         Seat seat = new Seat(commit.group(), commit.member());
         long since = attendance.hearCommit(seat, reply);
-        // Another member is waiting for the keys that a release gives up.
+        // Another member is waiting for the keys that this one must commit and release.
         pacer.admit(
-            commit.release() ? 0 : since,
+            attendance.isAskedToRelease(seat) ? 0 : since,
             () -> silences.strikeOff(seat, done, () -> commit(commit, reply, done)));
       }
       case Sync sync -> {

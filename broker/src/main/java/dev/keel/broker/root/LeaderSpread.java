@@ -35,16 +35,22 @@ final class LeaderSpread {
     }
   }
 
-  /** It ends, since each chain takes one from a broker for one that had at least two fewer. */
-  void evenOut() {
-    boolean gained = true;
-    while (gained) {
-      int fewest = led.values().stream().mapToInt(List::size).min().orElse(0);
-      gained =
-          led.keySet().stream()
-              .filter(disk -> ledBy(disk).size() >= fewest + 2)
-              .sorted(Comparator.comparingInt(disk -> -ledBy(disk).size()))
-              .anyMatch(this::passOneOn);
+  /**
+   * Passes one on, since all of a vnode's groups feel its handover, and many at once make a
+   * stampede. That comes to an end, as each chain takes one from a broker for one that had at least
+   * two fewer.
+   */
+  void takeAStep() {
+    int fewest = led.values().stream().mapToInt(List::size).min().orElse(0);
+    List<DiskId> givers =
+        led.keySet().stream()
+            .filter(disk -> ledBy(disk).size() >= fewest + 2)
+            .sorted(Comparator.comparingInt(disk -> -ledBy(disk).size()))
+            .toList();
+    for (DiskId giver : givers) {
+      if (passOneOn(giver)) {
+        return;
+      }
     }
   }
 
@@ -76,8 +82,7 @@ final class LeaderSpread {
     DiskId to = end;
     for (Link link = links.get(to); link != null; link = links.get(to)) {
       draft.putFirst(link.vnode(), to);
-      ledBy(link.from()).remove(link.vnode());
-      ledBy(to).add(link.vnode());
+
       to = link.from();
     }
   }

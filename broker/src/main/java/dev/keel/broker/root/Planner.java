@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A move to a broker that has gone, or is no longer fit, is called off.
  *   <li>Replicas on disks that no longer serve are replaced.
  *   <li>Once that is done, the root is given its proper size, and shares of vnodes are evened out.
- *   <li>Once nothing moves, so are leaderships.
+ *   <li>Once nothing moves, so are leaderships, one at a time.
  * </ol>
  *
  * <p>A replica goes to a full disk, and a repair to a limping one, only as a last resort. It goes
@@ -58,7 +58,7 @@ final class Planner {
       planner.resizeRoot();
       planner.evenOutShares();
       if (draft.groups().stream().allMatch(group -> draft.lineup(group).move() == null)) {
-        new LeaderSpread(draft).evenOut();
+        new LeaderSpread(draft).takeAStep();
       }
     }
     return draft.map();

@@ -14,7 +14,7 @@ final class Pace {
    */
   private static final long BYTES_A_BATCH = 1 << 10;
 
-  private static final long BYTES_A_COPY = 256 << 10;
+  private static final long BYTES_A_COPY = 512 << 10;
 
   /** Smaller debts are carried forward, as a timer for each would cost more than it is worth. */
   private static final Duration SHORTEST_WAIT = Duration.ofMillis(5);

@@ -71,7 +71,8 @@ final class Board {
   /** Plans until there is nothing left to do, and gives the moves of vnodes that were made. */
   List<Move> settle() {
     List<Move> made = new ArrayList<>();
-    for (int round = 0; !plan().isEmpty(); round++) {
+    for (int round = 0; !Planner.plan(map, view(false)).equals(map); round++) {
+      plan();
       assertThat(round).as("rounds of planning").isLessThan(1_000);
       map.ring().vnodes().stream()
           .flatMap(vnode -> Stream.ofNullable(vnode.lineup().move()))
@@ -80,7 +81,7 @@ final class Board {
       lineups.replaceAll((group, lineup) -> lineup.moved());
       map = map.withLineups(lineups);
     }
-    assertThat(Planner.plan(map, view(false))).as("a plan at rest").isEqualTo(map);
+
     return made;
   }
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
 import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.VnodeId;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,6 +94,18 @@ class PlannerTest {
         .hasSizeBetween(1, 2 * Planner.REPAIRS_AT_ONCE)
         .allMatch(move -> lost.equals(move.out()));
     assertThat(board.plan()).isEqualTo(moves);
+  }
+
+  @Test
+  void leadershipsArePassedOnOneAtATime() {
+    Board board = new Board(3, 64);
+    Map<VnodeId, Lineup> lineups = board.map.lineups();
+    lineups.replaceAll((group, lineup) -> lineup.ledBy(board.disk(0)));
+    board.map = board.map.withLineups(lineups);
+
+    board.plan();
+
+    assertThat(board.leads(board.disk(0))).isEqualTo(63);
   }
 
   @Test

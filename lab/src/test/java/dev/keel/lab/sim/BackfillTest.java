@@ -20,6 +20,7 @@ import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Settle;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,24 @@ class BackfillTest {
     var fromOne = new Settle(segment, 0, BATCHES, List.of(diskOf(brokers.get(0))));
 
     assertThat(timeOf(fromOne, brokers.subList(1, 3))).isGreaterThan(ONE_COPY.multipliedBy(2));
+  }
+
+  @Test
+  void tinySegmentsAreCopiedAtAPaceToo() {
+    List<Settle> settles = new ArrayList<>();
+    for (int number = 1; number <= 100; number++) {
+      var tiny = new SegmentId(new TopicId(2), number);
+      var append =
+          new Replicate.Append(
+              tiny, 0, List.of(new Batch(0, 1, 0, new ProducerId(1), 0, Bytes.utf8("a"))));
+      cluster.await(probe.send(brokers.get(0), new Replicate(List.of(append))));
+      settles.add(new Settle(tiny, 0, 1, List.of(diskOf(brokers.get(0)))));
+    }
+    Duration began = cluster.world().now();
+
+    settles.stream().map(each -> probe.send(brokers.get(1), each)).toList().forEach(cluster::await);
+
+    assertThat(cluster.world().now().minus(began)).isGreaterThan(Duration.ofMillis(700));
   }
 
   @Test

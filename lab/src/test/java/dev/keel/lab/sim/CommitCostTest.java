@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.group.Delivery;
 import dev.keel.client.group.GroupConsumer;
 import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.World;
@@ -65,6 +66,28 @@ class CommitCostTest {
     }
 
     assertThat(spent.dividedBy(100)).isLessThan(ofMillis(5));
+  }
+
+  @Test
+  void norIsOneWhoseKeysAnotherIsWaitingFor() {
+    cluster.createTopic("alarms", TopicSettings.DEFAULT.withMinRanges(2));
+    var member = cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
+    for (int i = 0; i < 5; i++) {
+      runForAPeriod();
+      cluster.publish("alarms", "a", "b", "c", "d", "e", "f", "g", "h");
+      cluster.runFor(ofMillis(100));
+      cluster.await(member.poll(100, PERIOD));
+      var newcomer =
+          cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
+      Delivery last = cluster.await(member.poll(100, PERIOD));
+      assertThat(last.revoking()).isTrue();
+
+      Duration before = cluster.world().now();
+      cluster.await(member.commit(last.cursor()));
+
+      assertThat(cluster.world().now().minus(before)).isLessThan(ofMillis(8));
+      newcomer.close();
+    }
   }
 
   private void runForAPeriod() {
