@@ -58,10 +58,14 @@ final class Placer {
    */
   Optional<DiskId> substituteIn(Range range) {
     Standings standings = new Standings(context);
-    return followersOf(range.writer(), standings).stream()
+    Standing attainable = standings.atRank(COPIES - 1);
+    return candidatesFor(range.writer(), standings)
+        .filter(disk -> !range.replicas().contains(disk))
+        .findFirst()
         .filter(
-            disk -> !range.replicas().contains(disk) && standings.forNewWork(disk).takesRecords())
-        .findFirst();
+            disk ->
+                standings.forNewWork(disk).takesRecords()
+                    && !standings.forNewWork(disk).isWorseThan(attainable));
   }
 
   /** Placing counts the segments that begin. This takes off those that have ended. */
@@ -81,12 +85,14 @@ final class Placer {
 
   /** When too few are up, a down one is named, and its copy is filled in when it returns. */
   private static List<DiskId> followersOf(DiskId writer, Standings standings) {
+    return candidatesFor(writer, standings).limit(COPIES - 1).toList();
+  }
+
+  /** All the others, the best first, and equals in the roster's order from the writer on. */
+  private static Stream<DiskId> candidatesFor(DiskId writer, Standings standings) {
     List<DiskId> after = new ArrayList<>(standings.disks());
     Collections.rotate(after, -after.indexOf(writer));
     after.removeFirst();
-    return after.stream()
-        .sorted(Comparator.comparing(standings::forNewWork))
-        .limit(COPIES - 1)
-        .toList();
+    return after.stream().sorted(Comparator.comparing(standings::forNewWork));
   }
 }

@@ -63,6 +63,29 @@ class SubstituteTest {
   }
 
   @Test
+  void aFollowerThatReturnsJustAfterItsDismissalCausesNoRoll() {
+    Story story = new Story();
+    story
+        .cluster
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame())
+                  instanceof Frame.Call(long id, TopicRequest.Substitute request)) {
+                story.cluster.world().after(Duration.ZERO, story.follower.machine()::resume);
+                sent.hold(Duration.ofMillis(500));
+              }
+            });
+    story.follower.machine().pause();
+
+    story.cluster.runFor(SimBroker.LOST_AFTER);
+    story.awaitRepair();
+
+    assertThat(story.segment().id()).isEqualTo(story.first.id());
+    assertThat(story.segment().placement()).isNotEqualTo(story.first.placement());
+  }
+
+  @Test
   void aCrashOfTheWriterAtAnyStepLosesNothing() {
     atEveryStep(story -> story.crash(story.writer));
   }
