@@ -34,4 +34,17 @@ leaderships are evened out one at a time.
 
 ## Numbers
 
-NUMBERS
+That fifth of the stampede, with the kill at 25 s and the return at 65 s, on a virtual machine whose speed varied from one run to the next. The paces are for
+each broker and were not scaled down, so on a quarter of the machine they are four times as hard to bear. Every run is listed, and all were correct.
+
+| Build | Worst second's p99 while rebuilding, ms | `settle_s`: kill, return |
+|---|---|---|
+| Rolling, 19a36c9, profiled | 884 | 40, 7 |
+| In place, 256 KiB a copy, and [the generator's new collector](what-a-split-storm-costs.md) | 82 (profiled); 124; 155 | 3, 0; 35, 4; 36, 1 |
+| 512 KiB a copy | 95; 54; 60 | 2, 6; 3, 0; 2, 4 |
+
+The first two rows differ in the generator too, so they do not tell the two gains apart. Three of the last six runs had the compilers at a low priority.
+In the run with a `settle_s` of 6, about two fifths of the topics stalled for a second, 4.5 s after the return. No cause was found.
+
+What is left of those seconds is largely the compiling of code that has never run: 1 to 1.8 cores. A broker that returns after it was lost is given its leaderships
+once it has its replicas, some 20 s later, which costs their members a request each. That is later than the 5 s in which a return should be over, as it is for any new broker.
