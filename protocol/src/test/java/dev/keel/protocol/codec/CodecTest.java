@@ -11,6 +11,8 @@ import dev.keel.protocol.codec.Samples.Everything;
 import dev.keel.protocol.codec.Samples.Packed;
 import dev.keel.protocol.codec.Samples.Scalars;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -105,6 +107,15 @@ class CodecTest {
   void aNewReaderDefaultsMissingComponents(@ForAll long id, @ForAll String name) {
     assertThat(reread(new Old(id, name), Old.class, New.class))
         .isEqualTo(new New(id, name, 0, List.of(), Bytes.EMPTY, null));
+  }
+
+  @Test
+  void theKindOfAMessageIsKnownWithoutDecodingIt() {
+    for (Frame frame :
+        List.of(
+            new Frame.Ping(), new Notice.Cancel(7), new Notice.Deliver(1, List.of(), 2, true))) {
+      assertThat(Frame.CODEC.kindOf(Frame.CODEC.encode(frame))).isEqualTo(frame.getClass());
+    }
   }
 
   @Test
