@@ -34,7 +34,7 @@ public record StorageSettings(
 
   public static final StorageSettings DEFAULT =
       new StorageSettings(
-          new JournalSettings(32 * MIB, 8, 512 * KIB),
+          new JournalSettings(32 * MIB, 8, 2 * MIB),
           new SortedSettings(
               32 * KIB, 128, 2 * MIB, 16, 16 * KIB, 8 * MIB, 2048L * MIB, 512, 16 * KIB, 32),
           32 * MIB,

@@ -10,7 +10,9 @@ import java.nio.ByteBuffer;
 final class DirectFile extends ForwardingFile {
   static final int BLOCK_BYTES = 4 << 10;
 
-  private static final int STAGE_BYTES = 1 << 20;
+  /** A write of 2 MiB is one call, wherever in a block it begins. */
+  private static final int STAGE_BYTES = (2 << 20) + BLOCK_BYTES;
+
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
   private static final ThreadLocal<ByteBuffer> STAGE =
       ThreadLocal.withInitial(

@@ -45,14 +45,14 @@ class RealDiskTest {
   @Test
   void anUncachedFileTakesWritesAndReadsOfAnySizeAnywhere() {
     var random = new SplittableRandom(1);
-    byte[] model = new byte[3 << 20];
+    byte[] model = new byte[6 << 20];
     try (RealDisk disk = RealDisk.open(root);
         DiskFile file = disk.openUncached("a")) {
       int end = 0;
       for (int step = 0; step < 200; step++) {
         int offset = random.nextInt(4) == 0 ? random.nextInt(end + 1) : end;
         byte[] bytes =
-            new byte[random.nextInt(Math.min(model.length - offset, 1 << random.nextInt(22)) + 1)];
+            new byte[random.nextInt(Math.min(model.length - offset, 1 << random.nextInt(24)) + 1)];
         random.nextBytes(bytes);
         file.write(offset, ByteBuffer.wrap(bytes));
         System.arraycopy(bytes, 0, model, offset, bytes.length);

@@ -24,6 +24,7 @@ public final class Spares {
   /** While files are being kept, filling the next would write as much as its records do. */
   private static final int FILES_LOOKED_BACK = 4;
 
+  private static final int FILL_STEP_BYTES = 512 << 10;
   private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
 
   private final Disk disk;
@@ -99,7 +100,7 @@ public final class Spares {
   /** Flushes as it goes, so that the journal's own flush never waits behind much. */
   private void fill(String name) {
     try (DiskFile file = disk.openUncached(name)) {
-      ByteBuffer zeros = ByteBuffer.allocate(settings.bufferBytes());
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_STEP_BYTES, settings.bufferBytes()));
       for (long size = file.size(); size < settings.fileBytes(); size += zeros.capacity()) {
         file.write(size, zeros.clear());
         file.flush();
