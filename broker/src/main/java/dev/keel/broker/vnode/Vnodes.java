@@ -19,7 +19,6 @@ import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
@@ -31,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -87,20 +87,30 @@ public final class Vnodes {
    * Members hear of a new leader a moment before it serves, and should not be sent away for that.
    */
   public void hear(Heartbeat heartbeat, Consumer<Notice> reply, Callback<Heartbeat.Behind> done) {
+    hear(heartbeat, reply, HOLDS, done);
+  }
+
+  private void hear(
+      Heartbeat heartbeat, Consumer<Notice> reply, int holdsLeft, Callback<Heartbeat.Behind> done) {
     Heartbeat.Behind behind = hear(heartbeat, reply);
-    Gather.<VnodeId, Done>each(
-        behind.seats().stream().map(this::vnodeOf).filter(this::isAboutToLead).distinct().toList(),
-        (vnode, waited) -> leaders.afterNews(vnode, () -> waited.ok(Done.DONE)),
-        waits -> done.ok(waits.isEmpty() ? behind : hear(heartbeat, reply)));
+    Optional<VnodeId> changing =
+        behind.seats().stream().map(this::vnodeOf).filter(this::mayComeToLead).findFirst();
+    if (changing.isPresent() && holdsLeft > 0) {
+      leaders.afterNews(changing.get(), () -> hear(heartbeat, reply, holdsLeft - 1, done));
+    } else {
+      done.ok(behind);
+    }
   }
 
   private VnodeId vnodeOf(Seat seat) {
     return context.router().ring().ownerOf(seat.group().value());
   }
 
-  private boolean isAboutToLead(VnodeId vnode) {
+  private boolean mayComeToLead(VnodeId vnode) {
     LeaderHint hint = leaders.of(vnode);
-    return hint != null && hint.leader().equals(context.self()) && !led.containsKey(vnode);
+    return raft.hosts(vnode)
+        && !led.containsKey(vnode)
+        && (hint == null || hint.leader().equals(context.self()));
   }
 
   private Heartbeat.Behind hear(Heartbeat heartbeat, Consumer<Notice> reply) {
