@@ -41,7 +41,8 @@ class LateAssignmentTest {
     coordinator.machine().kill();
 
     cluster.await(cluster.admin().describeGroup(group));
-    cluster.publish("arrivals", "a1");
+    // One of the halves may have gone to the coordinator, whose connection is held up.
+    cluster.publish("arrivals", "a1", "b1", "c1", "d1", "e1", "f1");
     cluster.await(member.commit(cluster.await(member.poll(1, A_WHILE)).cursor()));
     Term second = termOf(member);
     assertThat(second.isAfter(first)).isTrue();

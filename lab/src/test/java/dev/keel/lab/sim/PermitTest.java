@@ -1,13 +1,14 @@
 package dev.keel.lab.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.ClusterStatus;
 import dev.keel.client.group.GroupCalls;
+import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
@@ -279,16 +280,22 @@ class PermitTest {
     return new Token(token.term(), token.generation().next());
   }
 
-  /** The same for the term. */
+  /** The same for the term, as soon as it has been won: its revocations begin unasked. */
   private Token newTerm() {
-    VnodeId vnode = cluster.await(cluster.admin().view()).map().ring().ownerOf(group);
-    cluster.coordinatorOf(group).machine().kill();
-    Term term =
-        cluster.awaitStatus(ClusterStatus::isServing).vnodes().stream()
-            .map(VnodeStatus::leader)
-            .filter(leader -> leader.vnode().equals(vnode))
+    ClusterMap map = cluster.await(cluster.admin().view()).map();
+    VnodeId vnode = map.ring().ownerOf(group);
+    SimBroker coordinator = cluster.coordinatorOf(group);
+    SimBroker survivor =
+        requireNonNull(map.lineups().get(vnode)).hosts().stream()
+            .map(host -> cluster.withDisk(host.disk()))
+            .filter(replica -> !replica.equals(coordinator))
             .findFirst()
-            .orElseThrow()
+            .orElseThrow();
+    coordinator.machine().kill();
+    Term term =
+        cluster
+            .await(probe.send(survivor, new Request.FindLeader(vnode, token.term(), List.of())))
+            .leader()
             .term();
     assertThat(term.isAfter(token.term())).isTrue();
     return new Token(term, token.generation());
