@@ -67,6 +67,17 @@ final class Lookout implements Links.Listener {
     List.copyOf(clients).forEach(client -> client.tell(new Notice.Late(peer)));
   }
 
+  /**
+   * One that lost power and was back before it was late has left its clients' connections half
+   * open.
+   */
+  @Override
+  public void down(DiskId peer) {
+    if (!peers.wentSilent(peer)) {
+      late(peer);
+    }
+  }
+
   private void passOn() {
     List<Asked> asked = List.copyOf(gathered);
     gathered.clear();

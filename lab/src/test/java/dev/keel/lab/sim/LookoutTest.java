@@ -83,6 +83,20 @@ class LookoutTest {
     assertThat(dialledAgain).isDone();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aConnectionThatAPowerCutLeftHalfOpenIsNotVouchedFor(int victim) {
+    SimBroker restarted = cluster.brokers().get(victim);
+    var dialledAgain = nextDial(restarted);
+
+    restarted.machine().cutPower();
+    cluster.runFor(Duration.ofMillis(50));
+    restarted.start();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(dialledAgain).isDone();
+  }
+
   @Test
   void aClientFindsOutByItselfThatItsOwnPathIsCut() {
     SimBroker far = cluster.othersThan(lookout).getFirst();

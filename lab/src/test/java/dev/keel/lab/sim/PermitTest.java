@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.group.GroupCalls;
-import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Term;
@@ -21,6 +20,7 @@ import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeRequest.Confirm;

@@ -159,8 +159,13 @@ final class Link implements Connection.Handler {
     return state == State.UP && silence < shared.patience().ticksToBeLate();
   }
 
+  /** A voucher is for the peer and not for this connection, which may have outlived its process. */
   void vouchFor(Duration time) {
+    boolean lapsed = vouchedUntil < now;
     vouchedUntil = now + shared.patience().ticksIn(time);
+    if (lapsed && isVouchedFor() && !pinged) {
+      ping();
+    }
   }
 
   /**
