@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Start;
@@ -67,6 +68,7 @@ class PermitTest {
   private final Seat holder = seatOf(join());
   private final Seat idler = seatOf(join());
   private final Token token = cluster.await(calls.heartbeat(holder)).token();
+  private SimBroker coordinator = cluster.coordinatorOf(group);
 
   @BeforeEach
   void haveTheWriterOpenItsSegment() {
@@ -123,7 +125,6 @@ class PermitTest {
   void aCoordinatorThatIsCutOffWhileItRevokesSendsItsCallersOn() {
     streamWithPermit();
     newGeneration();
-    SimBroker coordinator = cluster.coordinatorOf(group);
     var held = answers.holdNextTo(VnodeRequest.RevokePermits.class, A_WHILE);
     var answer = probe.send(coordinator, new GroupRequest.DescribeGroup(holder.group()));
     cluster.await(held);
@@ -284,7 +285,6 @@ class PermitTest {
   private Token newTerm() {
     ClusterMap map = cluster.await(cluster.admin().view()).map();
     VnodeId vnode = map.ring().ownerOf(group);
-    SimBroker coordinator = cluster.coordinatorOf(group);
     SimBroker survivor =
         requireNonNull(map.lineups().get(vnode)).hosts().stream()
             .map(host -> cluster.withDisk(host.disk()))
@@ -292,11 +292,12 @@ class PermitTest {
             .findFirst()
             .orElseThrow();
     coordinator.machine().kill();
-    Term term =
+    LeaderHint heir =
         cluster
             .await(probe.send(survivor, new Request.FindLeader(vnode, token.term(), List.of())))
-            .leader()
-            .term();
+            .leader();
+    coordinator = cluster.withDisk(heir.leader());
+    Term term = heir.term();
     assertThat(term.isAfter(token.term())).isTrue();
     return new Token(term, token.generation());
   }
@@ -321,10 +322,7 @@ class PermitTest {
           case SYNC -> cluster.await(calls.heartbeat(holder)).token();
           case DESCRIBE ->
               cluster
-                  .await(
-                      probe.send(
-                          cluster.coordinatorOf(group),
-                          new GroupRequest.DescribeGroup(holder.group())))
+                  .await(probe.send(coordinator, new GroupRequest.DescribeGroup(holder.group())))
                   .token();
           case GUESSED_COMMIT ->
               cluster.await(calls.commit(holder, guess, null, false).thenApply(done -> guess));
