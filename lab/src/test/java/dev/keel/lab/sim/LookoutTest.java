@@ -75,7 +75,7 @@ class LookoutTest {
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void anyBrokerThatFreezesIsGivenUpAsSoonAsByTheOthers(int victim) {
     SimBroker frozen = cluster.brokers().get(victim);
-    var dialledAgain = nextDial(frozen);
+    var dialledAgain = nextDial(client, frozen);
 
     frozen.machine().pause();
     cluster.runFor(Duration.ofMillis(800));
@@ -83,14 +83,25 @@ class LookoutTest {
     assertThat(dialledAgain).isDone();
   }
 
+  /** The broker coordinates none of the client's members, so nothing else would be sent to it. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4})
+  @ValueSource(ints = {0, 1, 2, 3})
   void aConnectionThatAPowerCutLeftHalfOpenIsNotVouchedFor(int victim) {
+    SimBroker coordinator = cluster.brokers().getLast();
+    SimClient reader = cluster.newClient();
+    String group =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "wide-" + i)
+            .filter(name -> cluster.coordinatorOf(name).equals(coordinator))
+            .findFirst()
+            .orElseThrow();
+    List<String> topics = IntStream.range(0, GROUPS).mapToObj(i -> "berth-" + i).toList();
+    cluster.await(reader.keel().join(group, topics, Start.EARLIEST));
+    cluster.runFor(Duration.ofSeconds(5));
     SimBroker restarted = cluster.brokers().get(victim);
-    var dialledAgain = nextDial(restarted);
+    var dialledAgain = nextDial(reader, restarted);
 
     restarted.machine().cutPower();
-    cluster.runFor(Duration.ofMillis(50));
     restarted.start();
     cluster.runFor(Duration.ofSeconds(1));
 
@@ -100,7 +111,7 @@ class LookoutTest {
   @Test
   void aClientFindsOutByItselfThatItsOwnPathIsCut() {
     SimBroker far = cluster.othersThan(lookout).getFirst();
-    var dialledAgain = nextDial(far);
+    var dialledAgain = nextDial(client, far);
 
     cluster.world().cut(far.machine(), client.machine());
     cluster.runFor(Duration.ofMillis(11_500));
@@ -128,13 +139,13 @@ class LookoutTest {
     assertThat(seated()).isEmpty();
   }
 
-  private CompletableFuture<Done> nextDial(SimBroker broker) {
+  private CompletableFuture<Done> nextDial(SimClient caller, SimBroker broker) {
     var dialled = new CompletableFuture<Done>();
     cluster
         .world()
         .tap(
             sent -> {
-              if (sent.from().equals(client.machine().name())
+              if (sent.from().equals(caller.machine().name())
                   && sent.to().equals(broker.machine().name())
                   && Frame.CODEC.decode(sent.frame()) instanceof Frame.Hello) {
                 dialled.complete(Done.DONE);
