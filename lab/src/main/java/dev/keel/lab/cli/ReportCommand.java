@@ -1,6 +1,7 @@
 package dev.keel.lab.cli;
 
 import dev.keel.lab.bench.report.MarkdownReport;
+import dev.keel.lab.bench.report.Picture;
 import dev.keel.lab.bench.result.ResultJson;
 import dev.keel.lab.bench.result.RunResult;
 import java.io.IOException;
@@ -9,8 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -26,6 +29,12 @@ final class ReportCommand implements Callable<Integer> {
 
   @Mixin HtmlOption html = new HtmlOption();
 
+  @Option(
+      names = "--svg",
+      paramLabel = "IMAGE",
+      description = "Also draw the 99th percentile waits, in one image.")
+  @Nullable Path image;
+
   @Override
   public Integer call() throws IOException {
     List<RunResult> runs = new ArrayList<>();
@@ -33,6 +42,9 @@ final class ReportCommand implements Callable<Integer> {
       runs.addAll(read(file));
     }
     html.write(runs);
+    if (image != null) {
+      Files.writeString(image, Picture.render(runs));
+    }
     System.out.print(MarkdownReport.render(runs));
     return 0;
   }

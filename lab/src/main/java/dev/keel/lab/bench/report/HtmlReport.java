@@ -2,29 +2,24 @@ package dev.keel.lab.bench.report;
 
 import dev.keel.lab.bench.judge.Scores;
 import dev.keel.lab.bench.result.RunResult;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 
 /** One page that loads nothing else: its charts and its style are inside it. */
 public final class HtmlReport {
-  private static final int COLOURS = 5;
 
   private final Markup page = new Markup();
-  private final List<String> systems;
+  private final Style style;
 
-  private HtmlReport(List<String> systems) {
-    this.systems = systems;
+  private HtmlReport(Style style) {
+    this.style = style;
   }
 
   public static String render(List<RunResult> runs) {
     List<Series> everyRun = Comparison.bySystem(runs);
     List<Comparison> comparisons = Comparison.of(runs);
-    HtmlReport report = new HtmlReport(everyRun.stream().map(Series::system).toList());
+    HtmlReport report = new HtmlReport(Style.of(runs));
     report.header(comparisons);
     for (int i = 0; i < comparisons.size(); i++) {
       report.compare(i, comparisons.get(i));
@@ -43,7 +38,7 @@ public final class HtmlReport {
         <meta name="viewport" content="width=device-width, initial-scale=1">
         <title>Benchmark report</title><style>
         {}</style></head><body><header><h1>Benchmark report</h1><p>{}</p><nav>""",
-        style(),
+        Style.sheet(),
         Tables.KEY);
     for (int i = 0; i < comparisons.size(); i++) {
       page.add("<a href=\"#workload-{}\">{}</a>", i, comparisons.get(i).title());
@@ -64,12 +59,7 @@ public final class HtmlReport {
   }
 
   private void chart(Comparison comparison, String title, Function<Scores.Second, Double> wait) {
-    List<Trace> traces =
-        comparison.systems().stream()
-            .filter(Series::correct)
-            .map(series -> Trace.of(series, colour(series), wait))
-            .filter(trace -> !trace.waitMsBySecond().isEmpty())
-            .toList();
+    List<Trace> traces = style.traces(comparison, wait);
     if (!traces.isEmpty()) {
       page.add("<figure><figcaption><b>{}</b>", title);
       for (Trace trace : traces) {
@@ -84,7 +74,8 @@ public final class HtmlReport {
   private void section(Row.Section section, List<Series> columns) {
     page.add("<tbody><tr class=\"heading\"><th>{}</th>", section.heading());
     for (Series series : columns) {
-      page.add("<th><span class=\"system {}\">{}</span></th>", colour(series), series.system());
+      page.add(
+          "<th><span class=\"system {}\">{}</span></th>", style.colour(series), series.system());
     }
     page.add("</tr>");
     for (Row row : section.rows()) {
@@ -105,24 +96,11 @@ public final class HtmlReport {
   private void settings(Series series) {
     page.add(
         "<details><summary><span class=\"system {}\">{}</span></summary><table>",
-        colour(series),
+        style.colour(series),
         series.system());
     Tables.settings(series)
         .forEach(
             (name, value) -> page.add("<tr><th><code>{}</code></th><td>{}</td></tr>", name, value));
     page.add("</table></details>");
-  }
-
-  /** A system keeps its colour all down the page. */
-  private String colour(Series series) {
-    return "colour-" + systems.indexOf(series.system()) % COLOURS;
-  }
-
-  private static String style() {
-    try (InputStream css = HtmlReport.class.getResourceAsStream("report.css")) {
-      return new String(css.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }
