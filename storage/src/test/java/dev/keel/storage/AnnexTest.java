@@ -55,6 +55,23 @@ class AnnexTest {
   }
 
   @Test
+  void theScrubKeepsItsPaceThoughEachSegmentIsSpreadOverTheWholeFile() {
+    StorageSettings usual = StorageSettings.DEFAULT;
+    Rig full = new Rig(1, usual).start();
+    fillOneFile(full, 12);
+    full.world.runFor(usual.sortPeriod().multipliedBy(2));
+    full.machine.kill();
+    full.flipBit(FileKind.JOURNAL.fileName(0), usual.journal().fileBytes() / 2);
+
+    full.start()
+        .world
+        .runFor(Duration.ofSeconds(usual.journal().fileBytes() / usual.scrubBytesPerSecond()));
+
+    assertThat(LongStream.range(0, 12).mapToObj(number -> segment(1, number)))
+        .anyMatch(full::isDamaged);
+  }
+
+  @Test
   void theirFilesAreNotReusedByTheJournal() {
     rig.cutPowerAndRestart();
     rig.fill(List.of(segment(3, 0)), 300, 1_000);
@@ -109,15 +126,19 @@ class AnnexTest {
     StorageSettings usual = StorageSettings.DEFAULT;
     int fileBytes = usual.journal().fileBytes();
     Rig full = new Rig(1, usual).start();
-    List<SegmentId> all =
-        LongStream.range(0, segments).mapToObj(number -> segment(1, number)).toList();
-    List<Batch> first = full.fill(all, fileBytes / segments / 2_000, 2_000);
+    List<Batch> first = fillOneFile(full, segments);
     full.world.runFor(usual.sortPeriod().multipliedBy(2));
     full.cutPowerAndRestart();
     assertThat(full.readOn(FIRST, 0)).isEqualTo(first);
     return (double)
             full.files(FileKind.SORTED).stream().mapToLong(full.machine.drive()::sizeOf).sum()
         / fileBytes;
+  }
+
+  private static List<Batch> fillOneFile(Rig full, int segments) {
+    List<SegmentId> all =
+        LongStream.range(0, segments).mapToObj(number -> segment(1, number)).toList();
+    return full.fill(all, StorageSettings.DEFAULT.journal().fileBytes() / segments / 2_000, 2_000);
   }
 
   private void append(SegmentId segment, int bytes) {

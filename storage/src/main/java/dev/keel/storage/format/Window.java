@@ -11,7 +11,6 @@ public final class Window {
   private final String name;
   private final ByteBuffer buffer;
   private long start;
-  private long fetchedBytes;
 
   public Window(DiskFile file, String name, int bytes) {
     this.file = file;
@@ -45,18 +44,13 @@ public final class Window {
     return Chunks.read(file, name, offset, length, checksum);
   }
 
-  /** How much it has asked of the file for its buffer, wanted or not. */
-  public long fetchedBytes() {
-    return fetchedBytes;
-  }
-
   private boolean covers(long offset, int chunkBytes) {
     return start <= offset && offset + chunkBytes <= start + buffer.limit();
   }
 
   private void moveTo(long offset) {
     start = offset;
-    fetchedBytes += buffer.capacity();
+
     try {
       file.read(offset, buffer.clear());
       buffer.flip();

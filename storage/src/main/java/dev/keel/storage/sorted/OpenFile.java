@@ -170,13 +170,12 @@ final class OpenFile implements AutoCloseable {
 
     /** The block's bytes, unless it is damaged. A scan's are good only until it reads again. */
     Optional<ByteBuffer> contents() {
-      Extent block = block();
-      return attempt(() -> read(block), block.edition(), block.edition());
+      return contentsOf(block());
     }
 
-    /** How much of the annex it has read on the way to its blocks. */
-    long sweptBytes() {
-      return annexWindow == null ? 0 : annexWindow.fetchedBytes();
+    /** The same for a block that it has passed. */
+    Optional<ByteBuffer> contentsOf(Extent block) {
+      return attempt(() -> read(block), block.edition(), block.edition());
     }
 
     void advance() {

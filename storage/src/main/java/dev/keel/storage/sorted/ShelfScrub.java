@@ -1,12 +1,17 @@
 package dev.keel.storage.sorted;
 
+import static dev.keel.protocol.Invariant.check;
+
 import dev.keel.runtime.Disk;
 import dev.keel.storage.format.Pass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -24,6 +29,14 @@ public final class ShelfScrub implements Pass {
   private final Supplier<Shelf> shelf;
   private final Consumer<Damage> onDamage;
   private final Deque<SortedFile> files;
+
+  /**
+   * Batches of the open file, which are read in the order in which they lie, so that the annex is
+   * read once.
+   */
+  private final Queue<Extent> inAnnex =
+      new PriorityQueue<>(Comparator.comparingLong(Extent::offset));
+
   private @Nullable OpenFile opened;
   private OpenFile.@Nullable Walk walk;
   private long unreadBytes;
@@ -49,11 +62,15 @@ public final class ShelfScrub implements Pass {
         walk = opened.scan(bytes / WINDOWS_PER_STEP);
         unreadBytes = file.bytes();
       } else if (walk.hasBlock()) {
-        long sweptBefore = walk.sweptBytes();
-        var unused = walk.contents();
-        left -= Math.max(walk.block().length(), walk.sweptBytes() - sweptBefore);
-        unreadBytes -= walk.block().length();
+        Extent block = walk.block();
+        if (block.annexChecksum().isPresent()) {
+          inAnnex.add(block);
+        } else {
+          left -= check(walk, block);
+        }
         walk.advance();
+      } else if (!inAnnex.isEmpty()) {
+        left -= check(walk, inAnnex.remove());
       } else {
         // Blocks that a damaged index hides count too, so that alarms come no faster than reads.
         left -= unreadBytes;
@@ -63,7 +80,14 @@ public final class ShelfScrub implements Pass {
     return !files.isEmpty();
   }
 
+  private int check(OpenFile.Walk through, Extent block) {
+    var unused = through.contentsOf(block);
+    unreadBytes -= block.length();
+    return block.length();
+  }
+
   private void finishFile() {
+    inAnnex.clear();
     if (opened != null) {
       opened.close();
     }
