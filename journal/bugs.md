@@ -97,6 +97,8 @@
 | A member that had come to a new term by its route went back to the old one, when a `Sync` that the old coordinator had answered arrived late. | Review | `LateAssignmentTest` |
 | After a silence of 3 s, a member's leave overtook the commit that it had sent just before, which was then refused. | Review | `SilentMemberTest.aLeaveDoesNotOvertakeACommitThatEndsASilence` |
 | A look-up was given a hint for each time that it named a vnode, so one frame could have a broker build an answer many times its size. | Review | `BadInputTest.aLookUpThatNamesOneVnodeOverAndOverIsToldOfItOnce` |
+| A broker's heap grew at each marking, whatever was live: to 720 MiB resident in ten minutes. | `soak` | none but `soak` |
+| The scrub went through an annex of small batches once for each segment, so it was up to 32 times slower there than its rate says. | Review | `AnnexTest.theScrubKeepsItsPaceThoughEachSegmentIsSpreadOverTheWholeFile` |
 | Readers starved on a broker that producers saturated. | `bench`, with a firehose | `FirehoseTest` |
 | The chaos run could harm a second disk before damage to an annex had been found. | Review | none |
 | A broker with nothing to write stayed strained for good, if its last flush had taken between 30 and 100 ms. So it waited 30 s for its vnodes, not 3. | `HandingOverTest`, when a change of timing reshuffled it | `HandingOverTest.aBrokerWithASlowDiskLosesItsWorkUntilItIsWell`, by chance only |

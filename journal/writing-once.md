@@ -36,7 +36,7 @@ With small batches both take the same path: 3.53 and 3.59 bytes for each one sto
 ## Limits
 
 - Batches of 5 kB are still written twice. With the bar at 4 KiB they were written once, but their history was read at 63 and 78 MB/s, against
-  251 and 810, since each is a read of its own. Batches grow when a broker is pressed, which is when it matters.
+  251 and 810, since each is a read of its own. Batches grow when a broker is pressed, which is when it matters. [Those of a few busy segments](small-batches-of-a-firehose.md) are now written once too.
 - A file that the ten-second sort cuts in two is copied, and so is one that is over a quarter small batches and Raft entries.
 - These files grow as they are flushed. This ext4 had no journal of its own; where there is one, such a flush costs more.
 - Damage to an annex is mended from other replicas, like that to any sorted file, and no longer from memory.
