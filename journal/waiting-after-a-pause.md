@@ -23,7 +23,7 @@ A frozen broker's connections stay open. A client that had no call there found o
 its readers to do so, and then for its producer: 1.6 s. An idle member, which could not be nudged until it had found the new coordinator, made it 1.9 s.
 
 - A broker that gives a peer up, or hears by gossip that it is down, tells its clients (`Crier`). A client then pings that peer, and waits 0.6 s of
-  silence and not 0.9. It never acts on hearsay alone, and ignores it if it has just been wrong about the peer itself.
+  silence and not 0.9. It never acts on hearsay alone, and ignores it if it has just been wrong about the peer itself. (That has [since been shortened](failing-over-in-bulk.md).)
 - A member with no keys watches its coordinator, and members send a heartbeat 0.2 s after losing theirs.
 
 With 180 groups and a client for each member, the longest wait in five seeds was then 1.3 s. It falls to clients that had no connection to any of the

@@ -39,6 +39,6 @@ has since brought back about 280 `Sync`s and 250 `FindLeader`s.
 ## Not done
 
 In a new cluster all the vnodes of a dead broker fall to one neighbour, which then leads twice its share until the dead one is lost.
-Seals and chores still go one request for each segment and replica, and a dead writer's segments are sealed as clients and revocations come to them.
+Seals and chores still go one request for each segment and replica, though a dead writer's segments are [now sealed together](failing-over-in-bulk.md).
 Handovers to a broker that has returned start with one and then gather pace. Spreading them over more than 2 s would break the promise that a return
 is over in 5 s.

@@ -103,6 +103,9 @@ final class ControlPlane implements Service {
 
           @Override
           public void down(DiskId peer) {
+            // The crowd that is coming would make turns so long that elections time out.
+            forTopics.bar();
+            vnodes.afterElections(peer, forTopics::unbar);
             raft.suspect(peer);
             if (view != null && peers.wentSilent(peer)) {
               grapevine.report(peer, view.map());

@@ -2,6 +2,7 @@ package dev.keel.broker.vnode;
 
 import dev.keel.broker.raft.Leadership;
 import dev.keel.broker.raft.RoleListener;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
@@ -12,6 +13,7 @@ import dev.keel.runtime.Loop;
 import dev.keel.runtime.Waiters;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,13 @@ final class Leaders {
 
   @Nullable LeaderHint of(VnodeId vnode) {
     return known.get(vnode);
+  }
+
+  List<VnodeId> ledBy(DiskId broker) {
+    return known.values().stream()
+        .filter(hint -> hint != null && hint.leader().equals(broker))
+        .map(LeaderHint::vnode)
+        .toList();
   }
 
   void set(VnodeId vnode, @Nullable LeaderHint leader) {

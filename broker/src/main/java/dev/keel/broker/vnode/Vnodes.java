@@ -19,6 +19,7 @@ import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
@@ -67,6 +68,25 @@ public final class Vnodes {
                 start(group, lineup);
               }
             });
+  }
+
+  /**
+   * Runs {@code then} once the groups that a broker led are served again, or in half a second at
+   * most.
+   */
+  public void afterElections(DiskId failed, Runnable then) {
+    Gather.<VnodeId, Done>each(
+        leaders.ledBy(failed),
+        (vnode, over) -> leaders.afterNews(vnode, () -> afterTakingOffice(vnode, over)),
+        all -> then.run());
+  }
+
+  private void afterTakingOffice(VnodeId vnode, Callback<Done> done) {
+    if (!vnode.equals(VnodeId.ROOT) && leaders.of(vnode) != null && mayComeToLead(vnode)) {
+      leaders.afterNews(vnode, () -> done.ok(Done.DONE));
+    } else {
+      done.ok(Done.DONE);
+    }
   }
 
   public void findLeader(FindLeader request, Callback<FindLeader.Found> done) {

@@ -29,6 +29,8 @@ public final class Turnstile {
   private final long patienceNanos;
   private final SequencedMap<Caller, Deque<Waiting>> waiting = new LinkedHashMap<>();
   private long passed;
+  private int bars;
+  private boolean standingStill;
 
   public Turnstile(Loop loop, long weightATurn, Duration patience) {
     this.loop = loop;
@@ -38,7 +40,7 @@ public final class Turnstile {
 
   /** Runs {@code work}, now or in a later turn; or else refuses {@code done}. */
   public void pass(Caller caller, int weight, Callback<?> done, Runnable work) {
-    if (waiting.isEmpty() && passed < weightATurn) {
+    if (waiting.isEmpty() && passed < weightATurn && bars == 0) {
       passed += weight;
       work.run();
       return;
@@ -51,7 +53,23 @@ public final class Turnstile {
         .add(new Waiting(loop.nanoTime(), weight, done, work));
   }
 
+  /** Lets nothing pass until {@link #unbar} has been called as often. */
+  public void bar() {
+    bars++;
+  }
+
+  public void unbar() {
+    if (--bars == 0 && standingStill) {
+      standingStill = false;
+      loop.execute(this::nextTurn);
+    }
+  }
+
   private void nextTurn() {
+    if (bars > 0) {
+      standingStill = true;
+      return;
+    }
     long now = loop.nanoTime();
     passed = 0;
     while (!waiting.isEmpty() && passed < weightATurn) {
