@@ -42,9 +42,13 @@ each broker and were not scaled down, so on a quarter of the machine they are fo
 | Rolling, 19a36c9, profiled | 884 | 40, 7 |
 | In place, 256 KiB a copy, and [the generator's new collector](what-a-split-storm-costs.md) | 82 (profiled); 124; 155 | 3, 0; 35, 4; 36, 1 |
 | 512 KiB a copy | 95; 54; 60 | 2, 6; 3, 0; 2, 4 |
+| With failovers in bulk too, and no speculation on types | 64 | 1, 0 |
+| The same, while the host withheld 107 to 217 CPU seconds a run; the first three speculate | 165; 157; 155; 153; 114 | 40, 8; 40, 0; 40, 10; 38, 10; 40, 7 |
 
-The first two rows differ in the generator too, so they do not tell the two gains apart. Three of the last six runs had the compilers at a low priority.
+The first two rows differ in the generator too, so they do not tell the two gains apart. Three of the six runs in the second and third rows had the compilers at a low priority,
+as all later ones did. In the last row the p99 of calm seconds was 30 to 100 ms already, so it shows only that a machine with no room to spare still misses.
 In the run with a `settle_s` of 6, about two fifths of the topics stalled for a second, 4.5 s after the return. No cause was found.
 
-What is left of those seconds is largely the compiling of code that has never run: 1 to 1.8 cores. A broker that returns after it was lost is given its leaderships
+What is left of those seconds is largely the compiling of code that has never run: 1 to 1.8 cores. Most of what was thrown away then had guessed at a type in a `switch`,
+which `-XX:-UseTypeSpeculation` should prevent. The runs above could not tell whether that helps, so it is not set. A broker that returns after it was lost is given its leaderships
 once it has its replicas, some 20 s later, which costs their members a request each. That is later than the 5 s in which a return should be over, as it is for any new broker.
