@@ -39,6 +39,9 @@ final class Sorter {
   /** Tidying flat out would fill the disk's queue, in which the journal's flushes wait too. */
   private static final int REST_FOR_TIDYING = 3;
 
+  /** A step that met a stall of the disk, or of the process, is no measure of its work. */
+  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
   /** A device may go on trimming a deleted file after the call has returned. */
   private static final Duration REST_AFTER_DELETING = Duration.ofMillis(100);
 
@@ -266,7 +269,8 @@ final class Sorter {
     Duration rest;
     if (unused.isEmpty()) {
       tidying = archive.tidy(space);
-      rest = Duration.ofNanos(REST_FOR_TIDYING * (loop.nanoTime() - beganNanos));
+      long tookNanos = loop.nanoTime() - beganNanos;
+      rest = Duration.ofNanos(Math.min(REST_FOR_TIDYING * tookNanos, LONGEST_REST.toNanos()));
     } else {
       tidying = true;
       delete(unused.remove());

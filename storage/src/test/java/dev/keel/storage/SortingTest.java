@@ -9,6 +9,7 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.storage.format.FileKind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -135,6 +136,24 @@ class SortingTest {
     rig.cutPowerAndRestart();
     assertThat(rig.readOn(TEN.getLast(), 0)).isEqualTo(kept);
     assertThat(rig.segments().isFenced(FIRST)).isTrue();
+  }
+
+  @Test
+  void aStallOfTheDiskDoesNotPutTidyingOffOnceItIsOver() {
+    rig.fill(TEN.reversed(), 150, 300);
+    rig.idle();
+    long before = rig.diskBytes();
+    List<String> files = rig.files(FileKind.SORTED);
+    rig.segments().deleteBelow(TEN.getLast());
+    rig.world.runUntil(() -> !files.containsAll(rig.files(FileKind.SORTED)));
+
+    rig.machine.drive().slowFlushesBy(Duration.ofMinutes(1));
+    rig.world.runFor(Duration.ofSeconds(1));
+    rig.machine.drive().slowFlushesBy(Duration.ZERO);
+    rig.world.runUntil(() -> !rig.machine.drive().isBusy(), Duration.ofHours(1));
+    rig.idle();
+
+    assertThat(rig.diskBytes()).isLessThan(before / 7);
   }
 
   @Test

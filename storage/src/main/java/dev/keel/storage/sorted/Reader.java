@@ -29,7 +29,7 @@ public final class Reader {
     this.maxOpenFiles = settings.openFiles();
   }
 
-  /** Reads from the one file that holds the first position wanted. Empty if none does. */
+  /** Reads on from the file that holds the first position wanted. Empty if none does. */
   public Optional<List<Batch>> read(List<SortedFile> files, EditionId edition, Reading reading) {
     Predicate<Extent> test = orBeyond(edition, block -> block.end() > reading.from());
     locate(files, edition, test)
