@@ -41,9 +41,11 @@ class OverloadTest {
 
   @Test
   void soDoDisksWhoseSorterKeepsUp() {
-    assertThat(
-            overloadSlowDisks(1, sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes())).stored())
-        .isGreaterThan(5_000);
+    Outcome outcome =
+        overloadSlowDisks(1, sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes()));
+
+    assertThat(outcome.refusals()).isEmpty();
+    assertThat(outcome.stored()).isGreaterThan(5_000);
   }
 
   /** Here the sorter only just keeps up, or just fails to. */

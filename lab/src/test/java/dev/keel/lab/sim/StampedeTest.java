@@ -34,8 +34,7 @@ class StampedeTest {
     settleAfter(lost.machine()::kill, moved);
     assertThat(moved).noneMatch(this::wasLastAnsweredByTheLost);
     assertThat(fuss.byKind()).doesNotContainKeys("Sync", "STALE_TERM");
-    // Segments that lost a follower are still being rolled, at a rate that no fault can raise.
-    assertThat(fussOfTheNextSecond().keySet()).isSubsetOf("Locate", "MOVED");
+    assertThat(fussOfTheNextSecond()).isEmpty();
     cluster.runFor(SimBroker.LOST_AFTER.minus(SETTLING).minusSeconds(2)); // Back just in time.
 
     settleAfter(lost::start, moved);
