@@ -44,11 +44,14 @@ final class Retinue {
   }
 
   /**
-   * Whether the others make a majority with the writer, and have flushed up to {@code position}.
+   * Whether the others make a majority with the writer, have flushed up to {@code position}, and
+   * can take more.
    */
   boolean canSpare(DiskId disk, long position) {
     return followers.size() >= majority
-        && followers.stream().allMatch(other -> other.isOn(disk) || other.flushed >= position);
+        && followers.stream()
+            .filter(other -> !other.isOn(disk))
+            .allMatch(other -> other.flushed >= position && other.replicator.takesRecords());
   }
 
   void dismiss(DiskId disk) {

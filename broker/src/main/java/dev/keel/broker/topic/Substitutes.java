@@ -19,8 +19,9 @@ import java.util.List;
  * roll, this sends no client to look again.
  *
  * <ol>
- *   <li>The writer dismisses the follower, once the other two replicas hold all that is committed.
- *       They are a majority of the old placement and of the new, and it commits by them alone.
+ *   <li>The writer dismisses the follower, if the other two replicas hold all that is committed and
+ *       can take more. They are a majority of the old placement and of the new, and it commits by
+ *       them alone.
  *   <li>It asks for a substitute, of this leader or any later one.
  *   <li>One entry changes the placement, unless a seal has begun.
  *   <li>The writer is told, and only then counts on the new follower, and catches it up.

@@ -1,0 +1,106 @@
+package dev.keel.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.DataRequest.Dismiss;
+import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.TopicRequest.Substitute;
+import dev.keel.simulator.Transmission;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A writer is told to do without a follower that it still needs. */
+class DismissalTest {
+  private static final String TOPIC = "arrivals";
+  private static final Duration LONG = Duration.ofSeconds(10);
+
+  private final SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
+  private final Segment segment = cluster.createTopic(TOPIC).ranges().getFirst();
+  private final SimBroker writer = cluster.writerOf(TOPIC);
+  private final SimBroker needed = cluster.withDisk(segment.placement().followers().getFirst());
+  private final SimBroker other = cluster.withDisk(segment.placement().followers().getLast());
+  private final Probe probe = Probe.posingAsBroker(cluster);
+
+  @BeforeEach
+  void writeToAll() {
+    cluster.publish(TOPIC, "a1");
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  /** Or the other follower and the substitute would make a majority that never saw the record. */
+  @Test
+  void aRecordThatTheOtherFollowerLacksOutlivesTheWriter() {
+    replicateOnlyTo(List.of(needed));
+    cluster.publish(TOPIC, "a2");
+
+    dismiss();
+    writer.machine().wipe();
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");
+  }
+
+  /** Or the writer's own disk and the substitute would. */
+  @Test
+  void aRecordThatTheWriterHasNotFlushedOutlivesTheOtherFollower() {
+    replicateOnlyTo(List.of(needed, other));
+    writer.machine().drive().slowFlushesBy(LONG);
+    cluster.publish(TOPIC, "a2");
+
+    dismiss();
+    writer.machine().cutPower();
+    other.machine().wipe();
+    writer.machine().drive().slowFlushesBy(Duration.ZERO);
+    writer.start();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");
+  }
+
+  /** An idle follower lacks nothing, however long it has been down. */
+  @Test
+  void recordsDoNotWaitForASubstituteWhileTheOtherFollowerIsDown() {
+    other.machine().kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    hold(Substitute.class, sent -> true);
+
+    dismiss();
+    Duration start = cluster.world().now();
+    cluster.publish(TOPIC, "a2");
+
+    assertThat(cluster.world().now().minus(start)).isLessThan(Duration.ofMillis(100));
+  }
+
+  /** Whatever the answer, there is then time for a substitute to be put on record. */
+  private void dismiss() {
+    var answer =
+        probe.send(writer, new Dismiss(segment.id(), segment.placement().followers().getFirst()));
+    cluster.runUntil(answer::isDone);
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void replicateOnlyTo(List<SimBroker> brokers) {
+    hold(
+        Replicate.class,
+        sent -> brokers.stream().noneMatch(broker -> broker.machine().name().equals(sent.to())));
+  }
+
+  private void hold(Class<?> kind, Predicate<Transmission> which) {
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && kind.isInstance(call.request())
+                  && which.test(sent)) {
+                sent.hold(LONG);
+              }
+            });
+  }
+}
