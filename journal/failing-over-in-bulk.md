@@ -24,7 +24,8 @@ The compilers took 2 of the 8 cores. So each turn of every loop lasted 50 to 100
 | with the second and third changes | 1,437, 1,798, 2,202 | 866, 1,173, 1,328 |
 
 Those two changes are within the noise there, but for the requests: about 18,000 against 23,000. `Sync`s fell from 4,191 to none in the traced runs, and refusals for a stale term from 2,515 to 114.
-When the host withheld CPU, the later builds still stalled for 2.2 s.
+Later, with the host withholding 2 to 7 s of CPU a run, all four changes stalled for 2,238, 2,605 and 2,405 ms, and 19a36c9 in between them for 3,875 and 3,189.
+That build has the same hours' other tuning too.
 
 ## At full counts
 
@@ -40,7 +41,7 @@ One traced run, with the first three changes, **stalled for 3,480 ms and settled
 
 A leader that shared no vnode with the frozen broker had an idle link to it, and began its own 0.6 s only at a client's complaint: 0.55 s, and then 0.6 s more.
 Now a broker that gives another up tells them all (`Grapevine`), and whoever is told gives its own ping a third of the usual time. With six brokers and a quarter of the paused leader's counts,
-the first pause's stall fell from 1,249 ms to 808, in one run each. What is left is the 0.6 s, and that third.
+the first pause's stall fell from 1,249 ms to 808, in one run each; on the slower host it was 1,321 ms against 19a36c9's 1,718. What is left is the 0.6 s, and that third.
 
 ## Not done, and wrong guesses
 
