@@ -108,7 +108,9 @@ final class Lookout implements Links.Listener {
   }
 
   private void rely(List<DiskId> alive) {
-    vouchedFor.forEach(broker -> links.vouchFor(broker, Duration.ZERO));
+    vouchedFor.stream()
+        .filter(broker -> !alive.contains(broker))
+        .forEach(broker -> links.vouchFor(broker, Duration.ZERO));
     vouchedFor = alive;
     vouchedFor.forEach(broker -> links.vouchFor(broker, DataRequest.Pulse.VOUCHER));
   }

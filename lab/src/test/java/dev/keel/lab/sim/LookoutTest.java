@@ -87,18 +87,33 @@ class LookoutTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void aConnectionThatAPowerCutLeftHalfOpenIsNotVouchedFor(int victim) {
-    SimBroker coordinator = cluster.brokers().getLast();
-    SimClient reader = cluster.newClient();
-    String group =
-        IntStream.range(0, 100)
-            .mapToObj(i -> "wide-" + i)
-            .filter(name -> cluster.coordinatorOf(name).equals(coordinator))
+    SimClient reader = readerOfAllTopics();
+    SimBroker restarted = cluster.brokers().get(victim);
+    var dialledAgain = nextDial(reader, restarted);
+
+    restarted.machine().cutPower();
+    restarted.start();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(dialledAgain).isDone();
+  }
+
+  /** At some point between two pulses, the new process is vouched for before a ping is due. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 750, 1000, 1250, 1500, 1750})
+  void norIsOneThatBroughtARecordJustBefore(int laterMillis) {
+    SimClient reader = readerOfAllTopics();
+    String topic =
+        topics().stream()
+            .filter(
+                name ->
+                    !List.of(lookout, cluster.brokers().getLast()).contains(cluster.writerOf(name)))
             .findFirst()
             .orElseThrow();
-    List<String> topics = IntStream.range(0, GROUPS).mapToObj(i -> "berth-" + i).toList();
-    cluster.await(reader.keel().join(group, topics, Start.EARLIEST));
-    cluster.runFor(Duration.ofSeconds(5));
-    SimBroker restarted = cluster.brokers().get(victim);
+    SimBroker restarted = cluster.writerOf(topic);
+    cluster.runFor(Duration.ofMillis(laterMillis));
+    cluster.publish(topic, "a1");
+    cluster.runFor(Duration.ofMillis(10));
     var dialledAgain = nextDial(reader, restarted);
 
     restarted.machine().cutPower();
@@ -137,6 +152,25 @@ class LookoutTest {
     cluster.runFor(Duration.ofSeconds(11));
 
     assertThat(seated()).isEmpty();
+  }
+
+  /** The last broker is its only coordinator. */
+  private SimClient readerOfAllTopics() {
+    SimBroker coordinator = cluster.brokers().getLast();
+    SimClient reader = cluster.newClient();
+    String group =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "wide-" + i)
+            .filter(name -> cluster.coordinatorOf(name).equals(coordinator))
+            .findFirst()
+            .orElseThrow();
+    cluster.await(reader.keel().join(group, topics(), Start.EARLIEST));
+    cluster.runFor(Duration.ofSeconds(5));
+    return reader;
+  }
+
+  private static List<String> topics() {
+    return IntStream.range(0, GROUPS).mapToObj(i -> "berth-" + i).toList();
   }
 
   private CompletableFuture<Done> nextDial(SimClient caller, SimBroker broker) {
