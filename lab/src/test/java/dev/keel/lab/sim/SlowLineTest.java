@@ -3,8 +3,12 @@ package dev.keel.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +43,34 @@ class SlowLineTest {
 
     assertThat(SimCluster.valuesOf(page.records())).containsExactly(LARGE);
     assertThat(client.machine().bytesSent()).isLessThan(LARGE.length() * 11L / 10);
+  }
+
+  @Test
+  void aClientKeepsToABrokerThatOthersHaveMissedWhileItIsHearingFromIt() {
+    cluster.publish("arrivals", LARGE);
+    SimBroker writer = cluster.writerOf("arrivals");
+    SimClient client = cluster.newClient();
+    cluster.await(client.keel().admin().clusterStatus());
+    cluster.world().setSpeed(client.machine(), writer.machine(), 200_000);
+    var reader = cluster.await(client.keel().read("arrivals", Start.EARLIEST));
+    cluster.runFor(Duration.ofSeconds(1));
+    var frames = new ArrayList<Frame>();
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (List.of(sent.from(), sent.to()).contains(client.machine().name())) {
+                frames.add(Frame.CODEC.decode(sent.frame()));
+              }
+            });
+
+    cluster.isolate(writer);
+    var page = cluster.await(reader.poll(1, Duration.ofSeconds(30)));
+
+    assertThat(SimCluster.valuesOf(page.records())).containsExactly(LARGE);
+    assertThat(frames)
+        .hasAtLeastOneElementOfType(Notice.Missing.class)
+        .doesNotHaveAnyElementsOfTypes(Notice.Subscribe.class);
   }
 
   @Test

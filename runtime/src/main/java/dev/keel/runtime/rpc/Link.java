@@ -279,6 +279,7 @@ final class Link implements Connection.Handler {
 
   @Override
   public void onPartOfFrame(int soFarBytes) {
+    suspicion.dropAccusation();
     silence = 0;
     pinged = false;
     partSince = Math.min(partSince, now);

@@ -49,7 +49,7 @@ final class Suspicion {
     accusedAt = Math.min(accusedAt, now);
   }
 
-  /** An accusation is spent once the link has failed, or no new connection would have time. */
+  /** It is spent once the peer is heard, or the link has failed: a dial needs its full time. */
   void dropAccusation() {
     accusedAt = NEVER;
   }
