@@ -3,7 +3,8 @@ package dev.keel.broker;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * Lets news that a broker is missed through once. Every witness reports it, and whoever is told may
@@ -14,19 +15,17 @@ final class Hearsay {
   private static final long ECHO_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Loop loop;
-  private @Nullable DiskId last;
-  private long lastNanos;
+  private final SequencedMap<DiskId, Long> heardNanos = new LinkedHashMap<>();
 
   Hearsay(Loop loop) {
     this.loop = loop;
   }
 
   boolean isNews(DiskId missed) {
-    if (missed.equals(last) && loop.nanoTime() - lastNanos < ECHO_NANOS) {
-      return false;
+    long now = loop.nanoTime();
+    while (!heardNanos.isEmpty() && now - heardNanos.firstEntry().getValue() >= ECHO_NANOS) {
+      heardNanos.pollFirstEntry();
     }
-    last = missed;
-    lastNanos = loop.nanoTime();
-    return true;
+    return heardNanos.putIfAbsent(missed, now) == null;
   }
 }

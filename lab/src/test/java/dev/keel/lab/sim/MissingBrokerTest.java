@@ -3,10 +3,14 @@ package dev.keel.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.produce.Producer;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,5 +55,30 @@ class MissingBrokerTest {
     topics.stream().map(topic -> producer.send(topic, "a", "a1")).toList().forEach(wide::await);
 
     assertThat(wide.world().now().minus(start)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void wordOfSeveralThatFreezeTogetherIsNotRepeatedOverAndOver() {
+    SimCluster wide = new SimCluster(new World(1), 12, 12, StorageSettings.DEFAULT);
+    SimClient client = wide.newClient();
+    Producer producer = client.keel().producer();
+    for (int i = 0; i < 60; i++) {
+      wide.createTopic("berth-" + i);
+      wide.await(producer.send("berth-" + i, "a", "a0"));
+    }
+    Map<List<Object>, Integer> cries = new HashMap<>();
+    wide.world()
+        .tap(
+            sent -> {
+              if (sent.to().equals(client.machine().name())
+                  && Frame.CODEC.decode(sent.frame()) instanceof Notice.Missing news) {
+                cries.merge(List.of(sent.from(), news), 1, Integer::sum);
+              }
+            });
+
+    wide.brokers().subList(0, 4).forEach(broker -> broker.machine().pause());
+    wide.runFor(Duration.ofSeconds(1));
+
+    assertThat(cries.values()).containsOnly(1);
   }
 }
