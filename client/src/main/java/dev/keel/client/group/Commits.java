@@ -43,7 +43,6 @@ final class Commits {
   private final Seat seat;
   private final Syncing syncing;
   private final Stay stay;
-
   private final Map<TopicId, Steps> committed = new HashMap<>();
   private boolean releasing;
 
@@ -76,9 +75,7 @@ final class Commits {
               if (seat.member().joined().isAfter(generation)) {
                 done.fail(LOST);
               } else if (!inbox.hasReached(cursor)) {
-                // The coordinator would pass over another member's keys, and answer that all is
-                // well.
-
+                // The coordinator would pass over another member's keys, and answer ok.
                 done.fail(FOREIGN);
               } else {
                 attempt(cursor, session.loop().nanoTime() + LIMIT.toNanos(), Outcome.REFUSED, done);

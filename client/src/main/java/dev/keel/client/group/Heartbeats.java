@@ -40,7 +40,6 @@ public final class Heartbeats implements Links.Listener {
   private final Session session;
   private final Lookout lookout;
   private final Map<Seat, Stay> members = new LinkedHashMap<>();
-
   private final Map<DiskId, Standing> standings = new HashMap<>();
 
   /**
@@ -59,7 +58,6 @@ public final class Heartbeats implements Links.Listener {
   public Heartbeats(Session session) {
     this.session = session;
     this.lookout = new Lookout(session);
-
     this.following = new Deferred(session.loop(), this::followTerms);
     this.greeting = new Deferred(session.loop(), this::greetCoordinators);
     session.links().listen(this);

@@ -56,13 +56,11 @@ final class Stay {
     this.heartbeats = heartbeats;
     this.inbox = inbox;
     this.seat = new Seat(group, assignment.member());
-
     this.assignment = assignment;
     this.issuer = new Cursor.Issuer(group, assignment.token().generation());
     this.beat = new Heartbeat.Beat(seat, assignment.token().generation());
     this.vnode = session.router().ring().ownerOf(group.value());
     this.revoking = assignment.isRevoking();
-
     this.followed = token().term();
     this.onLost = onLost;
     this.syncing =

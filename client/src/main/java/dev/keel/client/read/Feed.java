@@ -35,7 +35,6 @@ final class Feed {
   private final Inbox inbox;
   private final TopicName topic;
   private final TopicId id;
-
   private final Map<SegmentId, Inflow> inflows = new LinkedHashMap<>();
   private final List<SegmentId> suspects = new ArrayList<>();
 

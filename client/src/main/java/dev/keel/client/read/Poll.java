@@ -14,7 +14,6 @@ final class Poll {
   private static final long EXTRA_NANOS = Duration.ofSeconds(8).toNanos();
 
   private static final Duration LONGEST_WAIT = Duration.ofDays(1);
-
   private static final long ROUNDING_NANOS = (1 << 20) - 1;
 
   private final int max;
@@ -28,7 +27,6 @@ final class Poll {
     this.max = max;
     this.waitsUntilNanos =
         now + Math.clamp(TimeUnit.NANOSECONDS.convert(wait), 0, LONGEST_WAIT.toNanos());
-
     this.done = done;
   }
 
