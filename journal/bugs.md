@@ -108,6 +108,6 @@
 | In `chaos`, members still polled during the audit. Eight produces of unknown outcome, from a marooned client, were first delivered 13 s after their sending and 65 ms after the audit, which is legal. `check` took them for lost. The run had judged its history just before, and passed; so does `check` without the two reads that ended after the audit. Nothing shows whether those eight then stayed. The history is now concluded when the audit has read all, and the audit then reads on to each topic's end. | Checking a round's history again after its clients had closed: seed 9234001 on 7 brokers, at 102665e | `RecorderTest.noCallEndsAfterTheConclusion` |
 | A writer dismissed one follower while the other was down, if that one lacked nothing. It could then commit nothing until it had its substitute, and did not give the segment up. | Review | `DismissalTest.recordsDoNotWaitForASubstituteWhileTheOtherFollowerIsDown` |
 | The sorter rested for three times as long as its last step, with no limit. So after a stall of the disk, deleted records kept their room for three times that long. | Review | `SortingTest.aStallOfTheDiskDoesNotPutTidyingOffOnceItIsOver` |
-| A client that had just heard from such a broker could have its voucher renewed before it pinged, and so kept the half-open connection: at 3 of 20 moments between two pulses. | Review | `LookoutTest.norIsOneThatBroughtARecordJustBefore` |
+| After a power cut and a quick restart, a client that had just heard from the broker could have its voucher renewed before it pinged, and so kept the half-open connection: at 3 of 20 moments between two pulses. | Review | `LookoutTest.norIsOneThatBroughtARecordJustBefore` |
 | Word that a broker was missed made a link give it up even while a large frame was arriving from it. | Review | `SlowLineTest.aClientKeepsToABrokerThatOthersHaveMissedWhileItIsHearingFromIt` |
 | Only the last broker that was missed was remembered, so with several gone, word of each was spread and cried again. | Review | `MissingBrokerTest.wordOfSeveralThatFreezeTogetherIsNotRepeatedOverAndOver` |
