@@ -111,3 +111,4 @@
 | After a power cut and a quick restart, a client that had just heard from the broker could have its voucher renewed before it pinged, and so kept the half-open connection: at 3 of 20 moments between two pulses. | Review | `LookoutTest.norIsOneThatBroughtARecordJustBefore` |
 | Word that a broker was missed made a link give it up even while a large frame was arriving from it. | Review | `SlowLineTest.aClientKeepsToABrokerThatOthersHaveMissedWhileItIsHearingFromIt` |
 | Only the last broker that was missed was remembered, so with several gone, word of each was spread and cried again. | Review | `MissingBrokerTest.wordOfSeveralThatFreezeTogetherIsNotRepeatedOverAndOver` |
+| A checkpoint that was cut short four bytes into its body passed its checksum, since four zeros are a sound empty chunk. The scrub let it be, and every start then crashed instead of disowning the disk. | `simulate`, seed 44240 | `JournalTest.soDoesOneThatIsCutShortAtAnyByte` |

@@ -6,6 +6,7 @@ import dev.keel.runtime.DiskFullException;
 import dev.keel.storage.catalog.Catalog;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.Chunks;
+import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.journal.FileStart;
 import dev.keel.storage.sorted.Shelf;
@@ -45,8 +46,12 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
     }
   }
 
+  /** Four zeros pass for an empty chunk, and a body that is cut short can be just those. */
   private static ByteBuffer readBody(DiskFile file) {
     int length = Math.toIntExact(file.size() - FileKind.HEADER_BYTES);
+    if (length <= ChunkWriter.CHECKSUM_BYTES) {
+      throw new DamageException(NAME, "is cut short");
+    }
     return Chunks.read(file, NAME, FileKind.HEADER_BYTES, length);
   }
 

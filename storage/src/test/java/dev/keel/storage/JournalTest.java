@@ -8,6 +8,7 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.DiskFile;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
 import java.util.List;
@@ -106,6 +107,22 @@ class JournalTest {
     rig.flipBit(checkpoint, 60);
 
     assertStartIsRefusedOver(checkpoint);
+  }
+
+  @Test
+  void soDoesOneThatIsCutShortAtAnyByte() {
+    rig.segments().fence(SEGMENT);
+    rig.idle();
+    String checkpoint = rig.files(FileKind.CHECKPOINT).getFirst();
+
+    for (int length = 60; length >= 0; length--) {
+      rig.machine.cutPower();
+      try (DiskFile file = rig.machine.disk().open(checkpoint)) {
+        file.truncate(length);
+        file.flush();
+      }
+      assertStartIsRefusedOver(checkpoint);
+    }
   }
 
   @Test

@@ -28,6 +28,7 @@ class FailedSeedsTest {
           16293, as 6189
           33315, a leader waited out a dead writer afresh, though Raft had given it up
           39594, a batch waited out the gate's limit behind other questions, and then its own
+          44240, a checkpoint that was cut short passed for an empty one, and crashed every start
           53552, a slow broker took over 5 s to find that it was in a minority
           56577, a look-up at a dead replica held calls whose leader had been dialled again
           1003280, as 1161
