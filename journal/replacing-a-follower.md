@@ -23,7 +23,8 @@ The first two were not built. Three details of the third were first designed oth
   late, after the disk had been given the segment anew. It also makes every request harmless to repeat, with no counter.
 
 `Sealer` used to note a range's replicas before its first entry was applied. It must now look again afterwards, or it could fence two of the old three
-while the writer went on with the new one. `SubstituteTest` begins a split at every step to check that.
+while the writer went on with the new one. `SubstituteTest` begins a split at every step, but still passed with that second look removed.
+A story in `DismissalTest` holds the two entries apart with slow flushes, and without the look it loses an acknowledged record.
 
 ## Pacing
 

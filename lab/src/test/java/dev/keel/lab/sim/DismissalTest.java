@@ -2,11 +2,16 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.produce.Producer;
+import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.Dismiss;
+import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest.Substitute;
 import dev.keel.simulator.Transmission;
 import dev.keel.storage.StorageSettings;
@@ -20,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class DismissalTest {
   private static final String TOPIC = "arrivals";
   private static final Duration LONG = Duration.ofSeconds(10);
+  private static final Duration SLOW_FLUSH = Duration.ofMillis(20);
 
   private final SimCluster cluster = new SimCluster(1, 5, StorageSettings.DEFAULT);
   private final Segment segment = cluster.createTopic(TOPIC).ranges().getFirst();
@@ -77,6 +83,34 @@ class DismissalTest {
     assertThat(cluster.world().now().minus(start)).isLessThan(Duration.ofMillis(100));
   }
 
+  /**
+   * The seal is proposed before the substitute is on record, and applied after. If it fenced the
+   * old followers, the writer and the substitute would go on acknowledging past the segment's end.
+   */
+  @Test
+  void aSealThatIsProposedRightBehindASubstituteShutsTheWriterOut() {
+    Producer producer = cluster.client().producer();
+    cluster.await(producer.send(TOPIC, "a", "a2"));
+    cluster.runFor(Duration.ofMillis(100));
+    hold(Stop.class, sent -> true);
+    hold(Notice.Fenced.class, sent -> true);
+    hold(Fence.class, sent -> sent.to().equals(writer.machine().name()));
+    hold(
+        Replicate.class,
+        sent ->
+            sent.from().equals(writer.machine().name())
+                && sent.to().equals(other.machine().name()));
+    cluster.brokers().forEach(broker -> broker.machine().drive().slowFlushesBy(SLOW_FLUSH));
+
+    cluster.await(
+        probe.send(writer, new Dismiss(segment.id(), segment.placement().followers().getFirst())));
+    cluster.runFor(SLOW_FLUSH.dividedBy(2));
+    cluster.await(cluster.admin().split(TOPIC, Bytes.utf8("a")));
+    cluster.await(producer.send(TOPIC, "a", "a3"));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2", "a3");
+  }
+
   /** Whatever the answer, there is then time for a substitute to be put on record. */
   private void dismiss() {
     var answer =
@@ -96,8 +130,8 @@ class DismissalTest {
         .world()
         .tap(
             sent -> {
-              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
-                  && kind.isInstance(call.request())
+              Frame frame = Frame.CODEC.decode(sent.frame());
+              if (kind.isInstance(frame instanceof Frame.Call call ? call.request() : frame)
                   && which.test(sent)) {
                 sent.hold(LONG);
               }
