@@ -81,7 +81,7 @@ final class Board {
       lineups.replaceAll((group, lineup) -> lineup.moved());
       map = map.withLineups(lineups);
     }
-
+    assertThat(map.lineups().values()).as("at rest").allMatch(lineup -> lineup.move() == null);
     return made;
   }
 
