@@ -89,6 +89,7 @@ public final class Chaos {
       health.awaitWhole();
 
       clients.finish();
+      clients.audit();
       return judge(mix, recorder.history());
     } catch (Breach breach) {
       return List.of(breach.getMessage() + " The cluster then had " + health.look() + ".");

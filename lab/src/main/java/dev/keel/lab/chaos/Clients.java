@@ -100,8 +100,12 @@ final class Clients implements AutoCloseable {
     Traffic.Sweep last = onLoop(traffic::drain);
     await("the groups had billed a last record of each key", () -> last);
     await("the readers got to the end", () -> () -> shifts.stream().allMatch(Shift::hasReadAll));
-    await("the audit was done", traffic::audit);
     return last.events();
+  }
+
+  /** Reads every topic, and concludes the history: no later call is recorded. */
+  void audit() {
+    await("the audit was done", traffic::audit);
   }
 
   @Override

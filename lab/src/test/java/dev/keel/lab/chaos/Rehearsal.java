@@ -110,6 +110,7 @@ final class Rehearsal implements AutoCloseable {
   }
 
   Verdict check() {
+    clients.audit();
     Verdict verdict = recorder.history().check();
     System.out.println("Reached " + verdict.reached());
     return verdict;
