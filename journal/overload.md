@@ -46,3 +46,22 @@ So on a slow line a commit still waits behind the frames already sent.
 
 The simulator charges time by the task, whatever the task does. It shows the feedback between long turns and suspicion, but it cannot show that
 reading a batch costs less than storing it. Only the real runs show that.
+
+## The case that is not mended
+
+Two of the simulator's scenarios, those of seeds 517103 and 6806, have storage that one batch overloads, slow flushes, and one broker lost at a time.
+There a sort can take 0.7 s, during which the store takes nothing, and a record needs room at its writer and then at a follower. Any change of timing gives those
+seeds another run, so each scenario was held fixed while the seed varied. These are the runs in which a call missed the 2 s. The variants are drafts
+on b9bae83 or 8faa825, and were not committed.
+
+| | 517103 | 6806 |
+|---|---|---|
+| 19a36c9 | 26 of 600 | 68 of 600 |
+| b9bae83 or 8faa825, unchanged | 29 of 600 | 34 of 600 |
+| A producer's pause after a refusal is at most 128 ms; 64 ms | | 28 of 600; 12 of 400 |
+| Batches wait for room at the broker, for 1 s, instead of being refused | | 19 of 400 |
+| The same, and copies are never refused | | 29 of 400 |
+| Batches and copies wait in one queue, for 1 s; for 3 s | 7 of 600 | 9 of 400; 17 of 600 |
+
+The one queue is best, and is the thing to build next. It does not mend the case, though, and it changes what every overloaded broker does, which was not tried
+on real ones. So none was kept.

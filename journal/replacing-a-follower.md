@@ -24,7 +24,7 @@ The first two were not built. Three details of the third were first designed oth
 
 `Sealer` used to note a range's replicas before its first entry was applied. It must now look again afterwards, or it could fence two of the old three
 while the writer went on with the new one. `SubstituteTest` begins a split at every step, but still passed with that second look removed.
-A story in `DismissalTest` holds the two entries apart with slow flushes, and without the look it loses an acknowledged record.
+So did the simulator's seeds 0 to 13,499. A story in `DismissalTest` holds the two entries apart with slow flushes, and without the look it loses an acknowledged record.
 
 ## Pacing
 
