@@ -29,4 +29,9 @@ clock, of which one round may use up only half, so that a pause cannot spend it.
 `HeadcountTest`'s slow broker missed the 5 s in 486 of 500 seeds before, and in none of 200 after; in neither did a slow broker of the larger
 side take itself for a minority. A broker that is slower still will be later: no bound holds for a loop that hardly runs.
 
+**On a broker that keeps stalling.** In seed 516608 one ran for a moment about every half second, and took records after 5.7 s. A count that had begun
+just before the grace ended held up the one that could decide, which now begins at once. Under random pauses of 50 to 900 ms, one of two brokers cut off from 22
+missed the 5 s in 62 of 400 seeds before, and in 32 after; cut off from three, in 2 and in none. Neither before nor after did such a broker on the larger side take itself
+for a minority. The checker gives it 5 s by the clock, not of running time, so a rare seed will still fail.
+
 A broker in a minority gossips that it limps. If it is only partly cut off, that is what moves its work to brokers that can do it.

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether this broker is in a minority, by pinging the whole roster. That costs as much
@@ -39,11 +40,10 @@ final class Headcount {
       if (!reached) {
         silent.add(peer);
       } else if (--answersWanted == 0) {
-        counting = false;
         foundEnough();
       }
-      if (outstanding == 0 && answersWanted > 0) {
-        counting = false;
+      if (outstanding == 0 && equals(underWay)) {
+        underWay = null;
         foundTooFew(silent, decisive);
       }
     }
@@ -60,7 +60,7 @@ final class Headcount {
   private int failedProbes;
 
   private long alive;
-  private boolean counting;
+  private @Nullable Count underWay;
   private boolean inMinority;
 
   Headcount(Loop loop, Beliefs beliefs, Roll roll, Gossiper gossiper) {
@@ -136,16 +136,18 @@ final class Headcount {
     }
   }
 
+  /** A count that may decide does not wait for one that may not. */
   private void count() {
     if (roll.othersForHalf() == 0) {
       foundEnough();
-    } else if (!counting) {
-      counting = true;
-      new Count().begin(roll.others(), roll.othersForHalf());
+    } else if (underWay == null || (!underWay.decisive && grace.isOver())) {
+      underWay = new Count();
+      underWay.begin(roll.others(), roll.othersForHalf());
     }
   }
 
   private void foundEnough() {
+    underWay = null;
     failedProbes = 0;
     grace.reset();
     conclude(false);

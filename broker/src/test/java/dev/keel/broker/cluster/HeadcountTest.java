@@ -50,6 +50,18 @@ class HeadcountTest {
     world.runUntil(() -> wasEverInMinority(slow), DETECTION);
   }
 
+  /** In a cluster this large it takes several failed probes to doubt, which leaves little time. */
+  @Story
+  void soDoesOneThatKeepsStalling(long seed) {
+    World world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "b", 24);
+    stutter(world, nodes.getFirst());
+
+    world.partition(Fleet.machines(nodes.subList(0, 2)), Fleet.machines(nodes.subList(2, 24)));
+
+    world.runUntil(() -> wasEverInMinority(nodes.getFirst()), DETECTION);
+  }
+
   @Story
   void aSlowBrokerThatLosesFewerThanHalfIsInNoMinority(long seed) {
     World world = new World(seed);
@@ -119,6 +131,12 @@ class HeadcountTest {
     for (int i = 0; i < 25; i++) {
       node.running().loop().every(Duration.ZERO, () -> {});
     }
+  }
+
+  private static void stutter(World world, Node node) {
+    node.machine.pause();
+    world.after(Duration.ofMillis(400), node.machine::resume);
+    world.after(Duration.ofMillis(420), () -> stutter(world, node));
   }
 
   private static boolean inMinority(Node node) {

@@ -31,6 +31,7 @@ class FailedSeedsTest {
           44240, a checkpoint that was cut short passed for an empty one, and crashed every start
           53552, a slow broker took over 5 s to find that it was in a minority
           56577, a look-up at a dead replica held calls whose leader had been dialled again
+          516608, a stalling broker waited for a count that could not decide whether it was in a minority
           1003280, as 1161
           1003376, as 1161
           1004161, as 1161
