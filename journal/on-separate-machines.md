@@ -37,6 +37,21 @@ serving.
 cut from three for 18 s, a machine destroyed and replaced by an empty one, and the power cut once more. Of 640,062 calls, 125,905 were acknowledged
 records that the audit found; of the unknown, 52 were stored and 358 dropped. There was no violation. Nothing was under-replicated 34 s after the machine was destroyed.
 
+**Again, with followers replaced in place**, on five machines of 2 cores. One topic had 16 ranges in the first run and 64 in the others,
+where one record in 50 was also large. Each run was made once, and none had a violation.
+
+| Commit | Faults | Calls | Acknowledged, and found by the audit | Unknown: stored, dropped |
+|---|---|---|---|---|
+| 9311af3 | the power of all cut twice; two cut from three for 40 s, and for 16 s with the clients | 314,289 | 62,491 | 90, 401 |
+| b9bae83 | a machine destroyed and replaced; the power of all cut just before the repair, and twice after it; all clients frozen for 13 s | 535,201 | 104,535 | 50, 414 |
+| b9bae83 | a broker lost three times (unplugged, frozen, cut off), with the power of all or of one more cut as its repair began; then of all, twice in 6 s | 740,270 | 145,985 | 114, 465 |
+| 0adcf85 | the first two rows in one run, but with the power cut in the midst of the repair, just after the empty machine had joined, and once more | 757,358 | 151,190 | 261, 904 |
+
+A power cut just before the repair began the 30 s anew. One in the midst of it did not: the repair was done 9 s after the starts.
+
+**Members as processes**, at 9311af3 and 0adcf85. Of three `keel consume --group`, one at a time was killed, or stopped for 7 to 17 s: 24 times in all,
+under 226,485 records. None was missed or first delivered out of order, 128 were delivered again, and none waited more than 10.5 s.
+
 **Not shown.** The history does not know of faults from outside, so it was held to no deadline, and the minority's refusals were
 not judged; `chaos` on one machine does both. The counts of acknowledged records leave out those that retention or the deletion
 of a topic had taken by the time of the audit. No 4 KiB block was ever half written.
