@@ -62,3 +62,41 @@ So there is a porter for each thousand connections. The slice then has one, whic
 
 At the slice's peak the brokers take 5.5 cores: 2.8 in the porters, three quarters of that in the kernel; 1.5 on the data loops; 0.5 for the journals; 0.3 each for
 sorting and control. A connection gets a frame every 5 ms, so by arithmetic even holding frames for 4 ms would save only a fifth of the calls. The generators take 8 cores.
+
+## Where it ended
+
+These are whole runs, seeds 3, 4
+and 5, with default settings, on 32 AMD EPYC cores. All were correct. The baseline and f33df28 ran in turn.
+
+| | `tidewater-slice`, baseline | `tidewater-slice`, f33df28 | `tidewater-slice-failover`, 102665e |
+|---|---|---|---|
+| met the target | no, no, no | no, yes, no | no, yes, yes |
+| `stall_max_ms` | 2,558, 659, 1,344 | 166, 143, 160 | 607, 420, 369 |
+| `steady_p99_ms` | 1,284, 264, 675 | 30.8, 21.0, 26.0 | 46.4, 18.4, 18.4 |
+| `steady_p50_ms` | 294, 133, 123 | 13.8, 10.1, 13.0 | 21.0, 8.4, 8.6 |
+| `starved` | 2,940 each | 0 each | 0 each |
+| `events_per_core_s` | 14,054, 13,832, 14,615 | 15,006, 17,644, 17,136 | 16,755, 18,543, 18,776 |
+| largest broker, MiB | 2,283, 4,266, 4,454 | 544, 522, 530 | 557, 566, 587 |
+| CPU seconds that the host withheld | 189, 16, 40 | 27, 2, 65 | 271, 1, 3 |
+
+The load generator shares the machine, and the same tuning halved its CPU, so some of the gain in latency is its own. Kafka has not been
+run on the slices since, nor has a search for capacity. Against [Kafka's figures at the baseline](the-baseline.md), which were limited by the old generator, Keel does twice the events for each core on the slice.
+
+`firehose` at 77259a1, seeds 2, 3 and 4, the two in turn on 32 Intel Xeon cores. All six runs were correct and met the target. Keel flushes everything, and Kafka here does not.
+
+| | Keel | Kafka |
+|---|---|---|
+| `steady_p99_ms` | 17.7, 17.8, 18.5 | 19.0, 15.6, 14.7 |
+| `stall_max_ms` | 64, 75, 72 | 128, 100, 67 |
+| `events_per_core_s` | 84,022, 87,107, 86,456 | 23,683, 23,281, 26,311 |
+| largest broker, MiB | 510, 517, 524 | 2,973, 2,978, 3,002 |
+| written, GiB | 22.9 each | 10.7 each |
+
+One run of `tidewater-one-machine` there was correct and missed the target: a stall of 1,538 ms, a p99 of 41 ms, 42 starved, a `settle_s` of 36, and 602 MiB.
+
+One run each of Keel's own hard cases, on Intel Xeon, midway through that tuning and on a shared machine:
+
+| | `lumpy` | `wide` | `history` | `restarts` | `lost-disk` |
+|---|---|---|---|---|---|
+| `stall_max_ms` | 48 | 112 | 160 | 373 | 591 |
+| `steady_p99_ms` | 30.8 | 28.7 | 30.4 | 10.5 | 13.8 |
