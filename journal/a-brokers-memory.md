@@ -24,6 +24,9 @@ Over 46 minutes the live heap stayed at 28 to 37 MiB from the third, and each di
 | Young at most 55%, marking from 35% (0abf133) | 538 and 595 after 46, rising by steps | The journal's scrub made an array of 2 MiB four times a second. Each took 4 MiB of the 10% that was left over |
 | One array for each pass (f6d2f4a), and 55% kept free (669f832) | **439 to 452 from the 6th minute to the 19th** | It stayed at 258 MiB through five markings |
 
+Two whole runs followed, at 15,000 events a second. From the 6th minute on, all three brokers stayed within 425 to 457 MiB for an hour at the last of those commits or just after, on cores that other work shared,
+and within 425 to 456 for 65 minutes at 7f32d00.
+
 The old flags were chosen on runs of a minute or two. The C library now has two arenas and is trimmed every 5 s, and the tape lets go of pages that it has not needed for a minute (0f7bad5).
 Those are freed only when the collector next marks the heap. A start after an overload may still need 224 MiB outside the heap, so that limit no longer follows the heap's.
 

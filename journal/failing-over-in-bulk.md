@@ -33,7 +33,7 @@ One traced run, with the first three changes, **stalled for 3,480 ms and settled
 
 - **The elections ended only after 1.0 to 1.6 s.** The other vnodes' 3,750 seals and their look-ups made a round trip between control loops longer than 100 ms, and a candidate
   waits 150 ms. Meanwhile 18,000 look-ups of leaders were refused, and 3,600 clients dialled for a new map. Hence the last change. At a quarter it brought the elections from
-  0.5 to 0.6 s down to 0.1 to 0.4 s and left the stall as it was, in one run each. It was not traced at full counts.
+  0.5 to 0.6 s down to 0.1 to 0.4 s and left the stall as it was, in one run each. At full counts, untraced, that short run then stalled for 1,803 ms and settled in 2 s. [Whole runs](the-three-stories.md) did worse.
 - **Three data loops are nearly full with the work of four.** They ran for 0.65 to 0.8 of each second and waited for a core in most of the rest. A produce took 500 to 700 ms, and some were refused.
   G1 stopped each broker for 50 ms in every 500. That backlog is what `settle_s` measures, and only a cheaper record can cure it.
 

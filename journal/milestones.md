@@ -9,3 +9,4 @@
 | 49419f2 | Heal with no operator: a lost disk's segments and Raft replicas are rebuilt. |
 | 96a38b0 | Pass 108,000 simulator seeds. |
 | f33df28 | Meet the target on `tidewater-slice` and `paused-leader`, in one seed of three each. |
+| b9bae83 | Meet the target on `tidewater-slice` in three seeds of three. 8faa825 did so on `paused-leader`. |

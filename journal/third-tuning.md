@@ -41,14 +41,49 @@ In the story that tests it, 206 pages of history used to go first, and now under
 - *Guesses at types make a failover slow.* Without them a short stampede stalled for 2,032 ms, and with them for 1,803.
 - Twenty minutes of trials were spoiled because they ran at the lowest priority by mistake. None is quoted here but the one of four porters and one of paced merges.
 
-## Why three times Kafka's events for each core is out of reach
+## Why the slice misses three times Kafka's events for each core
 
 At the slice's peak the four brokers take 5.1 cores on a good minute: 2.5 in the porters, 1.4 on the data loops, 0.5 for the journals, 0.3 for sorting and 0.25 for control.
 
 - **Four fifths of a porter is the kernel**, and most of that is `send`, which over loopback also does the receiver's half of TCP. Each event makes three deliveries and an acknowledgment, each to a different
   socket, and a socket has a frame only every 6 to 8 ms. So no wait that fits within 25 ms can save even half of the calls. Turns of 3 ms with acknowledgments held for 15 gave 14% more
-  events for each core than turns of 1 ms, and a p99 of 25.3 against 21.9.
+  events for each core than turns of 1 ms, and a p99 of 25.3 against 21.9. On the whole slice, on AMD EPYC, turns of 3 ms for porters and 2.5 for data loops gave 20,847 events for each core
+  and a p99 of 23.5, where the chosen ones gave 18,767 and 11.5. Three times Kafka's is 23,000, so even spending all the latency misses it. The p99 ranks higher, and was kept.
 - **The data loop's profile is flat**: no method has 5%, and the largest are first touches of a segment's or a stream's objects, which miss the cache.
 - Not built: sending all of a client's deliveries through one broker. By arithmetic that halves the calls with four brokers, saves next to nothing with twelve at full counts, and doubles them with 400.
 
-The same costs set the slice's capacity, along with the generators, which take 6 to 9 cores at the file's rate.
+The same costs set the slice's capacity, since a broker has one data loop, and here one porter. On EPYC, with phases halved, one run at each rate:
+
+| Times the file's rate | 1.61 | 2.05 | 2.31 | 2.46 | 2.63 | 3, while the host withheld CPU |
+|---|---|---|---|---|---|---|
+| `steady_p99_ms` | 15.4 | 20.3 | 22.3 | 28.3 | 90.7 | 69.7 |
+| `events_per_core_s` | 24,381 | 27,897 | 30,070 | 29,737 | 32,299 | 32,587 |
+
+So it carries three times the rate, in longer turns. Those runs were not profiled. The worst at 2.63 was the phase in which late groups read history.
+
+## Why the firehose misses a million
+
+It carries that, but [writes as fast as this disk flushes](small-batches-of-a-firehose.md), with data loops seven tenths busy. The p99 was 22.0 ms at 600,000 a second and just over 25 at 720,000, where a data
+loop was over half busy and a record waits for three of its turns. Kafka's was 59 at 480,000 and 44 at 600,000: most of its seconds were better than Keel's, and a few far worse.
+
+## Why the full counts miss
+
+[Their runs](the-three-stories.md) have 20 cores busy before anything fails, and nothing batches: a connection has some ten frames a second. In the stampede the four brokers take 4.5 cores in
+porters, 2.1 on data loops and 1 for control, and the generators 10. A usual second's p99 is already 25 to 50 ms, and one in ten is near 100, with or without a fault. So `settle_s`, which runs to the last second over 100 ms,
+reads 25 to 40 though the kill itself was over in 3 to 4 s. Its 200 MiB of old objects also keep G1 marking, with pauses of 10 ms, and up to 70.
+On `tidewater-one-machine` the kill is over in 2 s, and what fails `settle_s` is two seconds of 105 and 129 ms when the broker is declared lost.
+
+**More than one data loop was not built**, and is the next thing to try: it is what limits the firehose, the slice's capacity and the stampede's three survivors.
+
+## The hard cases
+
+One run each at 8f2d483, on 8 AMD EPYC cores that brokers and generators filled, so they show little but that all were correct. **A graceful restart stalled for more than its 500 ms**;
+on 32 cores it had been 373 ms in the last round, and was not run there again.
+
+| | `lumpy` | `wide` | `history` | `restarts` | `lost-disk` |
+|---|---|---|---|---|---|
+| `stall_max_ms` | 79 | 173 | 1,091 | 864 | 691 |
+| `steady_p99_ms` | 36 | 76 | 455 | 40 | 42 |
+| CPU seconds that the host withheld | 11 | 64 | 4 | 74 | 45 |
+
+The lab's ports must lie outside the system's ephemeral range. On that machine they did not, and about one start of twelve brokers in twenty lost a port to a dial.
