@@ -3,6 +3,26 @@
 `bin/keel-lab bench workloads/FILE.json --seed N`, at the files' own counts and rates, with default settings. Brokers and generators shared one
 virtual machine of 32 cores, over loopback, with a flush of 0.3 to 0.6 ms. *Stolen* is the CPU time that its host withheld during the run.
 
+## After the third tuning
+
+On Intel Xeon, at 8faa825, but for the split storm and seed 6 of `tidewater-one-machine`, at fa6e65b. Tests ran beside the first half of that file's seed 4. The host withheld little.
+**All ten runs were correct, and the paused leader met the target each time. The stampede and the split storm still miss it**, and [the third tuning](third-tuning.md) says why.
+
+| Story | Seed | Met | `stall_max_ms` | `steady_p99_ms` | `starved` | `settle_s` | `extra_requests` | Largest broker, MiB |
+|---|---|---|---|---|---|---|---|---|
+| stampede | 8 | no | 2,307 | 97.5 | 1,341 | 38, 0 | 65,177 | 785 |
+| stampede | 9 | no | 3,688 | 125.8 | 3,688 | 40, 10 | 82,045 | 789 |
+| stampede | 10 | no | 2,708 | 94.9 | 1,315 | 25, 0 | 71,626 | 797 |
+| paused leader | 6 | yes | 963 | 23.6 | 0 | 1, 0, 0, 0, 0, 0 | 7,754; 6,516; 6,093 | 464 |
+| paused leader | 7 | yes | 1,130 | 21.0 | 0 | 1, 0, 1, 0, 1, 0 | 7,843; 6,869; 6,429 | 470 |
+| paused leader | 8 | yes | 985 | 13.8 | 0 | 1, 0, 0, 0, 1, 0 | 7,488; 6,264; 6,567 | 473 |
+| split storm | 7 | no | 602 | 109.6 | 89 |  |  | 496 |
+| one machine | 4 | no | 1,224 | 63.4 | 48 | 2, 0 | 39,707 | 504 |
+| one machine | 5 | no | 1,124 | 26.9 | 0 | 36, 0 | 37,910 | 495 |
+| one machine | 6 | no | 963 | 56.9 | 11 | 36, 8 | 35,667 | 501 |
+
+## After the second
+
 **All nine runs were correct. Only one met the target, and the stampede's `settle_s` was within 5 s in only one seed of three.**
 
 | Story | Seed | `stall_max_ms` | `steady_p99_ms` | `settle_s` | `extra_requests` (groups moved) | Splits: forced, own | Largest broker, MiB | Send lag, ms | Stolen, s |
@@ -20,7 +40,7 @@ virtual machine of 32 cores, over loopback, with a flush of 0.3 to 0.6 ms. *Stol
 The stampede ran at 102665e on AMD EPYC, alone. The others ran at f33df28 on Intel Xeon, with occasional builds beside them at the lowest priority.
 A send lag above 5 ms marks a run as limited by its generator. The paused leader's seed 8 met the target.
 
-## What they show
+## What those showed
 
 - **After the kill, the stampede's first run of bad seconds lasted 5, 3 and 5 s**, and the next second had a p99 of 30, 19 and 27 ms.
   `settle_s` runs to the *last* second with a p99 over 100 ms. In seed 10 that came 33 to 35 s after the kill, just after the broker was declared lost and
