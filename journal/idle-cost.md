@@ -1,7 +1,7 @@
 # What waiting costs
 
 **The target** is one core for twelve brokers that hold 20,000 idle topics and 60,000 idle groups, and the aim 0.3. `workloads/idle.json` is that, with
-1,600 consuming clients. **It is at the target, and far from the aim**: three seeds at 8f2d483 took 0.96, 1.02 and 0.95 cores.
+1,600 consuming clients. **It is at the target, and far from the aim**: three seeds at 2b750d3 took 0.96, 1.02 and 0.95 cores.
 
 Single runs, with the brokers and their generators on one virtual machine of eight AMD EPYC cores. There a loopback write costs about 24 µs, and by arithmetic the waking of an idle
 loop about twice that. The total is of the scored minute, and includes the JIT. The parts are from six seconds of it.

@@ -20,7 +20,7 @@ long. In the sixth, when the sixteen were deleted from a disk that trims, one to
 - Tidying now rests three times as long as it works, and deletes one file at a time (e8e4bd4), unless room is short. With merges so paced, the worst second's p99 was 24 and 31 ms,
   against 50 and 58 before.
 - Merging is a certain cost, for a read of history that may never come. A read now goes on through sixteen files, so a run of 16 KiB reads well enough, and only files of shorter
-  runs are merged (e5afc0b); the bar was 128 KiB. The slice then writes 3.6 GiB where it wrote 5.3. With 2,000 topics and a third of the groups joining late, they
+  runs are merged (e5afc0b); the bar was 128 KiB. Such a run then writes about 3,600 MiB where it wrote 5,300. With 2,000 topics and a third of the groups joining late, they
   caught up in 1.47 s against 1.30 with the old bar. The price is more files, and a quiet segment's history that takes more searching.
 
 **A porter did not batch.** Its own comment said that a busy one writes more with each call. But since small frames had begun to go straight to the kernel, each turn of the
@@ -71,13 +71,14 @@ loop was over half busy and a record waits for three of its turns. Kafka's was 5
 [Their runs](the-three-stories.md) have 20 cores busy before anything fails, and nothing batches: a connection has some ten frames a second. In the stampede the four brokers take 4.5 cores in
 porters, 2.1 on data loops and 1 for control, and the generators 10. A usual second's p99 is already 25 to 50 ms, and one in ten is near 100, with or without a fault. So `settle_s`, which runs to the last second over 100 ms,
 reads 25 to 40 though the kill itself was over in 3 to 4 s. Its 200 MiB of old objects also keep G1 marking, with pauses of 10 ms, and up to 70.
-On `tidewater-one-machine` the kill is over in 2 s, and what fails `settle_s` is two seconds of 105 and 129 ms when the broker is declared lost.
+On `tidewater-one-machine` the kill is over in 2 s, and what failed `settle_s` in seed 5 was two seconds of 105 and 129 ms when the broker was declared lost.
+The split storm adds a hundred new members a second, which takes the control loops from 1.3 cores to 2.2 even before its spike.
 
 **More than one data loop was not built**, and is the next thing to try: it is what limits the firehose, the slice's capacity and the stampede's three survivors.
 
 ## The hard cases
 
-One run each at 8f2d483, on 8 AMD EPYC cores that brokers and generators filled, so they show little but that all were correct. **A graceful restart stalled for more than its 500 ms**;
+One run each at 2b750d3, on 8 AMD EPYC cores that brokers and generators filled, so they show little but that all were correct. **A graceful restart stalled for more than its 500 ms**;
 on 32 cores it had been 373 ms in the last round, and was not run there again.
 
 | | `lumpy` | `wide` | `history` | `restarts` | `lost-disk` |
