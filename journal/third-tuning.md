@@ -39,6 +39,7 @@ In the story that tests it, 206 pages of history used to go first, and now under
 - *Keeping the compiler's unused branches must cost a good deal.* It does make each capturing lambda a call into the JVM, 5% of a data loop. But without those flags
   the data loops took 0.52 of what the porters did, against 0.54 with them.
 - *Guesses at types make a failover slow.* Without them a short stampede stalled for 2,032 ms, and with them for 1,803.
+- *Shortened runs would do for Kafka.* With a warm-up of 8 s, where it needs 35, it fell 27 and 59 s behind. Its 21,500 and 17,300 events for each core then count work done after the CPU was read, and are not used.
 - Twenty minutes of trials were spoiled because they ran at the lowest priority by mistake. None is quoted here but the one of four porters and one of paced merges.
 
 ## Why the slice misses three times Kafka's events for each core
@@ -88,3 +89,4 @@ on 32 cores it had been 373 ms in the last round, and was not run there again.
 | CPU seconds that the host withheld | 11 | 64 | 4 | 74 | 45 |
 
 The lab's ports must lie outside the system's ephemeral range. On that machine they did not, and about one start of twelve brokers in twenty lost a port to a dial.
+Seed 13 of `idle` did not form a cluster at its first start, probably for that reason, and was run again.
