@@ -18,7 +18,7 @@ only once a real call from each target to the other side has gone unanswered.
 
 **A wrong guess.** The first version (201374c) gave the servers addresses in 10.213.0.0/16. Reading it again showed that a client
 still retrying after the links had gone would follow the default route out of the machine. The addresses are now in
-127.213.0.0/16, with `route_localnet` set on our own links only, so such a call ends on loopback.
+127.213.0.0 and above, with `route_localnet` set on our own links only, so such a call ends on loopback.
 
 **Cleaning up.** Named namespaces outlive a `kill -9`. These have no names: each is held by a process that reads a pipe from the
 JVM, and goes with it. Servers are started through `setpriv --pdeathsig KILL` for the same reason. After a `kill -9` only the

@@ -88,5 +88,5 @@ on 32 cores it had been 373 ms in the last round, and was not run there again.
 | `steady_p99_ms` | 36 | 76 | 455 | 40 | 42 |
 | CPU seconds that the host withheld | 11 | 64 | 4 | 74 | 45 |
 
-The lab's ports must lie outside the system's ephemeral range. On that machine they did not, and about one start of twelve brokers in twenty lost a port to a dial.
+The lab's ports must lie outside the system's ephemeral range. On that machine they did not, and about one start of twelve brokers in twenty lost a port to a dial. `PortBlock` now reads the range from the system.
 Seed 13 of `idle` did not form a cluster at its first start, probably for that reason, and was run again.

@@ -3,6 +3,7 @@ package dev.keel.lab.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.cli.broker.BrokerCommand;
+import dev.keel.lab.bench.fleet.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

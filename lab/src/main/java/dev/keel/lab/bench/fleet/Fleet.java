@@ -32,7 +32,7 @@ public final class Fleet implements AutoCloseable {
   }
 
   private final Children children = new Children();
-  private final List<Berth> berths = new ArrayList<>();
+  private final List<PortBlock> ports = new ArrayList<>();
   private final List<Machine> machines = new ArrayList<>();
   private final List<String> addresses = new ArrayList<>();
   private Network network = new Network.Loopback();
@@ -98,14 +98,14 @@ public final class Fleet implements AutoCloseable {
       Contender contender, int brokers, boolean cuttable, Path directory) {
     int servers = contender.serverCount(brokers);
     for (int i = 0; i < servers; i++) {
-      berths.add(Berth.claimFree());
+      ports.add(PortBlock.claim());
     }
     if (cuttable) {
       Optional<String> obstacle = Namespaces.obstacle();
       if (obstacle.isPresent()) {
         throw new IllegalStateException(obstacle.get());
       }
-      network = new Namespaces(berths.getFirst().number(), servers);
+      network = new Namespaces(ports.getFirst().number(), servers);
     }
     List<Contender.Site> sites =
         IntStream.range(0, servers).mapToObj(index -> site(index, directory)).toList();
@@ -117,7 +117,7 @@ public final class Fleet implements AutoCloseable {
   }
 
   private Contender.Site site(int index, Path directory) {
-    int firstPort = berths.get(index).firstPort();
+    int firstPort = ports.get(index).port(0);
     return new Contender.Site(
         index,
         network.host(index),
@@ -149,7 +149,7 @@ public final class Fleet implements AutoCloseable {
     machines.stream().flatMap(Machine::lives).forEach(Life::kill);
     children.close();
     network.close();
-    berths.forEach(Berth::close);
+    ports.forEach(PortBlock::close);
     SideBySide.forEach(machines, Machine::retire);
   }
 }

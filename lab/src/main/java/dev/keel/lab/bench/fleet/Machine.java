@@ -69,7 +69,7 @@ public final class Machine {
   }
 
   boolean owns(int port) {
-    return port >= site.firstPort() && port < site.firstPort() + Berth.PORTS;
+    return port >= site.firstPort() && port < site.firstPort() + PortBlock.SIZE - 1;
   }
 
   Stream<String> unexpectedExits() {

@@ -42,7 +42,7 @@ public final class Namespaces implements Network {
   private final Process router = hold();
   private final String link = "keel" + router.pid();
 
-  /** No other run on this machine may have the same {@code subnet}. */
+  /** The {@code subnet} is the number of a {@link PortBlock}, so no other run has it. */
   Namespaces(int subnet, int servers) {
     this.subnet = subnet;
     try {
@@ -178,7 +178,7 @@ public final class Namespaces implements Network {
   }
 
   private String address(int door, int number) {
-    return "127.%d.%d.%d".formatted(FIRST_NET + door, subnet, number);
+    return "127.%d.%d.%d".formatted(FIRST_NET + subnet / 256 * DOORS + door, subnet % 256, number);
   }
 
   private static String in(Process holder) {
