@@ -2,6 +2,7 @@ package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.Group;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.wire.Notice;
@@ -13,9 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,8 @@ final class Attendance {
   private final Loop loop;
   private final Map<Seat, Entry> entries = new LinkedHashMap<>();
 
-  /** In order of time, so finding who is overdue costs nothing for those who are not. */
-  private final SequencedMap<Seat, Long> askedToRelease = new LinkedHashMap<>();
+  /** For how many ticks each has been able to release, and has not. */
+  private final Map<Seat, Integer> askedToRelease = new LinkedHashMap<>();
 
   private long now;
 
@@ -94,8 +95,8 @@ final class Attendance {
       Entry entry = entries.computeIfAbsent(seat, unused -> newcomer());
       entry.generation = group.generation().value();
       entry.reply.accept(new Notice.Nudge(seat, null));
-      if (member.isRevoking()) {
-        askedToRelease.putIfAbsent(seat, now);
+      if (member.isRevoking() && !group.released().contains(member.id())) {
+        askedToRelease.putIfAbsent(seat, 0);
       } else {
         askedToRelease.remove(seat);
       }
@@ -122,16 +123,22 @@ final class Attendance {
     askedToRelease.remove(seat);
   }
 
-  /** Moves time on, and gives those who have been silent, or slow to release, for too long. */
-  Set<Seat> tick() {
+  /**
+   * Moves time on, and gives those who have been silent, or slow to release, for too long.
+   *
+   * @param takesNoCommits the groups whose members could not release now if they tried
+   */
+  Set<Seat> tick(Predicate<GroupName> takesNoCommits) {
     now++;
     Set<Seat> overdue = new LinkedHashSet<>(silentFor(TIMEOUT_TICKS + 1));
-    for (Map.Entry<Seat, Long> asked : askedToRelease.entrySet()) {
-      if (!isOverdue(asked.getValue())) {
-        break;
-      }
-      overdue.add(asked.getKey());
-    }
+    askedToRelease.replaceAll(
+        (seat, ticks) -> takesNoCommits.test(seat.group()) ? ticks : ticks + 1);
+    askedToRelease.forEach(
+        (seat, ticks) -> {
+          if (ticks > TIMEOUT_TICKS) {
+            overdue.add(seat);
+          }
+        });
     return overdue;
   }
 
@@ -176,9 +183,5 @@ final class Attendance {
     entry.heardTick = now;
     entry.committedNanos = loop.nanoTime();
     return entry;
-  }
-
-  private boolean isOverdue(long since) {
-    return now - since > TIMEOUT_TICKS;
   }
 }

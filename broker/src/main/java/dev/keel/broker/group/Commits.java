@@ -29,16 +29,24 @@ final class Commits {
   private final Groups groups;
   private final GroupWriter writer;
   private final Revocations revocations;
+  private final Rebalances rebalances;
 
   /** When the last commit that reached a majority was proposed. */
   private long provedNanos;
 
-  Commits(Loop loop, Term term, Groups groups, GroupWriter writer, Revocations revocations) {
+  Commits(
+      Loop loop,
+      Term term,
+      Groups groups,
+      GroupWriter writer,
+      Revocations revocations,
+      Rebalances rebalances) {
     this.loop = loop;
     this.term = term;
     this.groups = groups;
     this.writer = writer;
     this.revocations = revocations;
+    this.rebalances = rebalances;
     this.provedNanos = loop.nanoTime() - FRESH_NANOS;
   }
 
@@ -77,7 +85,12 @@ final class Commits {
           if (result instanceof Result.Ok) {
             provedNanos = proposedNanos;
           }
-          done.complete(result);
+          if (result instanceof Result.Ok && command.release()) {
+            // The release stands even if the rebalance fails, which is then made again.
+            rebalances.passOnReleased(command.group(), rebalanced -> done.complete(result));
+          } else {
+            done.complete(result);
+          }
         });
   }
 

@@ -1,6 +1,7 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupChange;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.group.state.Reading;
@@ -10,6 +11,7 @@ import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Claim;
 import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.Seat;
@@ -59,6 +61,7 @@ public final class Coordinator {
   private final Pacer pacer;
   private final Silences silences;
   private final GroupWriter writer;
+  private final Rebalances rebalances;
   private final Layouts layouts;
   private final Revocations revocations;
   private final Commits commits;
@@ -80,12 +83,23 @@ public final class Coordinator {
     this.pacer = pacer;
     this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
     this.silences = new Silences(groups, attendance, writer);
-    this.layouts = new Layouts(router, groups, writer);
+    this.rebalances = new Rebalances(loop, groups, writer);
+    this.layouts = new Layouts(router, groups, rebalances);
     this.revocations = new Revocations(leadership, new Summons(loop, router), groups);
-    this.commits = new Commits(loop, term, groups, writer, revocations);
+    this.commits = new Commits(loop, term, groups, writer, revocations, rebalances);
+    Expiries expiries = new Expiries(attendance, revocations, rebalances);
     this.timers =
         List.of(
-            loop.every(Attendance.TICK, writer::expireOverdue),
+            loop.every(
+                Attendance.TICK,
+                () -> {
+                  // Time in a minority does not count against members, who may be on the other
+                  // side.
+                  if (!inMinority.getAsBoolean()) {
+                    expiries.tick();
+                    rebalances.resume();
+                  }
+                }),
             loop.every(Attendance.TICK, silences::review),
             loop.every(USE_REPORT_PERIOD, layouts::reportUse));
     groups.all().forEach(attendance::update);
@@ -100,6 +114,7 @@ public final class Coordinator {
     timers.forEach(Timer::cancel);
     pacer.release();
     revocations.resign();
+    rebalances.resign();
     attendance.resign(successor);
   }
 
@@ -147,8 +162,7 @@ public final class Coordinator {
       case Join join -> join(join, reply, join.replyTo(done));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
       case Commit commit -> commits.take(commit, commit.replyTo(done));
-      case Leave leave ->
-          writer.write(new GroupCommand.Remove(leave.group(), leave.member()), leave.replyTo(done));
+      case Leave leave -> leave(leave, leave.replyTo(done));
       case ReportLag lag ->
           lag.replyTo(done)
               .complete(groups.find(lag.group()).map(group -> noteLag(group, lag.topic())));
@@ -243,8 +257,19 @@ public final class Coordinator {
         request,
         done.after(
             topics ->
-                writer.write(
-                    new GroupCommand.Admit(request.group(), request.nonce(), topics), admitted)));
+                admit(request.group(), new GroupChange.Admit(request.nonce(), topics), admitted)));
+  }
+
+  private void admit(GroupName name, GroupChange.Admit admit, Callback<Done> done) {
+    rebalances.add(
+        name, admit, done.after(applied -> done.complete(groups.outcomeOf(name, admit))));
+  }
+
+  private void leave(Leave request, Callback<Done> done) {
+    var removal = new GroupChange.Remove(request.member());
+    done.<Member>after(member -> rebalances.add(request.group(), removal, done))
+        .complete(
+            groups.findAsMember(request.group()).then(group -> group.member(request.member())));
   }
 
   private void sync(Sync request, Consumer<Notice> reply, Callback<Assignment> done) {

@@ -1,6 +1,7 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupChange;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.raft.Leadership;
@@ -9,8 +10,6 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** Proposes changes to groups, and keeps the attendance in step with those that are applied. */
@@ -19,7 +18,6 @@ final class GroupWriter {
   private final Groups groups;
   private final Attendance attendance;
   private final BooleanSupplier inMinority;
-  private final Set<Seat> expiring = new HashSet<>();
 
   GroupWriter(
       Leadership<GroupCommand, Done> leadership,
@@ -46,35 +44,18 @@ final class GroupWriter {
             }));
   }
 
-  /** Time in a minority does not count against members, who may well be on the other side. */
-  void expireOverdue() {
-    if (inMinority.getAsBoolean()) {
-      return;
-    }
-    for (Seat seat : attendance.tick()) {
-      if (expiring.add(seat)) {
-        write(
-            new GroupCommand.Remove(seat.group(), seat.member()), result -> expiring.remove(seat));
-      }
-    }
-  }
-
   private void note(GroupCommand applied) {
-    switch (applied) {
-      case GroupCommand.Advance commit when !commit.release() -> {
-        return;
+    if (applied instanceof GroupCommand.Advance commit && commit.release()) {
+      attendance.released(new Seat(commit.group(), commit.member()));
+    } else if (applied instanceof GroupCommand.Rebalance(var name, var changes)) {
+      for (GroupChange change : changes) {
+        if (change instanceof GroupChange.Remove(var member)) {
+          attendance.forget(new Seat(name, member));
+        }
       }
-      case GroupCommand.NoteSilence silence -> {
-        return;
+      if (groups.find(name) instanceof Result.Ok<Group>(var group)) {
+        attendance.update(group);
       }
-      case GroupCommand.Advance release ->
-          attendance.released(new Seat(release.group(), release.member()));
-      case GroupCommand.Remove remove ->
-          attendance.forget(new Seat(remove.group(), remove.member()));
-      default -> {}
-    }
-    if (groups.find(applied.group()) instanceof Result.Ok<Group>(var group)) {
-      attendance.update(group);
     }
   }
 }

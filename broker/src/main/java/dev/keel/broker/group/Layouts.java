@@ -1,7 +1,7 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.Group;
-import dev.keel.broker.group.state.GroupCommand;
+import dev.keel.broker.group.state.GroupChange;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.group.state.Reading;
 import dev.keel.protocol.cursor.Cursor;
@@ -36,17 +36,17 @@ final class Layouts {
 
   private final Router router;
   private final Groups groups;
-  private final GroupWriter writer;
+  private final Rebalances rebalances;
   private final Set<Question> asking = new HashSet<>();
 
-  Layouts(Router router, Groups groups, GroupWriter writer) {
+  Layouts(Router router, Groups groups, Rebalances rebalances) {
     this.router = router;
     this.groups = groups;
-    this.writer = writer;
+    this.rebalances = rebalances;
   }
 
   /** Looks up what a joining member subscribes to. A start is resolved only for a new topic. */
-  void lookUp(Join join, Callback<List<GroupCommand.Admit.Subscription>> done) {
+  void lookUp(Join join, Callback<List<GroupChange.Admit.Subscription>> done) {
     Gather.all(
         join.topics(),
         (topic, found) -> lookUp(join, topic, found),
@@ -80,13 +80,13 @@ final class Layouts {
     }
   }
 
-  private void lookUp(Join join, TopicName topic, Callback<GroupCommand.Admit.Subscription> done) {
+  private void lookUp(Join join, TopicName topic, Callback<GroupChange.Admit.Subscription> done) {
     if (groups.find(join.group()) instanceof Result.Ok<Group>(var group)
         && group.reading(topic).isPresent()) {
       router.call(
           new Survey(topic, group.subscribersOf(topic) + 1, false),
           LIMIT,
-          done.after(layout -> done.ok(new GroupCommand.Admit.Subscription(layout, null))));
+          done.after(layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
     } else if (join.start() instanceof Start.From(Cursor cursor)) {
       // It is read here, or every topic would be sent the positions of all the others.
       router.call(
@@ -106,9 +106,9 @@ final class Layouts {
     }
   }
 
-  private static Result<GroupCommand.Admit.Subscription> startAt(Layout layout, Steps positions) {
+  private static Result<GroupChange.Admit.Subscription> startAt(Layout layout, Steps positions) {
     return new KeySet(positions).equals(KeySet.ALL)
-        ? Result.ok(new GroupCommand.Admit.Subscription(layout, positions))
+        ? Result.ok(new GroupChange.Admit.Subscription(layout, positions))
         : Result.refused(
             ErrorCode.INVALID_CURSOR,
             "That cursor covers only one member's keys: start from the group's committed cursor.");
@@ -122,7 +122,7 @@ final class Layouts {
         done.after(
             layout -> {
               if (layout.version() > known) {
-                writer.write(new GroupCommand.Relayout(group.name(), layout), done);
+                rebalances.add(group.name(), new GroupChange.Relayout(layout), done);
               } else {
                 done.ok(Done.DONE);
               }

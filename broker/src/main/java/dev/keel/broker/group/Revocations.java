@@ -60,6 +60,10 @@ final class Revocations {
     return granted == null || granted.equals(group.generation());
   }
 
+  boolean isUnderWay(GroupName name) {
+    return underWay.containsKey(name);
+  }
+
   void notePermit(Group group) {
     outstanding.put(group.name(), group.generation());
   }

@@ -1,5 +1,7 @@
 package dev.keel.broker.group.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Generation;
@@ -20,7 +22,9 @@ import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +33,22 @@ import org.jspecify.annotations.Nullable;
  * release which keys, is a new generation.
  *
  * @param members in the order in which they joined
+ * @param released those that have released their revoked keys, which pass on in the next generation
  */
 public record Group(
-    GroupName name, Generation generation, List<Member> members, List<Reading> readings) {
+    GroupName name,
+    Generation generation,
+    List<Member> members,
+    List<MemberId> released,
+    List<Reading> readings) {
   private static final int MAX_MEMBERS = 2048;
 
   /** Every replica goes over all of them at each change, on the loop that runs all its vnodes. */
   private static final int MAX_HOLDINGS = 32_768;
+
+  static Group empty(GroupName name, Generation generation) {
+    return new Group(name, generation, List.of(), List.of(), List.of());
+  }
 
   public Result<Member> member(MemberId id) {
     for (Member member : members) {
@@ -93,10 +106,8 @@ public record Group(
             ErrorCode.CONFLICT, "Group '" + name + "' is in use: stop its members first.");
   }
 
-  Result<Group> admit(GroupCommand.Admit admit) {
-    if (memberWithNonce(admit.nonce()).isPresent()) {
-      return Result.ok(this);
-    }
+  /** Refuses a newcomer that the group cannot take. */
+  public Result<Done> canAdmit(GroupChange.Admit admit) {
     if (members.size() >= MAX_MEMBERS) {
       return Result.refused(
           ErrorCode.CONFLICT, "A group may have at most " + MAX_MEMBERS + " members.");
@@ -109,23 +120,28 @@ public record Group(
               + MAX_HOLDINGS
               + " topics in all, counting each member's.");
     }
-    Group next = this;
-    List<Holding> holdings = new ArrayList<>();
-    for (var subscription : admit.topics()) {
-      Layout layout = subscription.layout();
-      if (reading(layout.topic()).isPresent()) {
-        next = next.learn(layout);
-      } else if (subscription.start() != null) {
-        next = next.with(Reading.from(layout, subscription.start()));
-      } else {
-        return Result.refused(
+    return admit.topics().stream()
+            .allMatch(topic -> topic.start() != null || reading(topic.layout().topic()).isPresent())
+        ? Result.ok(Done.DONE)
+        : Result.refused(
             ErrorCode.UNAVAILABLE, "The group was deleted while the member was joining.");
-      }
-      holdings.add(new Holding(layout.topic(), Steps.NONE, KeySet.NONE));
+  }
+
+  Group rebalance(List<GroupChange> changes) {
+    Set<MemberId> releasing = Set.copyOf(released);
+    Group next =
+        giveUp(
+            (member, holding) ->
+                releasing.contains(member.id()) ? holding.revoking() : KeySet.NONE);
+    for (GroupChange change : changes) {
+      next =
+          switch (change) {
+            case GroupChange.Admit admit -> next.admit(admit);
+            case GroupChange.Remove(var member) -> next.remove(member);
+            case GroupChange.Relayout(var layout) -> next.relayout(layout);
+          };
     }
-    List<Member> joined = new ArrayList<>(next.members);
-    joined.add(new Member(new MemberId(generation.next(), admit.nonce()), List.copyOf(holdings)));
-    return Result.ok(next.with(joined).reassignedSince(this));
+    return next.reassignedSince(this);
   }
 
   /** Whether a commit would change anything, or why it would be refused. */
@@ -137,28 +153,39 @@ public record Group(
     return Advancing.plan(this, commit, term).map(this::carryOut);
   }
 
-  Result<Group> remove(MemberId id) {
-    return member(id)
-        .map(
-            gone ->
-                with(members.stream().filter(member -> !member.equals(gone)).toList())
-                    .reassignedSince(this));
-  }
-
-  Group relayout(Layout layout) {
-    return learn(layout).reassignedSince(this);
-  }
-
   static Failure unknownMember(GroupName group) {
     return Failure.refused(
         ErrorCode.UNKNOWN_MEMBER,
         "Group '" + group + "' has no such member: it has left or timed out, so join again.");
   }
 
+  private Group admit(GroupChange.Admit admit) {
+    if (memberWithNonce(admit.nonce()).isPresent() || canAdmit(admit) instanceof Result.Failed) {
+      return this;
+    }
+    Group next = this;
+    List<Holding> holdings = new ArrayList<>();
+    for (var subscription : admit.topics()) {
+      Layout layout = subscription.layout();
+      next =
+          reading(layout.topic()).isPresent()
+              ? next.relayout(layout)
+              : next.with(Reading.from(layout, requireNonNull(subscription.start())));
+      holdings.add(new Holding(layout.topic(), Steps.NONE, KeySet.NONE));
+    }
+    List<Member> joined = new ArrayList<>(next.members);
+    joined.add(new Member(new MemberId(generation.next(), admit.nonce()), List.copyOf(holdings)));
+    return next.with(joined);
+  }
+
+  private Group remove(MemberId id) {
+    return with(members.stream().filter(member -> !member.id().equals(id)).toList());
+  }
+
   /**
    * A topic made again under its name is read from its beginning, and nobody holds its keys yet.
    */
-  private Group learn(Layout layout) {
+  private Group relayout(Layout layout) {
     Reading known = reading(layout.topic()).orElse(null);
     if (known == null || known.layout().version() >= layout.version()) {
       return this;
@@ -178,11 +205,12 @@ public record Group(
         next = next.with(Reading.from(rise.reading().layout(), rise.to()));
       }
     }
-    return plan.releases() ? next.release(plan.member()).reassignedSince(this) : next;
+    return plan.releases() ? next.release(plan.member()) : next;
   }
 
   private Group release(MemberId id) {
-    return giveUp((member, holding) -> member.id().equals(id) ? holding.revoking() : KeySet.NONE);
+    List<MemberId> more = Stream.concat(released.stream(), Stream.of(id)).distinct().toList();
+    return new Group(name, generation, members, more, readings);
   }
 
   private Group giveUp(BiFunction<Member, Holding, KeySet> which) {
@@ -204,11 +232,12 @@ public record Group(
         name,
         assigned.equals(before.members) ? before.generation : before.generation.next(),
         assigned,
+        List.of(),
         readings);
   }
 
   private Group with(List<Member> others) {
-    return new Group(name, generation, others, readings);
+    return new Group(name, generation, others, released, readings);
   }
 
   private Group with(Reading reading) {
@@ -219,6 +248,6 @@ public record Group(
     } else {
       updated.set(index, reading);
     }
-    return new Group(name, generation, members, List.copyOf(updated));
+    return new Group(name, generation, members, released, List.copyOf(updated));
   }
 }

@@ -49,27 +49,43 @@ public final class Groups {
     return group != null ? Result.ok(group) : Result.failed(Group.unknownMember(name));
   }
 
+  /** Just after the rebalance that had this join in it: why it was left out, if it was. */
+  public Result<Done> outcomeOf(GroupName name, GroupChange.Admit admit) {
+    Group group = findOrEmpty(name);
+    return group.memberWithNonce(admit.nonce()).isPresent()
+        ? Result.ok(Done.DONE)
+        : group.canAdmit(admit);
+  }
+
   public Result<Done> apply(GroupCommand command, Term term) {
     GroupName name = command.group();
     return switch (command) {
-      case GroupCommand.Admit admit ->
-          keep(
-              byName
-                  .getOrDefault(name, new Group(name, highestDissolved, List.of(), List.of()))
-                  .admit(admit));
+      case GroupCommand.Rebalance rebalance -> rebalance(name, rebalance.changes());
       case GroupCommand.Advance commit -> advance(commit, term);
-      case GroupCommand.Remove remove -> {
-        silences.remove(new Seat(name, remove.member()));
-        yield keep(findAsMember(name).then(group -> group.remove(remove.member())));
-      }
       case GroupCommand.NoteSilence note ->
           findAsMember(name)
               .then(group -> group.member(note.member()))
               .map(member -> noteSilence(new Seat(name, member.id()), note.ticks()));
-      case GroupCommand.Relayout relayout ->
-          keep(find(name).map(group -> group.relayout(relayout.layout())));
       case GroupCommand.Dissolve dissolve -> dissolve(name, dissolve.generation());
     };
+  }
+
+  private Group findOrEmpty(GroupName name) {
+    return byName.getOrDefault(name, Group.empty(name, highestDissolved));
+  }
+
+  /** A group is made by its first member, and not by a change that outlived its deletion. */
+  private Result<Done> rebalance(GroupName name, List<GroupChange> changes) {
+    Group next = findOrEmpty(name).rebalance(changes);
+    if (byName.containsKey(name) || !next.members().isEmpty()) {
+      byName.put(name, next);
+    }
+    for (GroupChange change : changes) {
+      if (change instanceof GroupChange.Remove(var member)) {
+        silences.remove(new Seat(name, member));
+      }
+    }
+    return Result.ok(Done.DONE);
   }
 
   /** Most commits leave the same group in place, and so write nothing to the map. */

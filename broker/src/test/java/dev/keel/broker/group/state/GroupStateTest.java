@@ -87,7 +87,7 @@ class GroupStateTest {
   void aLateCopyOfAJoinDoesNotBringBackAMemberThatLeft() {
     join();
     MemberId gone = group().members().getFirst().id();
-    groups.apply(new GroupCommand.Remove(BILLING, gone), TERM);
+    rebalance(new GroupChange.Remove(gone));
 
     nonces--;
     join();
@@ -99,8 +99,8 @@ class GroupStateTest {
   void ofTwoJoinsThatEachResolvedAStartOnlyTheFirstSetsIt() {
     join();
 
-    var later = new GroupCommand.Admit.Subscription(layout, KeySet.ALL.at(9));
-    groups.apply(new GroupCommand.Admit(BILLING, nonces++, List.of(later)), TERM);
+    var later = new GroupChange.Admit.Subscription(layout, KeySet.ALL.at(9));
+    rebalance(new GroupChange.Admit(nonces++, List.of(later)));
 
     assertThat(group().members()).hasSize(2);
     assertThat(group().readings().getFirst().committed()).isEqualTo(Steps.ZERO);
@@ -117,9 +117,45 @@ class GroupStateTest {
     assertThat(groups.all()).hasSize(1);
   }
 
+  @Test
+  void releasesUnderOneTokenPassOnTogetherInTheNextGeneration() {
+    rebalance(newcomer(), newcomer(), newcomer(), newcomer());
+    rebalance(newcomer(), newcomer(), newcomer(), newcomer());
+    Group before = group();
+
+    before.members().forEach(member -> groups.apply(commit(member, true), TERM));
+    assertThat(group().members()).isEqualTo(before.members());
+    rebalance();
+
+    assertThat(group().generation()).isEqualTo(before.generation().next());
+    assertThat(group().members()).extracting(this::rangesOf).containsOnly(1L);
+  }
+
+  @Test
+  void aReleaseGivesUpOnlyTheKeysThatWereRevokedWhenItWasCommitted() {
+    join();
+    join();
+    groups.apply(commit(group().members().getFirst(), true), TERM);
+
+    rebalance(newcomer(), newcomer());
+    rebalance();
+
+    assertThat(rangesOf(group().members().getFirst())).isEqualTo(4);
+  }
+
+  @Test
+  void aLateRebalanceDoesNotBringBackADeletedGroup() {
+    joinAndLeave();
+    groups.apply(new GroupCommand.Dissolve(BILLING, group().generation()), TERM);
+
+    rebalance(new GroupChange.Relayout(layout));
+
+    assertThat(groups.all()).isEmpty();
+  }
+
   private void joinAndLeave() {
     join();
-    groups.apply(new GroupCommand.Remove(BILLING, group().members().getFirst().id()), TERM);
+    rebalance(new GroupChange.Remove(group().members().getFirst().id()));
   }
 
   private void changeAtRandom(int choice) {
@@ -127,16 +163,17 @@ class GroupStateTest {
     Member member = before.members().get(choice / 4 % before.members().size());
     switch (choice % 4) {
       case 0 -> join();
-      case 1 ->
-          groups.apply(
-              before.members().size() > 1
-                  ? new GroupCommand.Remove(BILLING, member.id())
-                  : commit(member, false),
-              TERM);
+      case 1 -> {
+        if (before.members().size() > 1) {
+          rebalance(new GroupChange.Remove(member.id()));
+        } else {
+          groups.apply(commit(member, false), TERM);
+        }
+      }
       case 2 -> groups.apply(commit(member, true), TERM);
       default -> {
         layout = new Layout(ARRIVALS, ID, layout.version() + 1, KeyRange.cut(1 + choice / 4 % 12));
-        groups.apply(new GroupCommand.Relayout(BILLING, layout), TERM);
+        rebalance(new GroupChange.Relayout(layout));
       }
     }
     assertThat(group().members().stream().mapToDouble(each -> keysOf(each).share()).sum())
@@ -155,15 +192,22 @@ class GroupStateTest {
           .filter(Member::isRevoking)
           .findFirst()
           .ifPresent(member -> groups.apply(commit(member, true), TERM));
+      rebalance();
     }
     assertThat(group().members()).noneMatch(Member::isRevoking);
   }
 
   private void join() {
-    groups.apply(
-        new GroupCommand.Admit(
-            BILLING, nonces++, List.of(new GroupCommand.Admit.Subscription(layout, Steps.ZERO))),
-        TERM);
+    rebalance(newcomer());
+  }
+
+  private GroupChange newcomer() {
+    return new GroupChange.Admit(
+        nonces++, List.of(new GroupChange.Admit.Subscription(layout, Steps.ZERO)));
+  }
+
+  private void rebalance(GroupChange... changes) {
+    groups.apply(new GroupCommand.Rebalance(BILLING, List.of(changes)), TERM);
   }
 
   private GroupCommand commit(Member member, boolean release) {

@@ -1,0 +1,20 @@
+package dev.keel.broker.group.state;
+
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.topic.Layout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to a group's members or topics. Many share one {@link GroupCommand.Rebalance}. */
+public sealed interface GroupChange {
+  record Admit(long nonce, List<Subscription> topics) implements GroupChange {
+    /** {@code start} is left out if the leader found the group to be reading the topic already. */
+    public record Subscription(Layout layout, @Nullable Steps start) {}
+  }
+
+  /** For a member that has left or timed out. */
+  record Remove(MemberId member) implements GroupChange {}
+
+  record Relayout(Layout layout) implements GroupChange {}
+}
