@@ -23,7 +23,7 @@ class PausedCoordinatorTest {
   private static final int TOPICS = Integer.getInteger("keel.paused.topics", 20);
   private static final int SECONDS = 48;
   private static final Duration TICK = Duration.ofMillis(250);
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(1_100);
 
   private final SimCluster cluster =
       new SimCluster(
@@ -32,7 +32,7 @@ class PausedCoordinatorTest {
   private final List<Squad> squads = new ArrayList<>();
 
   @Test
-  void nobodyWaitsForTwoSeconds() {
+  void nobodyWaitsMuchLongerThanItTakesToNoticeTheSilence() {
     List<Producer> feeds = new ArrayList<>();
     for (int i = 0; i < TOPICS; i++) {
       cluster.createTopic("topic-" + i);
