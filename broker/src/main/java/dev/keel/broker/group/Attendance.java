@@ -1,6 +1,9 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.Groups;
+import dev.keel.broker.group.state.SilenceNote;
+import dev.keel.broker.group.state.SilenceTable;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
@@ -8,11 +11,8 @@ import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.runtime.Loop;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,13 +20,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has been heard from lately. A new leader starts everyone's timeout afresh, but for the {@link
- * Silences} on record. Time is counted in the leader's own ticks, so its own pause expires nobody.
+ * Who has been heard from lately. A new leader goes on from the {@link SilenceTable}. Time is
+ * counted in the leader's own ticks, so its own pause expires nobody.
  */
 final class Attendance {
-  static final Duration TICK = Duration.ofMillis(250);
-
-  private static final long TIMEOUT_TICKS = Member.TIMEOUT.dividedBy(TICK);
   private static final long GONE = Long.MIN_VALUE;
 
   /** A member's entry. Hearing from it writes no reference, which the collector would follow. */
@@ -35,26 +32,40 @@ final class Attendance {
     long generation;
     long heardTick;
     long committedNanos;
+    long knownTick;
+    boolean sentHeartbeat;
   }
 
   private final Loop loop;
+  private final SilenceTable table;
   private final Map<Seat, Entry> entries = new LinkedHashMap<>();
 
   /** For how many ticks each has been able to release, and has not. */
   private final Map<Seat, Integer> askedToRelease = new LinkedHashMap<>();
 
+  private final long firstTick;
+  private long graceTicks = SessionTicks.GRACE_AFTER_FAILURE;
   private long now;
 
-  /** Nobody was last heard before this, so most ticks need look at nobody. */
-  private long earliestHeard;
-
-  Attendance(Loop loop, Map<Seat, Integer> silences) {
+  Attendance(Loop loop, Groups groups) {
     this.loop = loop;
-    silences.forEach(
-        (seat, ticks) -> {
-          entries.computeIfAbsent(seat, unused -> newcomer()).heardTick = -ticks;
-          earliestHeard = Math.min(earliestHeard, -ticks);
+    this.table = groups.silences();
+    this.firstTick = table.tick();
+    this.now = firstTick;
+    groups.all().forEach(this::update);
+    entries.forEach(
+        (seat, entry) -> {
+          long assumed = table.isPeriodic(seat) ? SessionTicks.ASSUMED_SILENCE : 0;
+          entry.heardTick = table.lastHeard().getOrDefault(seat, now - assumed);
         });
+  }
+
+  void afterHandover() {
+    graceTicks = SessionTicks.GRACE_AFTER_HANDOVER;
+  }
+
+  long now() {
+    return now;
   }
 
   /** Notes a sign of life, if this is a member. {@code reply} reaches its client. */
@@ -65,10 +76,12 @@ final class Attendance {
   /** The same, and gives null unless it is a member that seems to be up to date. */
   @Nullable Renewal hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
     Entry entry = heard(beat.seat(), reply);
+    if (entry == null) {
+      return null;
+    }
+    entry.sentHeartbeat = true;
     long generation = beat.generation().value();
-    return entry != null && entry.generation == generation
-        ? () -> hearAgain(entry, generation)
-        : null;
+    return entry.generation == generation ? () -> hearAgain(entry, generation) : null;
   }
 
   /** The same, and gives the nanoseconds since its last commit, or since it became known here. */
@@ -130,36 +143,54 @@ final class Attendance {
    */
   Set<Seat> tick(Predicate<GroupName> takesNoCommits) {
     now++;
-    Set<Seat> overdue = new LinkedHashSet<>(silentFor(TIMEOUT_TICKS + 1));
+    Set<Seat> overdue = new LinkedHashSet<>();
+    if (now - firstTick >= graceTicks) {
+      entries.forEach(
+          (seat, entry) -> {
+            if (now - entry.heardTick > SessionTicks.TIMEOUT) {
+              overdue.add(seat);
+            }
+          });
+    }
     askedToRelease.replaceAll(
         (seat, ticks) -> takesNoCommits.test(seat.group()) ? ticks : ticks + 1);
     askedToRelease.forEach(
         (seat, ticks) -> {
-          if (ticks > TIMEOUT_TICKS) {
+          if (ticks > SessionTicks.TIMEOUT) {
             overdue.add(seat);
           }
         });
     return overdue;
   }
 
-  List<Seat> silentFor(long ticks) {
-    List<Seat> silent = new ArrayList<>();
-    if (now - earliestHeard >= ticks) {
-      earliestHeard = now;
-      entries.forEach(
-          (seat, entry) -> {
-            earliestHeard = Math.min(earliestHeard, entry.heardTick);
-            if (now - entry.heardTick >= ticks) {
-              silent.add(seat);
+  /** Gives what the table lacks, with one note at most for each member. */
+  void forEachChange(Consumer<SilenceNote.OfMember> out) {
+    entries.forEach(
+        (seat, entry) -> {
+          Long recorded = table.lastHeard().get(seat);
+          boolean periodic = table.isPeriodic(seat);
+          if (recorded != null) {
+            if (recorded != entry.heardTick) {
+              out.accept(new SilenceNote.Heard(seat));
             }
-          });
-    }
-    return silent;
+          } else if (isLate(entry, periodic)) {
+            out.accept(new SilenceNote.Silent(seat, entry.heardTick));
+          } else if (!periodic && entry.sentHeartbeat && hasSettled(entry)) {
+            out.accept(new SilenceNote.Periodic(seat));
+          }
+        });
   }
 
-  long silenceOf(Seat seat) {
-    Entry entry = entries.get(seat);
-    return entry == null ? 0 : now - entry.heardTick;
+  /** The library's members first have a period in which to find a new leader, or all would be. */
+  private boolean isLate(Entry entry, boolean periodic) {
+    return periodic
+        ? now - Math.max(entry.heardTick, firstTick) >= SessionTicks.MISSED_HEARTBEAT
+        : now - entry.heardTick >= SessionTicks.UNRECORDED;
+  }
+
+  /** A join promises a whole timeout, so no silence may be assumed to have begun before it. */
+  private boolean hasSettled(Entry entry) {
+    return now - entry.knownTick > SessionTicks.ASSUMED_SILENCE;
   }
 
   private @Nullable Entry heard(Seat seat, Consumer<Notice> reply) {
@@ -180,6 +211,7 @@ final class Attendance {
 
   private Entry newcomer() {
     Entry entry = new Entry();
+    entry.knownTick = now;
     entry.heardTick = now;
     entry.committedNanos = loop.nanoTime();
     return entry;

@@ -79,10 +79,10 @@ public final class Coordinator {
     this.leadership = leadership;
     this.term = leadership.term();
     this.groups = groups;
-    this.attendance = new Attendance(loop, groups.silences());
+    this.attendance = new Attendance(loop, groups);
     this.pacer = pacer;
     this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
-    this.silences = new Silences(groups, attendance, writer);
+    this.silences = new Silences(groups.silences(), attendance, writer);
     this.rebalances = new Rebalances(loop, groups, writer);
     this.layouts = new Layouts(router, groups, rebalances);
     this.revocations = new Revocations(leadership, new Summons(loop, router), groups);
@@ -91,18 +91,22 @@ public final class Coordinator {
     this.timers =
         List.of(
             loop.every(
-                Attendance.TICK,
+                SessionTicks.TICK,
                 () -> {
                   // Time in a minority does not count against members, who may be on the other
                   // side.
                   if (!inMinority.getAsBoolean()) {
                     expiries.tick();
+                    silences.review();
                     rebalances.resume();
                   }
                 }),
-            loop.every(Attendance.TICK, silences::review),
             loop.every(USE_REPORT_PERIOD, layouts::reportUse));
-    groups.all().forEach(attendance::update);
+  }
+
+  /** The last leader did not fail, and has told the members where to go. */
+  public void afterHandover() {
+    attendance.afterHandover();
   }
 
   public void revokeEarlierTerms() {

@@ -228,6 +228,7 @@ public final class Vnodes {
       if (predecessor != null && context.replicas().isDown(predecessor)) {
         leader.takeOverFrom(predecessor);
       } else if (predecessor != null) {
+        leader.coordinator().afterHandover();
         checkOn(predecessor);
       }
     }

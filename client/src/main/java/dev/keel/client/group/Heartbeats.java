@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * that it fails to do for is sent its own.
  */
 public final class Heartbeats implements Links.Listener {
-  private static final Duration PERIOD = Member.TIMEOUT.dividedBy(5);
+  private static final Duration PERIOD = Member.HEARTBEAT_PERIOD;
 
   /** By then other requests have mostly found the new coordinators, and no member need ask. */
   private static final Duration AFTER_A_LOSS = Duration.ofMillis(200);

@@ -91,7 +91,7 @@ record MemberPromises(History history, Sightings sightings, Weather weather, Fin
       long lasted = sightings.generations(last.group()).lastConfirmed(generation);
       if (weather
           .spells()
-          .isOverdue(silent, lasted, weather.deadlines().failover(), Member.TIMEOUT)) {
+          .isExpiryOverdue(silent, lasted, weather.deadlines().failover(), Member.TIMEOUT)) {
         findings.breach(
             Promise.PROGRESS, "%s fell silent at %d, but was a member at %d", last, silent, lasted);
       }

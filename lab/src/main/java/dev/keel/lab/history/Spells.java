@@ -26,8 +26,9 @@ final class Spells {
    * A time in which no fault began or ended.
    *
    * @param graceUntil nothing is due before this, because of what came earlier
+   * @param recovered when the recovery from the last worse trouble was due
    */
-  private record Spell(long from, long to, long graceUntil, boolean brokerLost) {
+  private record Spell(long from, long to, long graceUntil, long recovered, boolean brokerLost) {
     long due(long since, Duration allowed) {
       return Math.max(Math.max(since, from) + allowed.toNanos(), graceUntil);
     }
@@ -45,6 +46,7 @@ final class Spells {
     NavigableSet<Long> edges = new TreeSet<>(List.of(serving, Fate.NEVER));
     ofCluster.forEach(f -> edges.addAll(List.of(f.call().invoked(), f.call().returned() + 1)));
     long grace = Long.MIN_VALUE;
+    long recovered = serving;
     long lastEdge = Long.MIN_VALUE;
     int before = 0;
     for (long from : edges.subSet(serving, Fate.NEVER)) {
@@ -52,11 +54,13 @@ final class Spells {
       long settled = Math.max(grace, lastEdge + deadlines.settling().toNanos());
       if (before > 1 || (lost > 0 && (before > 0 || from < settled))) {
         grace = from + deadlines.recovery().toNanos();
+        recovered = grace;
       } else if (lost <= before) {
         grace = Math.max(grace, from + deadlines.settling().toNanos());
       }
       if (lost <= 1) {
-        spells.put(from, new Spell(from, requireNonNull(edges.higher(from)), grace, lost == 1));
+        spells.put(
+            from, new Spell(from, requireNonNull(edges.higher(from)), grace, recovered, lost == 1));
       }
       lastEdge = from;
       before = lost;
@@ -74,6 +78,25 @@ final class Spells {
             .anyMatch(
                 spell ->
                     spell.due(since, allowed) + timeout.toNanos() < Math.min(until, spell.to()));
+  }
+
+  /**
+   * Whether a silent member kept its place for too long. The loss or return of one broker does not
+   * begin its timeout again, but each loss after the first may cost another {@code failover}.
+   */
+  boolean isExpiryOverdue(long silent, long until, Duration failover, Duration timeout) {
+    if (until <= silent) {
+      return false;
+    }
+    long losses = 0;
+    for (Spell spell : during(silent, until).toList()) {
+      losses += spell.brokerLost() ? 1 : 0;
+      long counted = Math.max(silent + Math.max(1, losses) * failover.toNanos(), spell.recovered());
+      if (Math.max(counted + timeout.toNanos(), spell.from()) < Math.min(until, spell.to())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a time lies in the grace that follows some fault. */

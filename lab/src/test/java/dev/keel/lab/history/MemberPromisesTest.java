@@ -82,6 +82,17 @@ class MemberPromisesTest {
     assertThat(story.broken("")).isEqualTo(late ? List.of(Promise.PROGRESS) : List.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"b1, 11.9, false", "b1, 12.1, true", "b1 b2, 12.1, false"})
+  void givesNoNewTimeoutForTheLossAndReturnOfOneBroker(String lost, double seconds, boolean late) {
+    story.fetch(story.ok("ann"), TOKEN, "");
+    story.pass(2.9);
+    story.during(Harm.PAUSED, lost, () -> story.pass(7));
+    story.pass(seconds - 9.9);
+    story.answer(TOKEN, "b1");
+    assertThat(story.broken("")).isEqualTo(late ? List.of(Promise.PROGRESS) : List.of());
+  }
+
   private void beat(Member told) {
     story.add(new Ask(story.ok("ann"), Story.GROUP, new Standing(TOKEN, null, List.of(told))));
   }

@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A member's ten seconds are counted across changes of coordinator, and never cut short by one. */
 class SilentMemberTest {
@@ -28,21 +28,71 @@ class SilentMemberTest {
   @BeforeEach
   void joinAndFallSilent() {
     cluster.createTopic("arrivals");
+    join();
+  }
+
+  private void join() {
     Assignment joined = cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST));
     silent = new Seat(new GroupName("billing"), joined.member());
   }
 
+  /** After 6 or 7 s, the first coordinator has its vnode back just as the timeout runs out. */
   @ParameterizedTest
-  @ValueSource(ints = {2_900, 4_900, 6_900, 9_500})
-  void aPausedCoordinatorDoesNotGiveADeadMemberItsTimeoutAgain(int pausedAfterMillis) {
+  @CsvSource({
+    "2900, 8",
+    "4900, 8",
+    "6900, 8",
+    "9500, 8",
+    "2900, 7",
+    "900, 8",
+    "900, 7",
+    "900, 6",
+    "10000, 8"
+  })
+  void aPausedCoordinatorDoesNotGiveADeadMemberItsTimeoutAgain(int afterMillis, int pauseSeconds) {
     SimBroker coordinator = cluster.coordinatorOf("billing");
-    cluster.runFor(Duration.ofMillis(pausedAfterMillis));
-    cluster.pause(coordinator, Duration.ofSeconds(8));
+    cluster.runFor(Duration.ofMillis(afterMillis));
+    cluster.pause(coordinator, Duration.ofSeconds(pauseSeconds));
 
-    cluster.runFor(Duration.ofMillis(14_000 - pausedAfterMillis));
+    cluster.runFor(Duration.ofMillis(12_000 - afterMillis));
 
     assertThat(cluster.awaitFailure(calls.heartbeat(silent)).code())
         .isEqualTo(ErrorCode.UNKNOWN_MEMBER);
+  }
+
+  @Test
+  void norDoesTheHandoverThatFollowsWheneverItComes() {
+    for (int pauseMillis = 7_000; pauseMillis <= 8_500; pauseMillis += 100) {
+      SimBroker coordinator = cluster.coordinatorOf("billing");
+      cluster.await(calls.heartbeat(silent));
+      cluster.runFor(Duration.ofMillis(950));
+      cluster.pause(coordinator, Duration.ofMillis(pauseMillis));
+      cluster.runFor(Duration.ofMillis(12_000 - 950));
+
+      assertThat(cluster.awaitFailure(calls.heartbeat(silent)).code())
+          .isEqualTo(ErrorCode.UNKNOWN_MEMBER);
+      cluster.runFor(Duration.ofSeconds(5));
+      join();
+    }
+  }
+
+  @Test
+  void aHeartbeatThatIsSentInTimeToAPausedCoordinatorKeepsTheMembersPlace() {
+    SimBroker coordinator = cluster.coordinatorOf("billing");
+    cluster.runFor(Duration.ofMillis(9_900));
+    cluster.pause(coordinator, Duration.ofSeconds(8));
+    cluster.runFor(Duration.ofMillis(50));
+
+    assertThat(cluster.await(calls.heartbeat(silent)).member()).isEqualTo(silent.member());
+  }
+
+  @Test
+  void timeWithoutACoordinatorIsNotCounted() {
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.brokers().forEach(broker -> cluster.pause(broker, Duration.ofSeconds(20)));
+    cluster.runFor(Duration.ofSeconds(25));
+
+    assertThat(cluster.await(calls.heartbeat(silent)).member()).isEqualTo(silent.member());
   }
 
   @Test

@@ -10,6 +10,9 @@ public record Member(MemberId id, List<Holding> holdings) {
   /** A member that is silent this long, or takes this long to release, loses its place. */
   public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** How often the client library shows that its members are alive. */
+  public static final Duration HEARTBEAT_PERIOD = TIMEOUT.dividedBy(5);
+
   public @Nullable Holding holding(TopicName topic) {
     for (Holding holding : holdings) {
       if (holding.topic().equals(topic)) {

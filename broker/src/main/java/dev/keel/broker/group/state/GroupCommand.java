@@ -9,8 +9,6 @@ import java.util.List;
 
 /** The changes to a vnode's groups. */
 public sealed interface GroupCommand {
-  GroupName group();
-
   /**
    * Makes one generation of the changes, and of the releases that have been committed since the
    * last. A change that no longer applies is left out.
@@ -20,10 +18,7 @@ public sealed interface GroupCommand {
   record Advance(GroupName group, MemberId member, Token token, Cursor cursor, boolean release)
       implements GroupCommand {}
 
-  /**
-   * For how many of a leader's ticks a member has not been heard, at least; or 0, if it is back.
-   */
-  record NoteSilence(GroupName group, MemberId member, int ticks) implements GroupCommand {}
+  record NoteSilence(SilenceNote note) implements GroupCommand {}
 
   record Dissolve(GroupName group, Generation generation) implements GroupCommand {}
 }

@@ -23,11 +23,10 @@ public final class Groups {
    */
   private Generation highestDissolved = Generation.NONE;
 
-  private final Map<Seat, Integer> silences = new LinkedHashMap<>();
+  private final SilenceTable silences = new SilenceTable();
 
-  /** The members that are known to have been silent, and for how many ticks. */
-  public Map<Seat, Integer> silences() {
-    return Collections.unmodifiableMap(silences);
+  public SilenceTable silences() {
+    return silences;
   }
 
   public Collection<Group> all() {
@@ -58,15 +57,11 @@ public final class Groups {
   }
 
   public Result<Done> apply(GroupCommand command, Term term) {
-    GroupName name = command.group();
     return switch (command) {
-      case GroupCommand.Rebalance rebalance -> rebalance(name, rebalance.changes());
+      case GroupCommand.Rebalance(var name, var changes) -> rebalance(name, changes);
       case GroupCommand.Advance commit -> advance(commit, term);
-      case GroupCommand.NoteSilence note ->
-          findAsMember(name)
-              .then(group -> group.member(note.member()))
-              .map(member -> noteSilence(new Seat(name, member.id()), note.ticks()));
-      case GroupCommand.Dissolve dissolve -> dissolve(name, dissolve.generation());
+      case GroupCommand.NoteSilence(var note) -> noteSilence(note);
+      case GroupCommand.Dissolve(var name, var seen) -> dissolve(name, seen);
     };
   }
 
@@ -82,7 +77,7 @@ public final class Groups {
     }
     for (GroupChange change : changes) {
       if (change instanceof GroupChange.Remove(var member)) {
-        silences.remove(new Seat(name, member));
+        silences.forget(new Seat(name, member));
       }
     }
     return Result.ok(Done.DONE);
@@ -101,9 +96,14 @@ public final class Groups {
         : keep(next);
   }
 
-  private Done noteSilence(Seat seat, int ticks) {
-    silences.compute(seat, (unused, before) -> ticks == 0 ? null : ticks);
-    return Done.DONE;
+  private Result<Done> noteSilence(SilenceNote note) {
+    if (note instanceof SilenceNote.OfMember about
+        && findAsMember(about.seat().group()).then(group -> group.member(about.seat().member()))
+            instanceof Result.Failed<?>(var gone)) {
+      return Result.failed(gone);
+    }
+    silences.apply(note);
+    return Result.ok(Done.DONE);
   }
 
   private Result<Done> keep(Result<Group> changed) {
@@ -130,12 +130,12 @@ public final class Groups {
   public void save(Consumer<SavedGroups> out) {
     out.accept(new SavedGroups.Count(highestDissolved));
     byName.values().forEach(group -> out.accept(new SavedGroups.Whole(group)));
-    silences.forEach((seat, ticks) -> out.accept(new SavedGroups.Silence(seat, ticks)));
+    silences.save(note -> out.accept(new SavedGroups.Silence(note)));
   }
 
   public void restore(SavedGroups item) {
     switch (item) {
-      case SavedGroups.Silence silence -> silences.put(silence.seat(), silence.ticks());
+      case SavedGroups.Silence silence -> silences.apply(silence.note());
       case SavedGroups.Count count -> highestDissolved = count.highestDissolved();
       case SavedGroups.Whole whole -> byName.put(whole.group().name(), whole.group());
     }

@@ -1,7 +1,6 @@
 package dev.keel.broker.group.state;
 
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.group.Seat;
 
 /** One item in a snapshot of a vnode's groups. */
 public sealed interface SavedGroups {
@@ -9,5 +8,5 @@ public sealed interface SavedGroups {
 
   record Whole(Group group) implements SavedGroups {}
 
-  record Silence(Seat seat, int ticks) implements SavedGroups {}
+  record Silence(SilenceNote note) implements SavedGroups {}
 }

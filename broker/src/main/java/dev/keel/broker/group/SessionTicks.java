@@ -1,0 +1,39 @@
+package dev.keel.broker.group;
+
+import dev.keel.protocol.group.Member;
+import java.time.Duration;
+
+/**
+ * The times that make up a session timeout, in a coordinator's ticks. A silent member's keys must
+ * pass on within 2 s of its timeout, even across a failover. The election takes under 1 s of that.
+ * The rest is for either the silence that was not yet replicated, or the successor's grace.
+ */
+final class SessionTicks {
+  static final Duration TICK = Duration.ofMillis(125);
+
+  static final long TIMEOUT = of(Member.TIMEOUT);
+
+  /** The most silence that a failover may forget. A waiting fetch is heard more often than this. */
+  static final long UNRECORDED = of(Duration.ofSeconds(1));
+
+  /** The silence at which a member of the client library has missed a heartbeat. */
+  static final long MISSED_HEARTBEAT = of(Member.HEARTBEAT_PERIOD.plusMillis(500));
+
+  /**
+   * Those heartbeats are not replicated, so a successor takes such a member's last to be this old.
+   * That is less than their period, so the member may still stall for as long as under one leader.
+   */
+  static final long ASSUMED_SILENCE = MISSED_HEARTBEAT - UNRECORDED;
+
+  /** A leader that follows a failure expires nobody for this long, while members find it. */
+  static final long GRACE_AFTER_FAILURE = of(Duration.ofMillis(875));
+
+  /** The same after a handover, at which members are told where to go. */
+  static final long GRACE_AFTER_HANDOVER = of(Duration.ofMillis(250));
+
+  private SessionTicks() {}
+
+  private static long of(Duration duration) {
+    return duration.dividedBy(TICK);
+  }
+}
