@@ -11,8 +11,8 @@ import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.SegmentId;
@@ -22,6 +22,7 @@ import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.TopicRequest.AlterTopic;
+import dev.keel.protocol.wire.TopicRequest.CountDeletions;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
@@ -45,6 +46,10 @@ import java.util.function.Consumer;
 /** Serves a vnode's topics for one term. */
 public final class TopicLeader {
   private static final Duration ROUND = Duration.ofSeconds(1);
+  private static final Failure RESHAPED =
+      Failure.refused(
+          ErrorCode.CONFLICT,
+          "The range has been split or merged meanwhile: look at the topic, and try again.");
 
   private final TopicContext context;
   private final Placer placer;
@@ -143,6 +148,8 @@ public final class TopicLeader {
 
   private void serve(TopicRequest<?> request, Callback<?> done) {
     switch (request) {
+      case CountDeletions count ->
+          count.replyTo(done).ok(new CountDeletions.Count(context.topics().deletions()));
       case CreateTopic create -> create(create, create.replyTo(done));
       case AlterTopic alter -> alter(alter, alter.replyTo(done));
       case DeleteTopic delete -> delete(delete, delete.replyTo(done));
@@ -182,7 +189,8 @@ public final class TopicLeader {
     context
         .leadership()
         .propose(
-            new TopicCommand.Create(request.topic(), id, request.settings(), placements),
+            new TopicCommand.Create(
+                request.topic(), id, request.settings(), placements, request.deletions()),
             done.after(made -> describe(request.topic(), done)));
   }
 
@@ -191,7 +199,7 @@ public final class TopicLeader {
         .leadership()
         .propose(
             new TopicCommand.Alter(
-                request.topic(), request.id(), request.expected(), request.settings()),
+                request.topic(), request.id(), request.settingsVersion(), request.settings()),
             done.after(
                 altered ->
                     with(
@@ -228,21 +236,17 @@ public final class TopicLeader {
         request.id(),
         done,
         topic -> {
-          KeyRange present = topic.rangeAt(request.range().from()).keys();
+          Range range = topic.rangeAt(request.range().from());
+          KeyRange present = range.keys();
           if (!present.contains(request.range())) {
             done.ok(topic.describe());
+          } else if (range.layoutVersion() > request.layoutVersion()) {
+            done.fail(RESHAPED);
           } else if (present.width() == 1) {
             done.refuse(
                 ErrorCode.CONFLICT, "That range has a single key hash, so it cannot be split.");
           } else {
-            // If the range has been merged away, it takes several splits, and the first is not
-            // undone.
-            Callback<TopicDescription> rest =
-                present.equals(request.range())
-                    ? done
-                    : Callback.of(
-                        done::ok, failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
-            sealer.replace(topic, Plan.split(present), done.after(changed -> split(request, rest)));
+            sealer.replace(topic, Plan.split(present), done.after(changed -> split(request, done)));
           }
         });
   }
@@ -253,10 +257,13 @@ public final class TopicLeader {
         request.id(),
         done,
         topic -> {
-          int pieces = topic.rangesOver(request.range().from(), request.range().to()).size();
-          if (pieces == 1) {
+          List<Range> pieces = topic.rangesOver(request.range().from(), request.range().to());
+          if (pieces.size() == 1) {
             done.ok(topic.describe());
-          } else if (pieces > 2) {
+          } else if (pieces.stream()
+              .anyMatch(piece -> piece.layoutVersion() > request.layoutVersion())) {
+            done.fail(RESHAPED);
+          } else if (pieces.size() > 2) {
             done.refuse(
                 ErrorCode.CONFLICT,
                 "That range's buddy is itself split: merge the buddy's parts first.");

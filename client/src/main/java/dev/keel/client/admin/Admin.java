@@ -28,6 +28,7 @@ import dev.keel.protocol.wire.GroupRequest.DeleteGroup;
 import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.TopicRequest.AlterTopic;
+import dev.keel.protocol.wire.TopicRequest.CountDeletions;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
@@ -43,12 +44,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Forms the cluster, and makes, changes, describes and deletes its topics and groups. */
 public final class Admin {
 
-  private static final int ALTER_ATTEMPTS = 32;
+  private static final int ATTEMPTS = 32;
 
   private final Session session;
 
@@ -84,8 +86,11 @@ public final class Admin {
   public CompletableFuture<TopicDescription> createTopic(String topic, TopicSettings settings) {
     requireNonNull(topic);
     requireNonNull(settings);
-    return session.submit(
-        done -> session.call(new CreateTopic(new TopicName(topic), settings), done));
+    return conditionally(
+        () ->
+            session.<CountDeletions.Count>submit(
+                done -> session.call(new CountDeletions(new TopicName(topic)), done)),
+        count -> new CreateTopic(new TopicName(topic), settings, count.deletions()));
   }
 
   public CompletableFuture<TopicDescription> describeTopic(String topic) {
@@ -99,28 +104,32 @@ public final class Admin {
    */
   public CompletableFuture<TopicDescription> alterTopic(
       String topic, UnaryOperator<TopicSettings> change) {
-    return describeTopic(topic).thenCompose(found -> alter(found, change, ALTER_ATTEMPTS));
+    return describeTopic(topic).thenCompose(found -> alter(found, change, ATTEMPTS));
   }
 
   public CompletableFuture<Done> deleteTopic(String topic) {
-    return onTopic(topic, found -> new DeleteTopic(found.name(), found.id()));
+    return describeTopic(topic)
+        .thenCompose(found -> call(new DeleteTopic(found.name(), found.id())));
   }
 
   /** Halves the range that holds a key. */
   public CompletableFuture<TopicDescription> split(String topic, Bytes key) {
-    return onTopic(topic, found -> new Split(found.name(), found.id(), found.rangeOf(key)));
+    return conditionally(
+        () -> describeTopic(topic),
+        found -> new Split(found.name(), found.id(), found.layoutVersion(), found.rangeOf(key)));
   }
 
   /** Joins the range that holds a key with its buddy. */
   public CompletableFuture<TopicDescription> merge(String topic, Bytes key) {
-    return onTopic(
-        topic,
+    return conditionally(
+        () -> describeTopic(topic),
         found -> {
           if (found.ranges().size() == 1) {
             throw KeelException.refused(
                 ErrorCode.CONFLICT, "The topic has only one range, so there is nothing to merge.");
           }
-          return new Merge(found.name(), found.id(), found.rangeOf(key).parent());
+          return new Merge(
+              found.name(), found.id(), found.layoutVersion(), found.rangeOf(key).parent());
         });
   }
 
@@ -177,10 +186,9 @@ public final class Admin {
         new AlterTopic(
             found.name(),
             found.id(),
-            found.settings(),
+            found.settingsVersion(),
             requireNonNull(change.apply(found.settings())));
-    CompletableFuture<TopicDescription> attempt =
-        session.submit(done -> session.call(request, done));
+    CompletableFuture<TopicDescription> attempt = call(request);
     return attempt.exceptionallyCompose(
         thrown -> {
           if (!(thrown instanceof KeelException lost
@@ -200,13 +208,39 @@ public final class Admin {
   }
 
   /**
-   * Looks at a topic first, so that the request names exactly what it means and can be sent again.
+   * Reads a version first, and makes the request conditional on it, so that a resend cannot undo a
+   * later change. A request that was refused for an old version is made again for the new one. One
+   * that may have taken effect is not.
    */
-  private <R> CompletableFuture<R> onTopic(
-      String topic, Function<TopicDescription, TopicRequest<R>> request) {
-    return describeTopic(topic)
-        .thenApply(request)
-        .thenCompose(exact -> session.submit(done -> session.call(exact, done)));
+  private <S, R> CompletableFuture<R> conditionally(
+      Supplier<CompletableFuture<S>> read, Function<S, TopicRequest<R>> requestFor) {
+    Supplier<CompletableFuture<TopicRequest<R>>> prepare = () -> read.get().thenApply(requestFor);
+    return prepare.get().thenCompose(request -> attempt(request, prepare, ATTEMPTS));
+  }
+
+  private <R> CompletableFuture<R> attempt(
+      TopicRequest<R> request,
+      Supplier<CompletableFuture<TopicRequest<R>>> prepare,
+      int attemptsLeft) {
+    CompletableFuture<R> attempt = call(request);
+    return attempt.exceptionallyCompose(
+        thrown ->
+            thrown instanceof KeelException lost
+                    && lost.code() == ErrorCode.CONFLICT
+                    && lost.failure().isRefusal()
+                    && attemptsLeft > 1
+                ? prepare
+                    .get()
+                    .thenCompose(
+                        next ->
+                            next.equals(request)
+                                ? attempt
+                                : attempt(next, prepare, attemptsLeft - 1))
+                : attempt);
+  }
+
+  private <R> CompletableFuture<R> call(TopicRequest<R> request) {
+    return session.submit(done -> session.call(request, done));
   }
 
   private CompletableFuture<List<String>> list(Function<VnodeId, VnodeRequest<Listing>> request) {

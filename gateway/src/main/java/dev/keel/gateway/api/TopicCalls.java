@@ -33,8 +33,8 @@ record TopicCalls(Admin admin) {
         shown(
             created.exceptionallyCompose(
                 thrown ->
-                    thrown instanceof KeelException e && e.code() == ErrorCode.CONFLICT
-                        ? alter(topic, given).exceptionally(later -> failAfter(e, later))
+                    thrown.getCause() instanceof KeelException e && e.code() == ErrorCode.CONFLICT
+                        ? alter(topic, given, e).exceptionally(later -> failAfter(e, later))
                         : created)));
   }
 
@@ -62,15 +62,21 @@ record TopicCalls(Admin admin) {
     return Fields.ofBody(request, "key", "keyBase64").bytes("key");
   }
 
-  /** Writes nothing if nothing would change. */
-  private CompletableFuture<TopicDescription> alter(String topic, Fields given) {
+  /**
+   * Writes nothing if nothing would change. Nor does it if {@code creating} may have worked, since
+   * the other settings may then come from a later change.
+   */
+  private CompletableFuture<TopicDescription> alter(
+      String topic, Fields given, KeelException creating) {
     return admin
         .describeTopic(topic)
         .thenCompose(
             found ->
                 changed(found.settings(), given).equals(found.settings())
                     ? CompletableFuture.completedFuture(found)
-                    : admin.alterTopic(topic, settings -> changed(settings, given)));
+                    : creating.failure().isRefusal()
+                        ? admin.alterTopic(topic, settings -> changed(settings, given))
+                        : CompletableFuture.failedFuture(creating));
   }
 
   /** If the attempt to create it may have worked, the request as a whole was not refused. */

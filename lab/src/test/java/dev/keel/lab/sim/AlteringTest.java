@@ -12,6 +12,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
@@ -69,14 +70,13 @@ class AlteringTest {
   @Test
   void anHttpPutThatMadeItsTopicIsNotCalledRefused() {
     SimClient gateway = cluster.newClient();
-    Machine leader = cluster.leaderFor("arrivals").machine();
     cluster.awaitFailure(gateway.keel().admin().describeTopic("arrivals"));
     Route put =
         Api.routes(gateway.keel(), () -> true, Runnable::run).stream()
             .filter(route -> route.method().equals("PUT"))
             .findFirst()
             .orElseThrow();
-    cluster.world().cut(leader, gateway.machine());
+    ResentAdminCallsTest.loseAnswerTo(CreateTopic.class, cluster, gateway);
     var answer =
         put.handler()
             .apply(new Request(Map.of("topic", "arrivals"), Map.of(), Bytes.EMPTY))

@@ -9,6 +9,8 @@ import java.util.List;
 /**
  * A topic as operators see it.
  *
+ * @param settingsVersion rises with each change of the settings
+ * @param layoutVersion rises with each split and merge
  * @param ranges the active segment of each range, in the order of their keys
  * @param splits how many there have been in the topic's life
  */
@@ -16,6 +18,8 @@ public record TopicDescription(
     TopicName name,
     TopicId id,
     TopicSettings settings,
+    long settingsVersion,
+    long layoutVersion,
     List<Segment> ranges,
     int sealedSegments,
     long sealedBytes,

@@ -30,12 +30,20 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
     return ring.ownerOf(topic().value());
   }
 
-  /** Succeeds too if the topic exists with these very settings. */
-  record CreateTopic(TopicName topic, TopicSettings settings)
+  /** Asks how many topics the vnode of this name has deleted, which a creation must quote. */
+  record CountDeletions(TopicName topic) implements TopicRequest<CountDeletions.Count> {
+    public record Count(long deletions) {}
+  }
+
+  /**
+   * Succeeds too if the topic exists with these very settings. Otherwise it fails with {@code
+   * CONFLICT} once the vnode has made more {@code deletions}, so a resend cannot undo one of them.
+   */
+  record CreateTopic(TopicName topic, TopicSettings settings, long deletions)
       implements TopicRequest<TopicDescription> {}
 
-  /** Fails with {@code CONFLICT} unless the topic still has the {@code expected} settings. */
-  record AlterTopic(TopicName topic, TopicId id, TopicSettings expected, TopicSettings settings)
+  /** Fails with {@code CONFLICT} unless the topic's settings are still of this version. */
+  record AlterTopic(TopicName topic, TopicId id, long settingsVersion, TopicSettings settings)
       implements TopicRequest<TopicDescription> {}
 
   /** Succeeds too if the topic of this identity is gone already. */
@@ -43,12 +51,18 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   record DescribeTopic(TopicName topic) implements TopicRequest<TopicDescription> {}
 
-  /** Halves a range, and answers once {@code range} is no longer in one piece. */
-  record Split(TopicName topic, TopicId id, KeyRange range)
+  /**
+   * Halves a range, and answers once {@code range} is no longer in one piece. Fails with {@code
+   * CONFLICT} if it would end a range that was made after {@code layoutVersion}.
+   */
+  record Split(TopicName topic, TopicId id, long layoutVersion, KeyRange range)
       implements TopicRequest<TopicDescription> {}
 
-  /** Joins the two halves of {@code range}, and answers once it is in one piece. */
-  record Merge(TopicName topic, TopicId id, KeyRange range)
+  /**
+   * Joins the two halves of {@code range}, and answers once it is in one piece. Fails with {@code
+   * CONFLICT} if it would end a range that was made after {@code layoutVersion}.
+   */
+  record Merge(TopicName topic, TopicId id, long layoutVersion, KeyRange range)
       implements TopicRequest<TopicDescription> {}
 
   /** A writer asks for its segment to be sealed and followed by a new one. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A range of keys, and its active segment.
  *
+ * @param layoutVersion that of the first layout with this range; a roll keeps it
  * @param producers what was stored before that segment
  * @param notBeforeMillis the latest stamp before it, so that a key's timestamps never fall
  * @param dismissed its former followers, which may hold a part of it, and never follow it again
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Range(
     Segment segment,
+    long layoutVersion,
     ProducerTable producers,
     long notBeforeMillis,
     List<DiskId> dismissed,
@@ -48,12 +50,13 @@ public record Range(
   }
 
   Range sealedBy(Plan plan) {
-    return new Range(segment, producers, notBeforeMillis, dismissed, plan);
+    return new Range(segment, layoutVersion, producers, notBeforeMillis, dismissed, plan);
   }
 
   Range replacing(DiskId out, DiskId in) {
     return new Range(
         segment.placedOn(placement().replacing(out, in)),
+        layoutVersion,
         producers,
         notBeforeMillis,
         Stream.concat(dismissed.stream(), Stream.of(out)).toList(),

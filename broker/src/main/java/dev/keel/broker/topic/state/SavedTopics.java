@@ -9,12 +9,13 @@ import dev.keel.protocol.wire.DataRequest;
 
 /** One item in a snapshot of a vnode's topics. Ranges and segments follow their topic's head. */
 public sealed interface SavedTopics {
-  record Clock(long layoutVersion) implements SavedTopics {}
+  record Clock(long layoutVersion, long deletions) implements SavedTopics {}
 
   record Head(
       TopicName name,
       TopicId id,
       TopicSettings settings,
+      long settingsVersion,
       long layoutVersion,
       long nextNumber,
       Steps floor,

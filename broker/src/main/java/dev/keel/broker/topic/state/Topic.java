@@ -39,6 +39,7 @@ public final class Topic {
   private final NavigableMap<Long, Range> ranges = new TreeMap<>();
   private final History history = new History();
   private TopicSettings settings;
+  private long settingsVersion;
   private long layoutVersion;
   private long nextNumber;
   private Steps floor;
@@ -48,6 +49,7 @@ public final class Topic {
     this.name = head.name();
     this.id = head.id();
     this.settings = head.settings();
+    this.settingsVersion = head.settingsVersion();
     this.layoutVersion = head.layoutVersion();
     this.nextNumber = head.nextNumber();
     this.floor = head.floor();
@@ -64,6 +66,10 @@ public final class Topic {
 
   public TopicSettings settings() {
     return settings;
+  }
+
+  long settingsVersion() {
+    return settingsVersion;
   }
 
   /** For each key, the position below which retention has deleted records. */
@@ -99,7 +105,15 @@ public final class Topic {
   public TopicDescription describe() {
     List<Segment> active = ranges.values().stream().map(Range::segment).toList();
     return new TopicDescription(
-        name, id, settings, active, history.all().size(), history.bytes(), splits);
+        name,
+        id,
+        settings,
+        settingsVersion,
+        layoutVersion,
+        active,
+        history.all().size(),
+        history.bytes(),
+        splits);
   }
 
   /**
@@ -143,6 +157,7 @@ public final class Topic {
 
   void alter(TopicSettings changed) {
     settings = changed;
+    settingsVersion++;
   }
 
   void put(Range range) {
@@ -156,12 +171,17 @@ public final class Topic {
       long start,
       ProducerTable producers,
       long notBeforeMillis) {
-    ranges.subMap(plan.keys().from(), plan.keys().to()).clear();
+    Map<Long, Range> ending = ranges.subMap(plan.keys().from(), plan.keys().to());
+    boolean isRoll = ending.size() == plan.successors().size();
+    long version = isRoll ? rangeAt(plan.keys().from()).layoutVersion() : layoutVersion;
+    ending.clear();
     for (int i = 0; i < plan.successors().size(); i++) {
       KeyRange keys = plan.successors().get(i);
       Segment segment =
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
-      put(new Range(segment, producers.inheritedBy(keys), notBeforeMillis, List.of(), null));
+      put(
+          new Range(
+              segment, version, producers.inheritedBy(keys), notBeforeMillis, List.of(), null));
     }
   }
 
@@ -184,7 +204,9 @@ public final class Topic {
   }
 
   void save(Consumer<SavedTopics> out) {
-    out.accept(new SavedTopics.Head(name, id, settings, layoutVersion, nextNumber, floor, splits));
+    out.accept(
+        new SavedTopics.Head(
+            name, id, settings, settingsVersion, layoutVersion, nextNumber, floor, splits));
     ranges.values().forEach(range -> out.accept(new SavedTopics.Active(name, range)));
     history.all().forEach(segment -> out.accept(new SavedTopics.Sealed(name, segment)));
   }

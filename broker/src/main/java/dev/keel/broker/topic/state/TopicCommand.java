@@ -15,11 +15,16 @@ import java.util.List;
  * already.
  */
 public sealed interface TopicCommand {
-  /** Makes a topic with one range for each placement. */
-  record Create(TopicName topic, TopicId id, TopicSettings settings, List<Placement> placements)
+  /** Makes a topic with one range for each placement, unless the count of deletions has risen. */
+  record Create(
+      TopicName topic,
+      TopicId id,
+      TopicSettings settings,
+      List<Placement> placements,
+      long deletions)
       implements TopicCommand {}
 
-  record Alter(TopicName topic, TopicId id, TopicSettings expected, TopicSettings settings)
+  record Alter(TopicName topic, TopicId id, long settingsVersion, TopicSettings settings)
       implements TopicCommand {}
 
   /** Records that these segments, the active ones within the plan's keys, are being sealed. */

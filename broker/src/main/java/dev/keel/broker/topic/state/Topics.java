@@ -41,6 +41,8 @@ public final class Topics {
   /** Shared by the topics, so that one made again has a higher version than its namesake had. */
   private long layoutVersion;
 
+  private long deletions;
+
   public Collection<Topic> all() {
     return Collections.unmodifiableCollection(byName.values());
   }
@@ -64,6 +66,11 @@ public final class Topics {
   public @Nullable SealedSegment sealed(SegmentId segment) {
     Topic topic = find(segment.topic());
     return topic == null ? null : topic.history().find(segment);
+  }
+
+  /** How many topics this vnode has ever deleted. */
+  public long deletions() {
+    return deletions;
   }
 
   public Chores chores() {
@@ -126,10 +133,24 @@ public final class Topics {
               ErrorCode.CONFLICT,
               "Topic '" + create.topic() + "' exists with other settings: alter it instead.");
     }
+    if (create.deletions() != deletions) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "A topic was deleted while '"
+              + create.topic()
+              + "' was being created: create it again if it is still wanted.");
+    }
     Topic topic =
         new Topic(
             new SavedTopics.Head(
-                create.topic(), create.id(), create.settings(), ++layoutVersion, 1, Steps.ZERO, 0));
+                create.topic(),
+                create.id(),
+                create.settings(),
+                0,
+                ++layoutVersion,
+                1,
+                Steps.ZERO,
+                0));
     topic.open(
         new Plan(KeyRange.ALL, KeyRange.cut(create.placements().size())),
         create.placements(),
@@ -141,7 +162,7 @@ public final class Topics {
   }
 
   private static Result<Done> alter(Topic topic, TopicCommand.Alter alter) {
-    if (!topic.settings().equals(alter.expected())) {
+    if (topic.settingsVersion() != alter.settingsVersion()) {
       return Result.refused(
           ErrorCode.CONFLICT,
           "Others are changing the topic's settings: look at them, and try again.");
@@ -188,6 +209,7 @@ public final class Topics {
     if (plan.equals(Plan.DELETE)) {
       byName.remove(topic.name());
       byId.remove(topic.id());
+      deletions++;
       chores.discardTopic(topic.id(), topic.segments());
       return APPLIED;
     }
@@ -206,10 +228,11 @@ public final class Topics {
           producers.plus(
               range.producers().after(range.id(), range.keys(), tally, finish.nowMillis()));
     }
-    topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
+
     if (plan.successors().size() != ending.size()) {
       topic.noteReshaped(++layoutVersion, plan.successors().size() > ending.size());
     }
+    topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
     return APPLIED;
   }
 
@@ -317,7 +340,7 @@ public final class Topics {
   }
 
   public void save(Consumer<SavedTopics> out) {
-    out.accept(new SavedTopics.Clock(layoutVersion));
+    out.accept(new SavedTopics.Clock(layoutVersion, deletions));
     byName.values().forEach(topic -> topic.save(out));
     chores.save(out);
   }
@@ -325,7 +348,10 @@ public final class Topics {
   /** Takes, in their order, the items that {@link #save} gave. */
   public void restore(SavedTopics item) {
     switch (item) {
-      case SavedTopics.Clock clock -> layoutVersion = clock.layoutVersion();
+      case SavedTopics.Clock clock -> {
+        layoutVersion = clock.layoutVersion();
+        deletions = clock.deletions();
+      }
       case SavedTopics.Head head -> add(new Topic(head));
       case SavedTopics.Active active ->
           requireNonNull(byName.get(active.topic())).put(active.range());

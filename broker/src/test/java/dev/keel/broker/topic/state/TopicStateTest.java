@@ -63,7 +63,7 @@ class TopicStateTest {
   @Test
   void nothingExpiresByARetentionThatHasSinceBeenLifted() {
     rollFirstAt(5);
-    apply(new TopicCommand.Alter(ARRIVALS, ID, BRIEF, TopicSettings.DEFAULT));
+    apply(new TopicCommand.Alter(ARRIVALS, ID, 0, TopicSettings.DEFAULT));
 
     assertOvertaken(new TopicCommand.Expire(ARRIVALS, BRIEF, first));
 
@@ -71,7 +71,7 @@ class TopicStateTest {
   }
 
   private Topic create() {
-    apply(new TopicCommand.Create(ARRIVALS, ID, BRIEF, List.of(PLACEMENT)));
+    apply(new TopicCommand.Create(ARRIVALS, ID, BRIEF, List.of(PLACEMENT), 0));
     return topics.all().iterator().next();
   }
 
