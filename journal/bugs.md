@@ -103,7 +103,7 @@
 | The chaos run could harm a second disk before damage to an annex had been found. | Review | none |
 | A broker with nothing to write stayed strained for good, if its last flush had taken between 30 and 100 ms. So it waited 30 s for its vnodes, not 3. | `HandingOverTest`, when a change of timing reshuffled it | `HandingOverTest.aBrokerWithASlowDiskLosesItsWorkUntilItIsWell`, by chance only |
 | A broker that shared nothing with a frozen one began its 0.6 s only at a client's complaint, so a pause stalled some records for 1.3 s. | Counting calls in each 100 ms of the paused leader | `MissingBrokerTest.brokersThatHadNoBusinessWithItDoNotWaitItOutAnew` |
-| **Not mended.** Where a broker is overloaded by each batch, each segment ends after one, and a roll takes 0.4 s, a producer can lose the race for five segments in a row: it waited 2.1 s. With that seed's scenario held fixed, 50 runs of 1,000 miss the 2 s, and 43 did at 6587f31. Ending the backoff at `OVERLOADED` (50), sending the longest waiting first (45) and both (52) did not help, so none was kept. It came once more in 12,000 seeds while followers' replacement was built, though none was replaced in that run: two of three brokers limped, the third was cut off, and a produce ended 2.1 s after that. Both seeds now pass, but only because they get other runs: [their scenarios still fail](overload.md#the-case-that-is-not-mended). Seed 40086244 shows it at 2b750d3. | `simulate`, seeds 517103, 6806 and 40086244 | none, as it still fails |
+| Where a broker is overloaded by each batch, each segment ends after one, and a roll takes 0.4 s, a producer can lose the race for five segments in a row: it waited 2.1 s. With that seed's scenario held fixed, 50 runs of 1,000 miss the 2 s, and 43 did at 6587f31. Ending the backoff at `OVERLOADED` (50), sending the longest waiting first (45) and both (52) did not help, so none was kept. It came once more in 12,000 seeds while followers' replacement was built, though none was replaced in that run: two of three brokers limped, the third was cut off, and a produce ended 2.1 s after that. Both seeds then passed, but only because they got other runs: [their scenarios still failed](overload.md#the-race-for-room). Seed 40086244 showed it at 2b750d3. | `simulate`, seeds 517103, 6806 and 40086244 | `OverloadedStoreTest`, since the mend in the last section |
 | A lookout vouched for a broker that had lost power and was back within 0.2 s, while the client's connection to its old process was half open. A member waited 9.6 s. | `simulate`, seed 11084 | `LookoutTest.aConnectionThatAPowerCutLeftHalfOpenIsNotVouchedFor` |
 | In `chaos`, members still polled during the audit. Eight produces of unknown outcome, from a marooned client, were first delivered 13 s after their sending and 65 ms after the audit, which is legal. `check` took them for lost. The run had judged its history just before, and passed; so does `check` without the two reads that ended after the audit. Nothing shows whether those eight then stayed. The history is now concluded when the audit has read all, and the audit then reads on to each topic's end. | Checking a round's history again after its clients had closed: seed 9234001 on 7 brokers, at 102665e | `RecorderTest.noCallEndsAfterTheConclusion` |
 | A writer dismissed one follower while the other was down, if that one lacked nothing. It could then commit nothing until it had its substitute, and did not give the segment up. | Review | `DismissalTest.recordsDoNotWaitForASubstituteWhileTheOtherFollowerIsDown` |

@@ -47,7 +47,7 @@ So on a slow line a commit still waits behind the frames already sent.
 The simulator charges time by the task, whatever the task does. It shows the feedback between long turns and suspicion, but it cannot show that
 reading a batch costs less than storing it. Only the real runs show that.
 
-## The case that is not mended
+## The race for room
 
 Two of the simulator's scenarios, those of seeds 517103 and 6806, have storage that one batch overloads, slow flushes, and one broker lost at a time.
 There a sort can take 0.7 s, during which the store takes nothing, and a record needs room at its writer and then at a follower. Any change of timing gives those
@@ -63,5 +63,20 @@ on b9bae83 or 8faa825, and were not committed.
 | The same, and copies are never refused | | 29 of 400 |
 | Batches and copies wait in one queue, for 1 s; for 3 s | 7 of 600 | 9 of 400; 17 of 600 |
 
-The one queue is best, and is the thing to build next. It does not mend the case, though, and it changes what every overloaded broker does, which was not tried
-on real ones. So none was kept.
+None of those was kept, and seed 40086244 went on failing. Its frames show the cause. The producer was refused for 1.1 s, by the end with pauses of 0.3 s between
+retries, while a producer that had just arrived got in twice. A split then moved its records to another writer, where one batch took 0.85 s to commit.
+Room went to whichever retry came first, so backing off was punished.
+
+**`Admission` now queues appends**, producers' and replicas' alike, and admits the whole queue when the store has room. That last part is what the drafts
+above lacked: a sort costs several fsyncs however little it holds, so admitting one batch for each sort makes the wait grow with the queue. Each scenario held fixed, seeds 1 to 600:
+
+| Runs that missed the 2 s | 40086244 | 517103 | 6806 |
+|---|---|---|---|
+| e470320 ([output](results/overload-scenarios-before.txt)) | 47 | 0 | 34 |
+| e470320 with the queue ([output](results/overload-scenarios-after.txt)) | 1 | 0 | 0 |
+
+Seed 517103 passed at e470320 with any of those seeds, so its column shows nothing. The one run that is left has another cause, and no produce is late in it: a commit
+was refused as stale again and again for 2.1 s, while the group went through generations faster than slow fsyncs let the commit apply. Four runs before had a late commit too.
+
+**A wrong guess.** The first queue held 32 MiB. A bulk producer was then never refused, which `OverloadTest` noticed: it only waited, and had no cause to narrow its window.
+So large appends are refused once 1 MiB is queued, and bulk senders meet nearly the broker that the real runs above measured. The queue itself has been tried only on the simulator.

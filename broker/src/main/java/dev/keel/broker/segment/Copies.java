@@ -40,12 +40,16 @@ public final class Copies {
   }
 
   public void replicate(Replicate request, Callback<Replicate.Shortfalls> done) {
+    long bytes = 0;
+    for (Replicate.Append append : request.appends()) {
+      bytes += Filler.recordBytes(append.batches());
+    }
+    writers.admission().admit(bytes, done, () -> replicateAdmitted(request, done));
+  }
+
+  private void replicateAdmitted(Replicate request, Callback<Replicate.Shortfalls> done) {
     if (store.isFull()) {
       done.fail(Filler.NO_ROOM);
-      return;
-    }
-    if (!writers.admission().admitCopy()) {
-      done.refuse(ErrorCode.OVERLOADED, "The follower's disk is behind.");
       return;
     }
     Map<Integer, Replicate.Shortfall> shortfalls = new LinkedHashMap<>();

@@ -82,18 +82,26 @@ final class Filler {
         sourcesFor(want),
         (source, fetched) -> fetch(source, request, fetched),
         done.after(
-            chunk -> {
-              if (!admission.admitCopy()) {
-                done.refuse(ErrorCode.OVERLOADED, "The replica's disk is behind.");
-                return;
-              }
-              extend(want.segment(), want.start(), chunk);
-              if (reach(want) > from) {
-                done.ok(chunk);
-              } else {
-                done.refuse(ErrorCode.MOVED, "The copy has been deleted or damaged meanwhile.");
-              }
-            }));
+            chunk ->
+                admission.admit(
+                    recordBytes(chunk), done, () -> addChunk(want, from, chunk, done))));
+  }
+
+  static long recordBytes(List<Batch> batches) {
+    long bytes = 0;
+    for (Batch batch : batches) {
+      bytes += batch.records().length();
+    }
+    return bytes;
+  }
+
+  private void addChunk(Want want, long from, List<Batch> chunk, Callback<List<Batch>> done) {
+    extend(want.segment(), want.start(), chunk);
+    if (reach(want) > from) {
+      done.ok(chunk);
+    } else {
+      done.refuse(ErrorCode.MOVED, "The copy has been deleted or damaged meanwhile.");
+    }
   }
 
   /** This broker first, which has something only after damage; then the others, by chance. */

@@ -3,7 +3,6 @@ package dev.keel.broker.segment;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Progress;
@@ -35,7 +34,7 @@ public final class Writers implements Links.Listener {
   public Writers(DataContext context) {
     this.context = context;
     this.loads = new LoadReporter(context);
-    this.admission = new Admission(context.store()::isOverloaded);
+    this.admission = new Admission(context.loop(), context.store()::isOverloaded);
     this.dismissals = new Pace(context.loop());
     context.peers().listen(this);
   }
@@ -57,13 +56,19 @@ public final class Writers implements Links.Listener {
   }
 
   public void produce(Produce request, Callback<Done> done) {
+    if (writing.containsKey(request.segment())) {
+      admission.admit(request.records().length(), done, () -> produceAdmitted(request, done));
+    } else {
+      done.fail(Writer.GONE);
+    }
+  }
+
+  private void produceAdmitted(Produce request, Callback<Done> done) {
     Writer writer = writing.get(request.segment());
     if (writer == null) {
       done.fail(Writer.GONE);
-    } else if (uncommittedBytes > MAX_UNCOMMITTED_BYTES || !admission.admitProduce()) {
-      done.refuse(
-          ErrorCode.OVERLOADED,
-          "The broker is taking records faster than it can store them: slow down.");
+    } else if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
+      done.fail(Admission.OVERLOADED);
     } else {
       loads.note(writer);
       writer.produce(request, done);

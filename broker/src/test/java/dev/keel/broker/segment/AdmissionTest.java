@@ -2,27 +2,88 @@ package dev.keel.broker.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.runtime.Loop;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
+/** The store starts overloaded, and any one append overloads it again. */
 class AdmissionTest {
+  private static final Duration A_MOMENT = Duration.ofMillis(20);
+  private static final int SMALL_BYTES = Admission.LARGE_APPEND_BYTES / 2;
+
+  private final World world = new World(1);
+  private final Loop loop = world.addMachine("broker").start().newLoop("data");
+  private final List<String> admitted = new ArrayList<>();
+  private final List<String> refused = new ArrayList<>();
   private boolean overloaded = true;
-  private final Admission admission = new Admission(() -> overloaded);
+  private final Admission admission = new Admission(loop, () -> overloaded);
 
   @Test
-  void aStoreThatNeverHasRoomAdmitsNothing() {
-    assertThat(admission.admitProduce()).isFalse();
-    assertThat(admission.admitCopy()).isFalse();
-    assertThat(admission.admitProduce()).isFalse();
+  void queuedAppendsShareTheNextRoomInOrderOfArrival() {
+    offer("first", SMALL_BYTES);
+    offer("second", SMALL_BYTES);
+    world.runFor(A_MOMENT);
+
+    overloaded = false;
+    offer("latecomer", SMALL_BYTES);
+    world.runFor(A_MOMENT);
+
+    assertThat(admitted).startsWith("first", "second");
+    assertThat(refused).isEmpty();
   }
 
   @Test
-  void aProducerThatACopyGotAheadOfIsOwedOneBatch() {
-    assertThat(admission.admitProduce()).isFalse();
-    overloaded = false;
-    assertThat(admission.admitCopy()).isTrue();
-    overloaded = true;
+  void aStoreThatNeverHasRoomAdmitsNothingAndRefusesInTime() {
+    offer("queued", SMALL_BYTES);
+    world.runFor(A_MOMENT);
+    assertThat(refused).isEmpty();
 
-    assertThat(admission.admitProduce()).isTrue();
-    assertThat(admission.admitProduce()).isFalse();
+    world.runFor(Admission.LONGEST_WAIT);
+
+    assertThat(refused).containsExactly("queued");
+    assertThat(admitted).isEmpty();
+  }
+
+  @Test
+  void aBulkSenderCannotKeepASmallAppendOutOfTheQueue() {
+    offer("bulk", Admission.MAX_QUEUED_BYTES_FOR_LARGE);
+    offer("more bulk", Admission.LARGE_APPEND_BYTES);
+    offer("small", SMALL_BYTES);
+    world.runFor(A_MOMENT);
+
+    overloaded = false;
+    world.runFor(A_MOMENT);
+
+    assertThat(refused).containsExactly("more bulk");
+    assertThat(admitted).containsExactly("bulk", "small");
+  }
+
+  @Test
+  void smallAppendsAreBoundedToo() {
+    for (long bytes = 0; bytes < 2 * Admission.MAX_QUEUED_BYTES; bytes += SMALL_BYTES) {
+      offer("small", SMALL_BYTES);
+    }
+    world.runFor(A_MOMENT);
+
+    overloaded = false;
+    world.runFor(A_MOMENT);
+
+    assertThat((long) admitted.size() * SMALL_BYTES)
+        .isBetween(Admission.MAX_QUEUED_BYTES / 2, Admission.MAX_QUEUED_BYTES);
+  }
+
+  private void offer(String name, long bytes) {
+    Callback<Done> done = result -> refused.add(name);
+    Runnable append =
+        () -> {
+          admitted.add(name);
+          overloaded = true;
+        };
+    loop.execute(() -> admission.admit(bytes, done, append));
   }
 }

@@ -23,7 +23,9 @@ class FailedSeedsTest {
           2109, as 1161
           6189, a lost broker that was still on the roster kept another from starting
           6391, as 1161
+          6806, an overloaded store refused batches and one producer kept losing the race for room
           10636, a coordinator that was cut off while it revoked kept its callers waiting
+          11084, a client was told that a broker was up while its own connection was half open
           16179, as 1161
           16293, as 6189
           33315, a leader waited out a dead writer afresh, though Raft had given it up
@@ -32,6 +34,7 @@ class FailedSeedsTest {
           53552, a slow broker took over 5 s to find that it was in a minority
           56577, a look-up at a dead replica held calls whose leader had been dialled again
           516608, a stalling broker waited for a count that could not decide whether it was in a minority
+          517103, as 6806
           1003280, as 1161
           1003376, as 1161
           1004161, as 1161
@@ -44,6 +47,7 @@ class FailedSeedsTest {
           1012039, a wiped broker crashed when it had no room for its identity
           1014049, as 1161
           8000455, as 1161
+          40086244, as 6806
           """)
   void passesNow(long seed, String bug) {
     assertThat(new Simulation(seed, line -> {}).run().breaches()).as(bug).isEmpty();
