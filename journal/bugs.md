@@ -113,5 +113,5 @@
 | Only the last broker that was missed was remembered, so with several gone, word of each was spread and cried again. | Review | `MissingBrokerTest.wordOfSeveralThatFreezeTogetherIsNotRepeatedOverAndOver` |
 | A checkpoint that was cut short four bytes into its body passed its checksum, since four zeros are a sound empty chunk. The scrub let it be, and every start then crashed instead of disowning the disk. | `simulate`, seed 44240 | `JournalTest.soDoesOneThatIsCutShortAtAnyByte` |
 | [Mended later](session-timeouts.md). A coordinator that is paused and takes its vnode back just before a dead member's time runs out restarts the count at 7 s, the longest silence on record. On the simulator, with a pause of 7 s that began 2.9 s into the silence, the member went after 16.6 s, here and at 19a36c9. That may be the handover of 15.3 s in one run of the paused leader, whose crashed members leave after 15 s. | `bench`, then a sweep of the pause's start and length | none |
-| A broker that kept stalling took records 5.7 s after it was cut off with one other of 24. A count that could decide had to wait for one that could not. This is [shorter now, but has no bound](counting-the-reachable.md). | `simulate`, seed 516608 | `HeadcountTest.soDoesOneThatKeepsStalling` |
+| A broker that kept stalling took records 5.7 s after it was cut off with one other of 24. A count that could decide had to wait for one that could not. That made it [shorter, but gave it no bound](counting-the-reachable.md). | `simulate`, seed 516608 | `HeadcountTest.soDoesOneThatKeepsStalling` |
 | Once the audit concluded the history, a rehearsal's closing reads came after it and were not checked. Two reviews by reading missed it. | `bin/test` | `ExactResumeIT`, `WokenCoordinatorIT` |

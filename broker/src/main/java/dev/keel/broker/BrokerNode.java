@@ -2,6 +2,7 @@ package dev.keel.broker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.cluster.MajorityProof;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.health.DataReport;
 import dev.keel.broker.health.Vitals;
@@ -74,6 +75,7 @@ public final class BrokerNode {
             new Witness.Talker(dataLoop, storage.segments()::journalUnits));
     var addresses =
         new Membership.Addresses(settings.advertised(), settings.http(), settings.seeds());
+    var proof = new MajorityProof();
     control =
         new OnLoop<>(
             () -> {
@@ -83,6 +85,7 @@ public final class BrokerNode {
                       host.network(),
                       new Membership.Home(identity, disk, diskLoop, witness),
                       addresses,
+                      proof,
                       wrong -> supervisor.stop(wrong.message()),
                       this::disown);
               membership.onChange(this::showDataPlane);
@@ -105,6 +108,7 @@ public final class BrokerNode {
                     identity,
                     witness.dataMarks(),
                     storage.segments(),
+                    proof,
                     new Crossing(dataLoop, controlLoop, control::get)::pass));
   }
 

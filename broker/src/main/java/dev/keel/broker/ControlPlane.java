@@ -2,6 +2,7 @@ package dev.keel.broker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.cluster.MajorityProof;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.group.Pacer;
 import dev.keel.broker.raft.RaftHost;
@@ -49,6 +50,7 @@ final class ControlPlane implements Service {
   private static final int REQUESTS_A_TURN = 256;
   private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(2);
 
+  private final Loop loop;
   private final Membership membership;
   private final Grapevine grapevine;
   private final RaftHost raft;
@@ -72,6 +74,7 @@ final class ControlPlane implements Service {
     Links replicas =
         new Links(loop, network, Plane.DATA, self, marks, disk -> view().addressOf(disk));
     Retries retries = new Retries(loop);
+    this.loop = loop;
     this.membership = membership;
     this.raft =
         new RaftHost(
@@ -149,6 +152,10 @@ final class ControlPlane implements Service {
       case Request<?> early when view == null -> done.fail(Failure.notLeader(null));
       case VnodeRequest<?> barred when view().inMinority() && !barred.isServedInMinority() ->
           done.fail(Failure.MINORITY);
+      case VnodeRequest<?> barred
+          when !barred.isServedInMinority()
+              && membership.majorityProof().hasExpired(loop.nanoTime()) ->
+          done.fail(MajorityProof.EXPIRED);
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
       case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
       case Order order ->

@@ -1,5 +1,6 @@
 package dev.keel.broker;
 
+import dev.keel.broker.cluster.MajorityProof;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.health.DataReport;
 import dev.keel.broker.identity.Identity;
@@ -57,6 +58,8 @@ final class DataPlane implements Service {
   private static final int BATCH_OVERHEAD_BYTES = 4 << 10;
   private static final Duration LONGEST_QUEUEING = Duration.ofMillis(500);
 
+  private final Loop loop;
+  private final MajorityProof proof;
   private final Service control;
   private final SegmentStore store;
   private final Router router;
@@ -77,10 +80,13 @@ final class DataPlane implements Service {
       Identity identity,
       Marks marks,
       SegmentStore store,
+      MajorityProof proof,
       Service control) {
     Links peers = new Links(loop, network, Plane.DATA, identity.disk(), marks, this::addressOf);
     Links leaders =
         new Links(loop, network, Plane.CONTROL, identity.disk(), marks, this::addressOf);
+    this.loop = loop;
+    this.proof = proof;
     this.control = control;
     this.store = store;
     this.router = new Router(loop, leaders, new Retries(loop));
@@ -121,6 +127,8 @@ final class DataPlane implements Service {
       done.fail(STARTING);
     } else if (view.inMinority() && request instanceof Produce) {
       done.fail(Failure.MINORITY);
+    } else if (request instanceof Produce && proof.hasExpired(loop.nanoTime())) {
+      done.fail(MajorityProof.EXPIRED);
     } else {
       serve(caller, aboutRecords, view.map(), done);
     }

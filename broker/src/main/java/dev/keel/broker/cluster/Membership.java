@@ -67,6 +67,8 @@ public final class Membership {
   private final Gossiper gossiper;
   private final Prober prober;
   private final Headcount headcount;
+  private final MajorityProof proof;
+  private final MajoritySampler sampler;
   private final Clearance clearance;
   private final Outreach outreach;
   private final Founder founder;
@@ -86,6 +88,7 @@ public final class Membership {
       Network network,
       Home home,
       Addresses addresses,
+      MajorityProof proof,
       Consumer<Failure> onWrongCluster,
       Consumer<String> onOldDisk) {
     Identity identity = home.identity();
@@ -99,6 +102,8 @@ public final class Membership {
     gossiper = new Gossiper(beliefs, saved, calls);
     var roll = new Roll(beliefs, saved);
     headcount = new Headcount(loop, beliefs, roll, gossiper);
+    this.proof = proof;
+    sampler = new MajoritySampler(loop, ROUND, roll, gossiper, proof);
     clearance = new Clearance(loop, identity, beliefs, roll, calls, onOldDisk);
     views = new Views(loop, beliefs, saved, headcount, clearance);
     prober = new Prober(loop, beliefs, gossiper, calls, headcount::noteProbe);
@@ -132,6 +137,10 @@ public final class Membership {
   /** The control plane's links, which find each disk wherever gossip last saw it. */
   public Links links() {
     return links;
+  }
+
+  public MajorityProof majorityProof() {
+    return proof;
   }
 
   /** Spreads what one of this broker's replicas knows of its leader. */
@@ -192,6 +201,7 @@ public final class Membership {
     }
     prober.probeNext();
     headcount.runRound();
+    sampler.runRound();
     outreach.runRound();
     clearance.askWhoeverIsLeft();
     // An old disk must not take its name back from its successor.

@@ -77,6 +77,7 @@ final class Node {
             host.network(),
             new Membership.Home(identity, machine.disk(), diskLoop, witness),
             addresses,
+            new MajorityProof(),
             complaints::add,
             oldDisks::add);
     membership.onChange(announced::add);

@@ -126,7 +126,7 @@ final class MinorityPromises {
 
   /**
    * A broker that was lost already may have been struck from the roster, and so is not counted
-   * against a side. One that is paused, or whose clock is wrong, cannot tell how long it has been.
+   * against a side. One whose clock is wrong cannot tell how long it has been.
    */
   private Side sideOf(Partition partition, int number) {
     Call cut = partition.call();
@@ -141,7 +141,7 @@ final class MinorityPromises {
     long aware =
         weather
             .faults(cut.invoked(), cut.returned())
-            .filter(fault -> fault.harm() == Harm.PAUSED || fault.harm() == Harm.CLOCK)
+            .filter(fault -> fault.harm() == Harm.CLOCK)
             .filter(fault -> fault.victims().stream().anyMatch(own::contains))
             .mapToLong(fault -> fault.call().returned())
             .reduce(cut.invoked(), Math::max);

@@ -108,6 +108,18 @@ class MinorityPromisesTest {
     assertThat(story.broken("a1")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"PAUSED", "HINDERED"})
+  void aBrokerThatStallsIsGivenNoLonger(Harm harm) {
+    cut(
+        TWO_OF_FIVE,
+        () -> {
+          story.during(harm, "b1", () -> story.pass(5));
+          produceAfter(0.1);
+        });
+    assertThat(story.broken("a1")).containsExactly(Promise.MINORITY_REFUSES);
+  }
+
   @Test
   void aBrokerCannotCountTheSecondsWhileItsClockStands() {
     cut(TWO_OF_FIVE, () -> story.during(Harm.CLOCK, "b1", () -> produceAfter(6)));

@@ -2,6 +2,7 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.cluster.MajorityProof;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
@@ -10,6 +11,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -70,6 +72,33 @@ class MinorityTest {
   }
 
   @Test
+  void aWriterThatWakesInAMinorityRefusesAtOnce() {
+    cluster.publish("arrivals", "a1");
+    var writer = cluster.withDisk(segment.placement().writer());
+    var side = List.of(writer, cluster.withDisk(segment.placement().followers().getFirst()));
+
+    cutOff(side);
+    sleepThroughDetection(side);
+
+    assertThat(cluster.awaitFailure(probe.produce(segment, 0, 1, "a2")))
+        .isEqualTo(MajorityProof.EXPIRED);
+  }
+
+  @Test
+  void soDoesACoordinator() {
+    var calls = cluster.client().groupCalls();
+    var joined = cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST));
+    var side = coordinatorAndAnotherReplica("billing");
+
+    cutOff(side);
+    sleepThroughDetection(side);
+
+    var sync = new GroupRequest.Sync(new GroupName("billing"), joined.member(), false);
+    assertThat(cluster.awaitFailure(probe.send(side.getFirst(), sync)))
+        .isEqualTo(MajorityProof.EXPIRED);
+  }
+
+  @Test
   void aClientThatIsCutOffWithOneBrokerIsToldWhy() {
     var alone = cluster.brokers().getLast();
     var client = cluster.newClient();
@@ -106,6 +135,11 @@ class MinorityTest {
             .filter(replica -> !replica.equals(coordinator))
             .findFirst();
     return List.of(coordinator, other.orElseThrow());
+  }
+
+  private void sleepThroughDetection(List<SimBroker> side) {
+    side.forEach(broker -> cluster.pause(broker, DETECTION));
+    cluster.runFor(DETECTION.plusMillis(100));
   }
 
   private void cutOff(List<SimBroker> side) {

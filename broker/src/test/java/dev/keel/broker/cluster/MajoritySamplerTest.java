@@ -1,0 +1,99 @@
+package dev.keel.broker.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+class MajoritySamplerTest {
+  private static final Duration DETECTION = Duration.ofSeconds(5);
+  private static final Duration PROMPTLY = Duration.ofSeconds(1);
+
+  /** The times at which the watched broker was running and would have taken a record. */
+  private final List<Duration> serving = new ArrayList<>();
+
+  /** The times at which it was running and would have refused one. */
+  private final List<Duration> refusing = new ArrayList<>();
+
+  @Story
+  void aStutteringBrokerInAMinorityRefusesWithinFiveSeconds(long seed) {
+    World world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "b", 24);
+    stutter(world, nodes.getFirst());
+    watch(world, nodes.getFirst());
+    world.runFor(DETECTION);
+
+    world.partition(Fleet.machines(nodes.subList(0, 2)), Fleet.machines(nodes.subList(2, 24)));
+    Duration deadline = world.now().plus(DETECTION);
+    world.runFor(DETECTION.multipliedBy(3));
+
+    assertThat(serving.getLast()).isLessThan(deadline);
+  }
+
+  @Story
+  void aStutteringBrokerInTheMajorityNeverRefuses(long seed) {
+    World world = new World(seed);
+    Node node = Fleet.form(world, "b", 12).getFirst();
+    stutter(world, node);
+    watch(world, node);
+
+    world.runFor(DETECTION.multipliedBy(4));
+
+    assertThat(serving).isNotEmpty();
+    assertThat(refusing).isEmpty();
+  }
+
+  @Story
+  void aBrokerThatWakesInTheLargestMinorityNeverServes(long seed) {
+    World world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "b", 12);
+    Node sleeper = nodes.getFirst();
+    world.partition(Fleet.machines(nodes.subList(0, 5)), Fleet.machines(nodes.subList(5, 12)));
+    sleeper.machine.pause();
+    world.runFor(DETECTION);
+
+    watch(world, sleeper);
+    sleeper.machine.resume();
+    world.runFor(DETECTION.multipliedBy(2));
+
+    assertThat(refusing).isNotEmpty();
+    assertThat(serving).isEmpty();
+  }
+
+  @Story
+  void aBrokerThatWakesInAnExactTieServesPromptly(long seed) {
+    World world = new World(seed);
+    List<Node> nodes = Fleet.form(world, "b", 12);
+    Node sleeper = nodes.getFirst();
+    world.partition(Fleet.machines(nodes.subList(0, 6)), Fleet.machines(nodes.subList(6, 12)));
+    sleeper.machine.pause();
+    world.runFor(DETECTION);
+
+    watch(world, sleeper);
+    sleeper.machine.resume();
+
+    world.runUntil(() -> !serving.isEmpty(), PROMPTLY);
+  }
+
+  private void watch(World world, Node node) {
+    Node.Running running = node.running();
+    Runnable look =
+        () -> {
+          boolean refuses =
+              node.view().inMinority()
+                  || running.membership().majorityProof().hasExpired(running.loop().nanoTime());
+          (refuses ? refusing : serving).add(world.now());
+        };
+    running.loop().execute(() -> running.loop().every(Duration.ofMillis(10), look));
+  }
+
+  /** It runs for up to 100 ms between pauses of 50 to 900 ms, as under the simulator's fault. */
+  private static void stutter(World world, Node node) {
+    Duration asleep = Duration.ofMillis(world.random().nextInt(50, 900));
+    node.machine.pause();
+    world.after(asleep, node.machine::resume);
+    world.after(asleep.plusMillis(world.random().nextInt(1, 100)), () -> stutter(world, node));
+  }
+}
