@@ -115,3 +115,11 @@
 | [Mended later](session-timeouts.md). A coordinator that is paused and takes its vnode back just before a dead member's time runs out restarts the count at 7 s, the longest silence on record. On the simulator, with a pause of 7 s that began 2.9 s into the silence, the member went after 16.6 s, here and at 19a36c9. That may be the handover of 15.3 s in one run of the paused leader, whose crashed members leave after 15 s. | `bench`, then a sweep of the pause's start and length | none |
 | A broker that kept stalling took records 5.7 s after it was cut off with one other of 24. A count that could decide had to wait for one that could not. That made it [shorter, but gave it no bound](counting-the-reachable.md). | `simulate`, seed 516608 | `HeadcountTest.soDoesOneThatKeepsStalling` |
 | Once the audit concluded the history, a rehearsal's closing reads came after it and were not checked. Two reviews by reading missed it. | `bin/test` | `ExactResumeIT`, `WokenCoordinatorIT` |
+
+## Found from outside, at e470320
+
+| What was wrong | Why it was missed | The mend | The test |
+|---|---|---|---|
+| An overloaded store refused appends, so its room went to whichever retry came first. A producer that had backed off waited 2.4 s with one broker paused. | `simulate` found it, but the failing seed was left out of `FailedSeedsTest`, and no story had several producers compete for room. | [One queue, admitted whole](overload.md#the-race-for-room) | `OverloadedStoreTest`, `AdmissionTest`, seed 40086244 |
+| A broker that stuttered or was paused in a minority took records and made assignments after the promised 5 s. | The checker gave a paused broker 5 s from its waking, the documents excused a stuttering one, and `HeadcountTest`'s stutter was too regular to fail. | [A proof of majority that expires by the clock](counting-the-reachable.md) | `MajoritySamplerTest`, `MinorityTest.aWriterThatWakesInAMinorityRefusesAtOnce`, `MinorityPromisesTest.aBrokerThatStallsIsGivenNoLonger` |
+| The README gave only the best case against Kafka, and a comparison of capacities was called met on runs that did not show it. | The runs' output was not kept, so nobody could hold the prose against it. | Ranges, what is unequal, and [raw results](results/README.md) or a mark that there is none | none |

@@ -19,7 +19,7 @@ bin/keel-lab bench workloads/firehose-short.json --capacity --system keel --rate
 
 [`workloads/README.md`](../workloads/README.md) defines the files, the figures and the target. Each run lists its system's settings, and
 [`tuning-kafka.md`](tuning-kafka.md) explains Kafka's. Kafka skips forced splits. Cells give the median and range of
-three seeds, with none discarded. Every run in the two tables was correct. [`baseline.csv`](baseline.csv) has them as round 2, and as round 1
+three seeds, with none discarded. Every run in the two tables was correct. [`baseline.csv`](results/baseline.csv) has them as round 2, and as round 1
 the earlier runs, spoiled ones included.
 
 Brokers and clients shared one virtual machine of 32 AMD EPYC cores and one ext4 disk, over loopback with no added delay. Its host had other

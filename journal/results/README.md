@@ -1,0 +1,11 @@
+# Raw results
+
+A figure in `README.md` or `docs/` either has its raw result here, or is marked there as having none. The output of the tunings' benchmarks, and of the long
+`simulate` and `chaos` runs up to e470320, was not kept: the journal has only the figures that were copied from it.
+
+| File | What ran |
+|---|---|
+| `baseline.csv` | [The baseline](../the-baseline.md): one row of scores for each `bench` run of Keel at 4871260 and of Kafka |
+| `overload-scenarios-before.txt`, `overload-scenarios-after.txt` | [Three overloaded scenarios](../overload.md#the-race-for-room), each held fixed while the seed varied. That was done by replacing the `Simulation`'s scenario, so the replay commands in them give other runs |
+| `stalling-minority.txt` | [`MajoritySamplerTest`](../counting-the-reachable.md), with 400 seeds in place of 25 |
+| `simulate-after-admission-queue.txt` | `simulate --seed 1 --runs 2500`, at e470320 with the admission queue and the proof of majority |
