@@ -123,3 +123,7 @@
 | An overloaded store refused appends, so its room went to whichever retry came first. A producer that had backed off waited 2.4 s with one broker paused. | `simulate` found it, but the failing seed was left out of `FailedSeedsTest`, and no story had several producers compete for room. | [One queue, admitted whole](overload.md#the-race-for-room) | `OverloadedStoreTest`, `AdmissionTest`, seed 40086244 |
 | A broker that stuttered or was paused in a minority took records and made assignments after the promised 5 s. | The checker gave a paused broker 5 s from its waking, the documents excused a stuttering one, and `HeadcountTest`'s stutter was too regular to fail. | [A proof of majority that expires by the clock](counting-the-reachable.md) | `MajoritySamplerTest`, `MinorityTest.aWriterThatWakesInAMinorityRefusesAtOnce`, `MinorityPromisesTest.aBrokerThatStallsIsGivenNoLonger` |
 | The README gave only the best case against Kafka, and a comparison of capacities was called met on runs that did not show it. | The runs' output was not kept, so nobody could hold the prose against it. | Ranges, what is unequal, and [raw results](results/README.md) or a mark that there is none | none |
+| A commit of a cursor for keys that its member had released, or from before it joined again, was ok and left those keys alone. Two members billed one record. | The traffic's members always released with their last cursor, and dropped it when they joined again. The checker ignored an ok commit of another member's cursor unless a key moved, and `GroupsTest` asserted the ok. | Such a commit, or a fetch from such a cursor, [fails with `NOT_OWNER`](what-a-commit-covers.md). The traffic does all three, and the checker bills whatever lies behind an ok commit's cursor. | `HttpCommitTest`, `CommitCoverageTest`, `BillingPromisesTest` |
+| The resend of a commit that had taken effect was refused once its member had expired, so its caller would skip the bill. | The checker judged each attempt alone, and an attempt that changes nothing may be refused. | It is unknown, unless the group knows that no copy took effect. The checker holds a refusal against the earlier copies. | `CommitCoverageTest`, `BillingPromisesTest` |
+| A cursor forged to lie in the future could be committed, or start a group, which then skipped records for good. | Histories use only cursors that Keel gave, and the forged ones of `HugeCursorTest` were judged only by their size. | Positions that the client has not handed out are checked against the acknowledged ones. | `CommitCoverageTest.aCursorFromTheFutureMovesNoGroup` |
+| `Start.from(null)` threw on the client's thread, and so aborted a client that others shared. | The test of nulls tried each argument, but not the parts of one, and NullAway checks only Keel's own callers. | `Start`, `Cursor`, `Seat`, `MemberId` and `Token` check their parts when they are made, and `Admin` its other arguments. | `ClientTest.aNullIsThrownBackAtItsCallerAndHarmsNobodyElse` |

@@ -8,6 +8,8 @@ connection drops (4939153). That costs a look-up and a subscription for each req
 readers between requests, found again by their cursors, would save both. It was not built or timed: batches that a member
 had been sent ahead were confirmed before its next fetch arrived, so they could not be released anyway.
 
+The one thing kept is a cache of [positions known to be acknowledged](what-a-commit-covers.md), which no answer depends on.
+
 **Publishing.** Three choices were weighed by reading the client; none was timed.
 
 - *A new anonymous producer for each request.* Every range would remember each one for a day.

@@ -37,6 +37,7 @@ public final class KeelClient implements AutoCloseable {
   private final Throttles throttles;
   private final Streams streams;
   private final Heartbeats heartbeats;
+  private final GroupCalls groupCalls;
   private final Runnable release;
 
   private KeelClient(Loop loop, Network network, List<Address> seeds, Runnable release) {
@@ -44,6 +45,7 @@ public final class KeelClient implements AutoCloseable {
     this.throttles = new Throttles(session);
     this.streams = new Streams(session);
     this.heartbeats = new Heartbeats(session);
+    this.groupCalls = new GroupCalls(session, streams);
     this.release = release;
   }
 
@@ -95,7 +97,7 @@ public final class KeelClient implements AutoCloseable {
 
   /** The group protocol step by step, for a caller that keeps a member's token itself. */
   public GroupCalls groupCalls() {
-    return new GroupCalls(session, streams);
+    return groupCalls;
   }
 
   public Admin admin() {

@@ -56,7 +56,7 @@ final class Commits {
     if (loop.nanoTime() - provedNanos < FRESH_NANOS
         && groups.find(request.group()) instanceof Result.Ok<Group>(var group)
         && revocations.isClear(group)
-        && group.isChangedBy(command, term) instanceof Result.Ok<Boolean>(var changes)
+        && groups.isChangedBy(command, term) instanceof Result.Ok<Boolean>(var changes)
         && changes) {
       propose(command, done);
       return true;
@@ -70,7 +70,7 @@ final class Commits {
    */
   void take(Commit request, Callback<Done> done) {
     GroupCommand.Advance command = commandOf(request);
-    switch (groups.findAsMember(request.group()).then(group -> group.isChangedBy(command, term))) {
+    switch (groups.isChangedBy(command, term)) {
       case Result.Failed<Boolean>(var refusal) -> done.fail(refusal);
       case Result.Ok<Boolean>(var changes) when changes -> propose(command, done);
       case Result.Ok<Boolean> needless -> done.ok(Done.DONE);

@@ -26,6 +26,7 @@ import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.GroupRequest.CheckCoverage;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.DeleteGroup;
 import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
@@ -172,6 +173,10 @@ public final class Coordinator {
               .complete(groups.find(lag.group()).map(group -> noteLag(group, lag.topic())));
       case DescribeGroup describe ->
           describe.replyTo(done).complete(groups.find(describe.group()).map(this::describe));
+      case CheckCoverage check ->
+          check
+              .replyTo(done)
+              .ok(new CheckCoverage.Answer(groups.coverageOf(check.group(), check.cursor())));
       case DeleteGroup delete -> delete(delete, delete.replyTo(done));
     }
   }

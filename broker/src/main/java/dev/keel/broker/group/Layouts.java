@@ -20,6 +20,7 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.Layout;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.protocol.wire.TopicRequest.Survey;
 import dev.keel.runtime.rpc.Router;
@@ -94,16 +95,22 @@ final class Layouts {
           LIMIT,
           done.after(
               layout ->
-                  done.complete(
-                      cursor
-                          .in(topic, layout.id())
-                          .then(positions -> startAt(layout, positions)))));
+                  done.<Steps>after(positions -> startAtIfAcknowledged(layout, positions, done))
+                      .complete(cursor.in(topic, layout.id()))));
     } else {
       router.call(
           new Resolve(topic, join.start()),
           LIMIT,
           done.after(origin -> done.complete(startAt(origin.layout(), origin.positions()))));
     }
+  }
+
+  private void startAtIfAcknowledged(
+      Layout layout, Steps positions, Callback<GroupChange.Admit.Subscription> done) {
+    router.call(
+        new CheckAcknowledged(layout.topic(), layout.id(), positions),
+        LIMIT,
+        done.after(checked -> done.complete(startAt(layout, positions))));
   }
 
   private static Result<GroupChange.Admit.Subscription> startAt(Layout layout, Steps positions) {

@@ -9,7 +9,11 @@ import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.Layout;
@@ -23,6 +27,11 @@ import java.util.function.BiConsumer;
 
 /** Answers what takes the replicas' help: where a start lies, and how far a cursor is behind. */
 final class Surveyor {
+  private static final Failure FROM_THE_FUTURE =
+      Failure.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor lies beyond the topic's last record: pass one exactly as Keel gave it.");
+
   private final TopicContext context;
   private final Opener opener;
   private final Locator locator;
@@ -42,6 +51,33 @@ final class Surveyor {
       case Start.At(long time) -> firstStampedFrom(topic, time, found);
       case Start.From(Cursor cursor) -> found.complete(cursor.in(topic.name(), topic.id()));
     }
+  }
+
+  /** Asks only the writers whose segments a position is in, so other ranges may be unavailable. */
+  void checkAcknowledged(Topic topic, Steps positions, Callback<Done> done) {
+    if (Cursor.bounded(positions) instanceof Result.Failed<Steps>(var refusal)) {
+      done.fail(refusal);
+      return;
+    }
+    Gather.<Range, Done>all(
+        List.copyOf(topic.ranges()),
+        (range, checked) -> {
+          long highest = KeySet.of(range.keys()).select(positions).highest();
+          if (highest <= range.segment().start()) {
+            checked.ok(Done.DONE);
+          } else {
+            opener.progress(
+                topic,
+                range,
+                checked.after(
+                    progress ->
+                        checked.complete(
+                            highest <= progress.end()
+                                ? Result.ok(Done.DONE)
+                                : Result.failed(FROM_THE_FUTURE))));
+          }
+        },
+        done.after(ranges -> done.ok(Done.DONE)));
   }
 
   void lag(Topic topic, Steps cursor, Callback<Lag> done) {

@@ -22,6 +22,7 @@ import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.TopicRequest.AlterTopic;
+import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
 import dev.keel.protocol.wire.TopicRequest.CountDeletions;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
@@ -172,6 +173,12 @@ public final class TopicLeader {
               topic ->
                   done.<Steps>after(from -> surveyor.lag(topic, from, lag.replyTo(done)))
                       .complete(Cursor.bounded(lag.from())));
+      case CheckAcknowledged check ->
+          with(
+              check.topic(),
+              check.id(),
+              done,
+              topic -> surveyor.checkAcknowledged(topic, check.positions(), check.replyTo(done)));
       case Survey survey ->
           with(
               survey.topic(),

@@ -104,6 +104,7 @@ public final class Admin {
    */
   public CompletableFuture<TopicDescription> alterTopic(
       String topic, UnaryOperator<TopicSettings> change) {
+    requireNonNull(change);
     return describeTopic(topic).thenCompose(found -> alter(found, change, ATTEMPTS));
   }
 
@@ -114,6 +115,7 @@ public final class Admin {
 
   /** Halves the range that holds a key. */
   public CompletableFuture<TopicDescription> split(String topic, Bytes key) {
+    requireNonNull(key);
     return conditionally(
         () -> describeTopic(topic),
         found -> new Split(found.name(), found.id(), found.layoutVersion(), found.rangeOf(key)));
@@ -121,6 +123,7 @@ public final class Admin {
 
   /** Joins the range that holds a key with its buddy. */
   public CompletableFuture<TopicDescription> merge(String topic, Bytes key) {
+    requireNonNull(key);
     return conditionally(
         () -> describeTopic(topic),
         found -> {

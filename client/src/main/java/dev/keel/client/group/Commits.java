@@ -4,7 +4,8 @@ import dev.keel.client.read.Inbox;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
-import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Coverage;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeySet;
@@ -15,11 +16,14 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.GroupRequest.CheckCoverage;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.VnodeRequest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -28,14 +32,11 @@ import java.util.function.Supplier;
  * stale token by getting the current one and trying again.
  */
 final class Commits {
-  static final Failure LOST =
-      Failure.refused(
-          ErrorCode.UNKNOWN_MEMBER,
-          "The member has lost its place, so what it had not committed will be delivered again.");
-  private static final Failure FOREIGN =
+  private static final Failure FORGED =
       Failure.refused(
           ErrorCode.INVALID_CURSOR,
-          "The cursor was given to another member: commit it through the consumer that gave it.");
+          "The cursor lies beyond what this consumer has handed out: pass one exactly as Keel gave it.");
+  private static final String FOREIGN = "The cursor was given to another consumer";
   private static final Duration LIMIT = Duration.ofSeconds(30);
 
   private final Session session;
@@ -69,19 +70,29 @@ final class Commits {
   }
 
   void commit(Cursor cursor, Callback<Done> done) {
-    Callback<Generation> checked =
+    Callback<Cursor.Issuer> checked =
         done.after(
-            generation -> {
-              if (seat.member().joined().isAfter(generation)) {
-                done.fail(LOST);
+            issuer -> {
+              if (seat.member().joined().isAfter(issuer.generation())) {
+                failAsLost(session, seat.group(), cursor, done);
+              } else if (!issuer.member().equals(seat.member())) {
+                checkCoverage(
+                    session,
+                    seat.group(),
+                    cursor,
+                    coverage -> done.fail(coverage.explain(ErrorCode.INVALID_CURSOR, FOREIGN)));
               } else if (!inbox.hasReached(cursor)) {
-                // The coordinator would pass over another member's keys, and answer ok.
-                done.fail(FOREIGN);
+                done.fail(FORGED);
               } else {
                 attempt(cursor, session.loop().nanoTime() + LIMIT.toNanos(), Outcome.REFUSED, done);
               }
             });
-    checked.complete(cursor.generationIn(seat.group(), stay.issuer().generation()));
+    checked.complete(cursor.issuerIn(seat.group(), stay.issuer().generation()));
+  }
+
+  /** Only the coordinator can say whether this is the resend of a commit that took effect. */
+  static void failAsLost(Session session, GroupName group, Cursor cursor, Callback<Done> done) {
+    checkCoverage(session, group, cursor, coverage -> done.fail(coverage.unknownMember()));
   }
 
   /** Gives up the keys that are being revoked, unless a commit is owed first. */
@@ -89,8 +100,7 @@ final class Commits {
     if (!syncing.isStopped() && !releasing && stay.isRevoking() && !isOwed()) {
       releasing = true;
       session.call(
-          new Commit(
-              seat.group(), seat.member(), token(), new Cursor(Map.of(), stay.issuer()), true),
+          new Commit(seat.group(), seat.member(), token(), cursorOfRevoked(), true),
           result ->
               syncing.then(
                   () -> {
@@ -100,9 +110,39 @@ final class Commits {
     }
   }
 
+  /**
+   * A cursor also moves where there are no records to hand out. The release commits that stretch,
+   * so that the coordinator finds every cursor given out so far to be covered.
+   */
+  private Cursor cursorOfRevoked() {
+    Map<TopicId, Steps> reached = inbox.positions();
+    Map<TopicId, Steps> positions = new LinkedHashMap<>();
+    for (Assignment.Share share : stay.assignment().shares()) {
+      KeySet revoking = share.holding().revoking();
+      if (!revoking.isEmpty()) {
+        positions.put(
+            share.topic(), revoking.select(reached.getOrDefault(share.topic(), Steps.NONE)));
+      }
+    }
+    return new Cursor(positions, stay.issuer());
+  }
+
+  private static void checkCoverage(
+      Session session, GroupName group, Cursor cursor, Consumer<Coverage> next) {
+    session.call(
+        new CheckCoverage(group, cursor),
+        Callback.of(
+            answer -> next.accept(answer.coverage()),
+            unanswered -> next.accept(Coverage.UNCERTAIN)));
+  }
+
   private void attempt(Cursor cursor, long deadlineNanos, Outcome soFar, Callback<Done> done) {
     if (syncing.isStopped()) {
-      done.fail(LOST.withOutcome(soFar));
+      if (soFar == Outcome.REFUSED) {
+        failAsLost(session, seat.group(), cursor, done);
+      } else {
+        done.fail(Coverage.UNCERTAIN.unknownMember());
+      }
       return;
     }
     Wording wording = new Wording(cursor);
@@ -121,7 +161,8 @@ final class Commits {
             failure -> {
               Outcome outcome = failure.isRefusal() ? soFar : Outcome.UNKNOWN;
               Runnable again = () -> attempt(cursor, deadlineNanos, outcome, done);
-              if (session.loop().nanoTime() - deadlineNanos >= 0) {
+              if (failure.code() == ErrorCode.NOT_OWNER
+                  || session.loop().nanoTime() - deadlineNanos >= 0) {
                 done.fail(failure.withOutcome(outcome));
               } else if (token().isAfter(wording.token)) {
                 again.run();

@@ -6,20 +6,23 @@ import dev.keel.client.session.Recipient;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.GroupRequest.CheckCoverage;
 import dev.keel.protocol.wire.GroupRequest.ReportLag;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +36,21 @@ final class Fetching implements Inbox.Owner {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
   private final Session session;
+  private final AcknowledgedPositions acknowledged;
   private final Fetch fetch;
   private final Callback<Delivery> done;
   private final Inbox inbox;
   private @Nullable Timer nextCheck;
   private boolean finished;
 
-  Fetching(Session session, Streams streams, Fetch fetch, Callback<Delivery> done) {
+  Fetching(
+      Session session,
+      Streams streams,
+      AcknowledgedPositions acknowledged,
+      Fetch fetch,
+      Callback<Delivery> done) {
     this.session = session;
+    this.acknowledged = acknowledged;
     this.fetch = fetch;
     this.inbox = new Inbox(session, streams, this);
     this.done =
@@ -57,14 +67,12 @@ final class Fetching implements Inbox.Owner {
         false,
         assignment -> {
           Cursor cursor = fetch.cursor();
-          Callback<Generation> issued =
-              done.after(
-                  generation ->
-                      read(assignment, cursor == null ? Map.of() : cursor.positions(), generation));
-          issued.complete(
-              cursor == null
-                  ? Result.ok(Generation.NONE)
-                  : cursor.generationIn(fetch.seat().group(), fetch.token().generation()));
+          if (cursor == null) {
+            read(assignment, Map.of(), Generation.NONE);
+          } else {
+            done.<Cursor.Issuer>after(issuer -> readOn(assignment, cursor, issuer))
+                .complete(cursor.issuerIn(fetch.seat().group(), fetch.token().generation()));
+          }
         });
   }
 
@@ -86,7 +94,43 @@ final class Fetching implements Inbox.Owner {
     }
   }
 
+  /**
+   * The next cursor stands for all that was handed out under this one, yet says nothing of keys
+   * that have been lost. So a fetch fails, as a commit would, unless their records were committed.
+   */
+  private void readOn(Assignment assignment, Cursor cursor, Cursor.Issuer issuer) {
+    boolean own = issuer.member().equals(assignment.member());
+    Map<TopicId, Steps> lost = new LinkedHashMap<>(own ? Map.of() : cursor.positions());
+    if (own) {
+      for (Assignment.Share share : assignment.shares()) {
+        Steps positions = cursor.positions().getOrDefault(share.topic(), Steps.NONE);
+        lost.put(share.topic(), share.holding().lostOf(positions, issuer.generation()));
+      }
+    }
+    lost.values().removeIf(Steps::isEmpty);
+    Callback<Done> checked =
+        done.after(
+            passed -> read(assignment, own ? cursor.positions() : Map.of(), issuer.generation()));
+    if (lost.isEmpty()) {
+      acknowledged.check(assignment, cursor, checked);
+      return;
+    }
+    session.call(
+        new CheckCoverage(issuer.group(), new Cursor(lost, issuer)),
+        done.after(
+            answer -> {
+              if (answer.coverage() == Coverage.COMMITTED) {
+                acknowledged.check(assignment, cursor, checked);
+              } else {
+                done.fail(answer.coverage().notOwner());
+              }
+            }));
+  }
+
   private void read(Assignment assignment, Map<TopicId, Steps> given, Generation issued) {
+    if (finished) {
+      return;
+    }
     for (Assignment.Share share : assignment.shares()) {
       Holding holding = share.holding();
       Steps own = holding.heldSince(issued).select(given.getOrDefault(share.topic(), Steps.NONE));
@@ -118,7 +162,8 @@ final class Fetching implements Inbox.Owner {
                   Cursor cursor =
                       new Cursor(
                           inbox.positions(),
-                          new Cursor.Issuer(fetch.seat().group(), fetch.token().generation()));
+                          Cursor.Issuer.of(fetch.seat(), fetch.token().generation()));
+                  cursor.positions().forEach(acknowledged::add);
                   Delivery delivery = new Delivery(records, cursor, assignment.isRevoking(), false);
                   inbox
                       .laggingIn(records)

@@ -10,7 +10,11 @@ import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.Join;
@@ -23,16 +27,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The group protocol one call at a time, for a member that lives elsewhere, such as behind the HTTP
- * API. Nothing is kept between calls, and no token is ever refreshed for the caller.
+ * API. No call depends on an earlier one's having come here, and no token is ever refreshed for the
+ * caller.
  */
 public final class GroupCalls {
   private final Session session;
   private final Streams streams;
+  private final AcknowledgedPositions acknowledged;
 
   /** Applications call {@code KeelClient.groupCalls}. */
   public GroupCalls(Session session, Streams streams) {
     this.session = session;
     this.streams = streams;
+    this.acknowledged = new AcknowledgedPositions(session);
   }
 
   public CompletableFuture<Assignment> join(String group, List<String> topics, Start start) {
@@ -58,7 +65,7 @@ public final class GroupCalls {
     CompletableFuture<Delivery> delivery =
         session.submit(
             done -> {
-              Fetching fetching = new Fetching(session, streams, fetch, done);
+              Fetching fetching = new Fetching(session, streams, acknowledged, fetch, done);
               var unused = unwanted.thenRun(fetching::abandon);
               fetching.start();
             });
@@ -72,22 +79,52 @@ public final class GroupCalls {
     return delivery;
   }
 
-  /** Commits a cursor, if there is one. With {@code release} it then gives up the revoked keys. */
+  /**
+   * Commits a cursor, if there is one. With {@code release} it then gives up the revoked keys. It
+   * fails with {@code NOT_OWNER} unless it can cover all that was handed out under the cursor.
+   */
   public CompletableFuture<Done> commit(
       Seat seat, Token token, @Nullable Cursor cursor, boolean release) {
     requireNonNull(seat);
     requireNonNull(token);
     Cursor given =
-        cursor != null
-            ? cursor
-            : new Cursor(Map.of(), new Cursor.Issuer(seat.group(), token.generation()));
+        cursor != null ? cursor : new Cursor(Map.of(), Cursor.Issuer.of(seat, token.generation()));
+    Commit commit = new Commit(seat.group(), seat.member(), token, given, release);
     return session.submit(
-        done -> session.call(new Commit(seat.group(), seat.member(), token, given, release), done));
+        done -> {
+          if (acknowledged.cover(given)) {
+            session.call(commit, done);
+          } else {
+            checkAndCommit(commit, done);
+          }
+        });
   }
 
   public CompletableFuture<Done> leave(Seat seat) {
     requireNonNull(seat);
     return session.submit(done -> session.call(new Leave(seat.group(), seat.member()), done));
+  }
+
+  private void checkAndCommit(Commit commit, Callback<Done> done) {
+    session.call(
+        new Sync(commit.group(), commit.member(), false),
+        Callback.of(
+            assignment -> {
+              Failure stale = commit.token().refusalAgainst(assignment.token());
+              if (stale != null) {
+                done.fail(stale);
+              } else {
+                acknowledged.check(
+                    assignment, commit.cursor(), done.after(checked -> session.call(commit, done)));
+              }
+            },
+            failure -> {
+              if (failure.code() == ErrorCode.UNKNOWN_MEMBER) {
+                Commits.failAsLost(session, commit.group(), commit.cursor(), done);
+              } else {
+                done.fail(failure.withOutcome(Outcome.REFUSED));
+              }
+            }));
   }
 
   static Join joinRequest(Session session, String group, List<String> topics, Start start) {

@@ -91,7 +91,7 @@ public final class GroupConsumer implements AutoCloseable {
   /**
    * Commits a delivery's cursor. The group's cursor never moves back, so commits may overlap or be
    * repeated. It fails with {@code UNKNOWN_MEMBER} if the member has lost its place since the
-   * delivery.
+   * delivery; and that is a refusal only if no earlier commit of the cursor took effect.
    */
   public CompletableFuture<Done> commit(Cursor cursor) {
     requireNonNull(cursor);

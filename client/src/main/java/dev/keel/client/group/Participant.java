@@ -10,6 +10,8 @@ import dev.keel.client.session.Session;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
@@ -96,8 +98,10 @@ final class Participant implements Session.Part, Inbox.Owner {
   }
 
   void commit(Cursor cursor, Callback<Done> done) {
-    if (stay == null) {
-      done.fail(closed ? Session.CLOSED : Commits.LOST);
+    if (closed) {
+      done.fail(Session.CLOSED);
+    } else if (stay == null) {
+      Commits.failAsLost(session, join.group(), cursor, done);
     } else {
       stay.commits().commit(cursor, done);
     }
@@ -144,7 +148,8 @@ final class Participant implements Session.Part, Inbox.Owner {
 
   private Delivery deliveryOf(List<ReadRecord> records) {
     if (stay == null) {
-      Cursor nowhere = new Cursor(Map.of(), new Cursor.Issuer(join.group(), Generation.NONE));
+      Seat nobody = new Seat(join.group(), new MemberId(Generation.NONE, join.nonce()));
+      Cursor nowhere = new Cursor(Map.of(), Cursor.Issuer.of(nobody, Generation.NONE));
       return new Delivery(records, nowhere, false, restarted);
     }
     return new Delivery(

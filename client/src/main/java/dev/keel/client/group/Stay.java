@@ -57,7 +57,7 @@ final class Stay {
     this.inbox = inbox;
     this.seat = new Seat(group, assignment.member());
     this.assignment = assignment;
-    this.issuer = new Cursor.Issuer(group, assignment.token().generation());
+    this.issuer = Cursor.Issuer.of(seat, assignment.token().generation());
     this.beat = new Heartbeat.Beat(seat, assignment.token().generation());
     this.vnode = session.router().ring().ownerOf(group.value());
     this.revoking = assignment.isRevoking();
@@ -176,7 +176,7 @@ final class Stay {
     Assignment old = assignment;
     Assignment next = old.token().isAfter(answer.token()) ? old : answer;
     assignment = next;
-    issuer = new Cursor.Issuer(seat.group(), next.token().generation());
+    issuer = Cursor.Issuer.of(seat, next.token().generation());
     beat = new Heartbeat.Beat(seat, next.token().generation());
     revoking = next.isRevoking();
     for (int i = 0; i < next.shares().size(); i++) {

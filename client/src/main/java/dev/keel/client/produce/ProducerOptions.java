@@ -1,5 +1,7 @@
 package dev.keel.client.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
 import java.time.Duration;
@@ -47,6 +49,6 @@ public record ProducerOptions(
    * hide the missing record.
    */
   public ProducerOptions named(String producerName, long sequence) {
-    return new ProducerOptions(timeout, bufferBytes, producerName, sequence);
+    return new ProducerOptions(timeout, bufferBytes, requireNonNull(producerName), sequence);
   }
 }

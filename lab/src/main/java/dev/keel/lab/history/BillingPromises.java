@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 record BillingPromises(History history, Logs logs, Trails trails, Findings findings) {
   void check() {
     history.all(Commit.class).forEach(this::count);
+    trails.answers().check(findings);
     Set<String> drained =
         history
             .all(Healed.class)
@@ -66,6 +67,11 @@ record BillingPromises(History history, Logs logs, Trails trails, Findings findi
     }
     if (!commit.cursor().client().equals(commit.call().client())) {
       findings.reach(HardCase.BORROWED_CURSOR);
+    } else if (commit.call().isOk()
+        && trails
+            .skipsOf(commit.call().client())
+            .hasPageBetween(commit.cursor().issued(), commit.call().invoked())) {
+      findings.reach(HardCase.COMMIT_BEHIND_FETCH);
     }
   }
 }

@@ -39,7 +39,9 @@ public record Call(
 
   /** Whether it got no answer to its question, not even a no. */
   boolean isUnserved() {
-    return failure != null && (failure.isTransient() || !failure.isRefusal());
+    return failure != null
+        && !failedWith(ErrorCode.NOT_OWNER)
+        && (failure.isTransient() || !failure.isRefusal());
   }
 
   boolean failedWith(ErrorCode code) {

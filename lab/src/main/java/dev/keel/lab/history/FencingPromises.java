@@ -8,6 +8,7 @@ import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Leave;
 import dev.keel.lab.history.Operation.Linger;
 import dev.keel.protocol.group.Token;
+import dev.keel.protocol.result.ErrorCode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,8 @@ record FencingPromises(
     if (leave != null && leave.precedes(request.call())) {
       if (request.call().isOk()) {
         findings.breach(Promise.LEFT_IS_REFUSED, "%s came after the leave %s", request, leave);
-      } else if (request.call().isRefused()) {
+      } else if (request.call().isRefused()
+          || request.call().failedWith(ErrorCode.UNKNOWN_MEMBER)) {
         findings.reach(HardCase.LEFT_MEMBER_REFUSED);
       }
     }

@@ -24,6 +24,15 @@ public enum HardCase {
   UNKNOWN_COMMIT_DROPPED,
   /** A member committed a cursor that was another's. */
   BORROWED_CURSOR,
+  /** A member had fetched ahead of the cursor that it committed. */
+  COMMIT_BEHIND_FETCH,
+  /** It had released keys with an older cursor, and so was refused the commit of a later one. */
+  COMMIT_AFTER_EARLY_RELEASE,
+  /** A member committed the cursor of one that had left or timed out, as after joining again. */
+  COMMIT_OF_FORMER_MEMBERS_CURSOR,
+  FETCH_FROM_FORMER_MEMBERS_CURSOR,
+  /** An ok commit was sent again when its keys or its member were gone, and was not refused. */
+  COMMIT_RESENT_AFTER_LOSS,
   STALE_TERM_REFUSED,
   STALE_GENERATION_REFUSED,
   /** A pinned probe, with a term that ended during a pause, was refused when the pause was over. */

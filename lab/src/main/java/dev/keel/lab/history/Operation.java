@@ -64,6 +64,12 @@ public sealed interface Operation {
 
   record Commit(Call call, String group, @Nullable Token token, Mark cursor) implements Fenced {}
 
+  /**
+   * A member fetched on from a cursor of its earlier stay. If that was ok, its commits stand for
+   * the records behind that cursor too.
+   */
+  record Carry(Call call, Mark cursor) implements Operation {}
+
   /** If it was ok, its client is the new member. */
   record Join(Call call, String group, List<String> topics) implements InGroup {}
 

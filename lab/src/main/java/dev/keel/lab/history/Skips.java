@@ -36,6 +36,11 @@ final class Skips {
     return nextPageAfter(Long.MIN_VALUE);
   }
 
+  /** Whether a call that brought records lay wholly between two times. */
+  boolean hasPageBetween(long from, long to) {
+    return nextPageAfter(from) <= to;
+  }
+
   private long nextPageAfter(long time) {
     Map.Entry<Long, Long> page = pages.ceilingEntry(time);
     return page == null ? Fate.NEVER : page.getValue();

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** All that one reader or member received and committed, which gives its cursors their meaning. */
 final class Trail {
@@ -21,11 +22,13 @@ final class Trail {
   private int received;
 
   /**
-   * @param own its commits of its own cursors that were not refused, since no other may move any
+   * @param own its commits of its own cursors that may have taken effect
+   * @param byOthers what other members have billed of its records
    */
-  Trail(int number, List<Commit> own) {
+  Trail(int number, List<Commit> own, List<Covers.Cover> byOthers) {
     this.number = number;
-    this.covers = new Covers(own.stream().map(Trail::coverOf).toList());
+    this.covers =
+        new Covers(Stream.concat(own.stream().map(Trail::coverOf), byOthers.stream()).toList());
     for (Commit commit : own) {
       commits
           .computeIfAbsent(commit.cursor().received(), n -> new ArrayList<>())

@@ -2,7 +2,6 @@ package dev.keel.lab.history;
 
 import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Audit;
-import dev.keel.lab.history.Operation.Commit;
 import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.InGroup;
@@ -23,24 +22,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Who read what: the trail of each client, where each reader began, and who is in each group. */
 final class Trails {
   private final Map<String, Trail> trails = new HashMap<>();
-  private final Map<String, List<Commit>> ownCommits;
+  private final CommitAnswers answers;
   private final Map<String, Open> opens = new LinkedHashMap<>();
   private final Map<String, Set<String>> members = new LinkedHashMap<>();
   private final Map<String, Set<String>> subscriptions = new HashMap<>();
   private final Map<String, Skips> skips = new HashMap<>();
 
   Trails(History history, Logs logs) {
-    ownCommits =
-        history
-            .tried(Commit.class)
-            .filter(commit -> commit.cursor().client().equals(commit.call().client()))
-            .collect(Collectors.groupingBy(commit -> commit.call().client()));
+    answers = new CommitAnswers(history);
     history.ok(Open.class).forEach(open -> opens.put(open.call().client(), open));
     history.all(InGroup.class).forEach(this::enrol);
     history
@@ -58,7 +52,13 @@ final class Trails {
 
   Trail of(String client) {
     return trails.computeIfAbsent(
-        client, unused -> new Trail(trails.size(), ownCommits.getOrDefault(client, List.of())));
+        client,
+        unused ->
+            new Trail(trails.size(), answers.effectiveOf(client), answers.coversByOthers(client)));
+  }
+
+  CommitAnswers answers() {
+    return answers;
   }
 
   Skips skipsOf(String client) {

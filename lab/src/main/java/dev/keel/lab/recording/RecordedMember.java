@@ -79,7 +79,22 @@ public final class RecordedMember {
     return recorder.record(name, () -> fetch(carried, max, wait, false), fetchUnder(carried));
   }
 
-  /** The same, carrying on past whatever retention has deleted. */
+  /** Makes its first fetch from a cursor of its earlier stay. */
+  public CompletableFuture<Result<Received>> fetchFrom(Received former, int max, Duration wait) {
+    Token carried = token;
+    return recorder.recordAll(
+        name,
+        () ->
+            calls
+                .fetch(new Fetch(seat, carried, former.cursor(), max, wait, false))
+                .thenApply(this::take),
+        (call, delivery) ->
+            List.of(
+                new Operation.Carry(call, former.mark()),
+                fetchUnder(carried).apply(call, delivery)));
+  }
+
+  /** Reads on, carrying on past whatever retention has deleted. */
   public CompletableFuture<Result<Received>> fetchSkippingExpired(
       Token carried, int max, Duration wait) {
     return recorder.recordAll(

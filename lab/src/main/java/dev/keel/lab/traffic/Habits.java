@@ -22,6 +22,11 @@ record Habits(Stage stage, Dice dice) {
         || (!unbilled.isEmpty() && (stage.calm || received.events().isEmpty() || dice.oneIn(3)));
   }
 
+  /** Whether a member that has fetched ahead commits, or releases, with an older cursor. */
+  boolean commitsBehind(Received received) {
+    return !stage.calm && dice.oneIn(received.revoking() ? 2 : 10);
+  }
+
   boolean quits() {
     return !stage.calm && dice.oneIn(stage.mix.pollsInAStay());
   }

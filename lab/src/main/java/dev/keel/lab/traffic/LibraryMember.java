@@ -7,8 +7,12 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Bills on commit, through a {@code GroupConsumer}. It may quit with records uncommitted. */
+/**
+ * Bills on commit, through a {@code GroupConsumer}. It may quit with records uncommitted, and
+ * commit an older cursor, even one of an earlier stay.
+ */
 final class LibraryMember {
   private final Stage stage;
   private final Station station;
@@ -16,6 +20,7 @@ final class LibraryMember {
   private final Habits habits;
   private final List<Event> unbilled = new ArrayList<>();
   private String stay = "";
+  private @Nullable Received previous;
 
   LibraryMember(Stage stage, Station station, Team team) {
     this.stage = stage;
@@ -56,6 +61,16 @@ final class LibraryMember {
     }
     team.latest = received;
     unbilled.addAll(received.events());
+    Received older = previous;
+    previous = received;
+    if (older != null && habits.commitsBehind(received)) {
+      station.then(member.commit(older), answer -> commitIfDue(member, received));
+    } else {
+      commitIfDue(member, received);
+    }
+  }
+
+  private void commitIfDue(RecordedConsumer member, Received received) {
     if (habits.commits(received, unbilled)) {
       station.then(member.commit(received), done -> bill(member), () -> step(member));
     } else {

@@ -42,7 +42,8 @@ public final class Shift {
         station,
         team,
         new Lines(station),
-        () -> RecordedMember.join(recorder, calls, team.group, stage.lasting));
+        () -> RecordedMember.join(recorder, calls, team.group, stage.lasting),
+        null);
   }
 
   private void play(Stage stage, Role role) {

@@ -11,11 +11,13 @@ import dev.keel.protocol.result.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One stay of a member that bills on commit and keeps its own token. It also tries what it should
- * not: its old token once it has a new one, other members' cursors, and carrying on as it leaves.
+ * not: its old token once it has a new one, other members' cursors, a release with an older cursor
+ * than its last, its last cursor after joining again, and carrying on as it leaves.
  */
 final class TokenMember {
   /** Asks for a new stay. */
@@ -29,9 +31,12 @@ final class TokenMember {
   private final Habits habits;
   private final RecordedMember member;
   private final Trespasser trespasser;
-  private final Runnable rejoin;
+  private final Consumer<@Nullable Received> rejoin;
   private final List<Event> unbilled = new ArrayList<>();
   private @Nullable Received last;
+
+  /** Some delivery before the last, up to which a member that fetches ahead has done its work. */
+  private @Nullable Received handled;
 
   /** A release whose outcome is unknown must be settled before anything more is fetched. */
   private boolean owesCommit;
@@ -49,21 +54,33 @@ final class TokenMember {
     this.habits = new Habits(stage, station.dice);
     this.member = member;
     this.trespasser = new Trespasser(stage, station, lines, member);
-    this.rejoin = () -> join(stage, station, team, lines, joining);
+    this.rejoin = inHand -> join(stage, station, team, lines, joining, inHand);
   }
 
-  /** Joins, and again after each stay. */
-  static void join(Stage stage, Station station, Team team, Lines lines, Joining joining) {
+  /** Joins, and again after each stay, with the last delivery of that stay {@code inHand}. */
+  static void join(
+      Stage stage,
+      Station station,
+      Team team,
+      Lines lines,
+      Joining joining,
+      @Nullable Received inHand) {
     station.then(
         joining.join(),
-        member -> new TokenMember(stage, station, team, lines, joining, member).begin(),
-        () -> join(stage, station, team, lines, joining));
+        member -> new TokenMember(stage, station, team, lines, joining, member).begin(inHand),
+        () -> join(stage, station, team, lines, joining, inHand));
   }
 
-  private void begin() {
+  private void begin(@Nullable Received inHand) {
     trespasser.lookAround();
     trespasser.prowl();
-    step();
+    if (inHand == null || stage.calm) {
+      step();
+    } else if (station.dice.oneIn(2)) {
+      station.then(member.commit(member.token(), inHand, false), answer -> step());
+    } else {
+      station.then(member.fetchFrom(inHand, habits.pollSize(), Habits.POLL_WAIT), this::handle);
+    }
   }
 
   private void step() {
@@ -88,7 +105,10 @@ final class TokenMember {
     if (result instanceof Result.Ok<Received>(var received)) {
       take(received);
       owesCommit = habits.commits(received, unbilled);
-      station.rest(this::step);
+      station.rest(
+          handled != null && habits.commitsBehind(received) ? this::commitHandled : this::step);
+    } else if (last != null && Habits.hasFailed(result, ErrorCode.NOT_OWNER)) {
+      quit();
     } else if (Habits.hasFailed(result, ErrorCode.CURSOR_EXPIRED)) {
       station.then(
           member.fetchSkippingExpired(member.token(), habits.pollSize(), Habits.POLL_WAIT),
@@ -99,6 +119,7 @@ final class TokenMember {
   }
 
   private void take(Received received) {
+    handled = handled == null || station.dice.oneIn(3) ? last : handled;
     last = received;
     team.latest = received;
     trespasser.note(received);
@@ -108,13 +129,37 @@ final class TokenMember {
   private void commit(Received received) {
     station.then(
         member.commit(member.token(), received, received.revoking()),
+        result -> {
+          if (result instanceof Result.Ok) {
+            bill(received);
+            owesCommit = false;
+            step();
+          } else if (Habits.hasFailed(result, ErrorCode.NOT_OWNER)) {
+            quit();
+          } else {
+            station.rest(this::refresh);
+          }
+        });
+  }
+
+  /** After such a release it goes on to commit its last cursor, or to fetch from there. */
+  private void commitHandled() {
+    Received older = requireNonNull(handled);
+    station.then(
+        member.commit(member.token(), older, requireNonNull(last).revoking()),
         done -> {
-          team.billed.addAll(unbilled);
-          unbilled.clear();
-          owesCommit = false;
+          bill(older);
+          owesCommit &= station.dice.oneIn(2);
           step();
         },
         this::refresh);
+  }
+
+  private void bill(Received committed) {
+    int ahead = requireNonNull(last).mark().received() - committed.mark().received();
+    List<Event> covered = unbilled.subList(0, Math.max(0, unbilled.size() - ahead));
+    team.billed.addAll(covered);
+    covered.clear();
   }
 
   private void refresh() {
@@ -143,6 +188,6 @@ final class TokenMember {
   private void end() {
     trespasser.tryAll();
     trespasser.retire();
-    station.rest(rejoin);
+    station.rest(() -> rejoin.accept(last));
   }
 }

@@ -17,8 +17,10 @@ import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
@@ -26,7 +28,9 @@ import dev.keel.runtime.Loop;
 import dev.keel.runtime.real.RealHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -54,17 +58,14 @@ final class OldRoute implements AutoCloseable {
   private final RealHost host = new RealHost("old-route", fatal::complete);
   private final Loop loop = host.newLoop("loop");
   private final GroupDescription group;
-  private final Cursor cursor;
+  private final Cursor committed;
   private final List<Source> sources;
   private final MemberCalls http;
   private final List<BareLine> lines;
 
   OldRoute(Address coordinator, Caller http, GroupStatus status, List<Source> sources, int lines) {
     this.group = status.description();
-    this.cursor =
-        new Cursor(
-            status.committed().positions(),
-            new Cursor.Issuer(group.name(), group.token().generation()));
+    this.committed = status.committed();
     this.sources = sources;
     this.http = new HttpMemberCalls(http);
     this.lines =
@@ -94,6 +95,9 @@ final class OldRoute implements AutoCloseable {
   private void send(BareLine line, Member member, List<Probe> probes) {
     Seat seat = new Seat(group.name(), member.id());
     Token token = group.token();
+    Map<TopicId, Steps> own = new HashMap<>(committed.positions());
+    own.replaceAll((topic, positions) -> member.holdings().getFirst().keys().select(positions));
+    Cursor cursor = new Cursor(own, Cursor.Issuer.of(seat, token.generation()));
     probes.add(
         new Probe(
             "commit",

@@ -3,10 +3,13 @@ package dev.keel.lab.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ann has committed a1 and b1 in the first generation, and has a2 and b2 in hand. */
@@ -92,7 +95,53 @@ class BillingPromisesTest {
   void findsACommitOfAnothersCursorThatTookEffect() {
     story.commit(story.ok("bob"), inHand);
     story.query(1, "a3");
-    assertThat(story.broken(LOG)).containsExactly(Promise.ONLY_OWNERS_COMMIT);
+    assertThat(story.broken(LOG))
+        .containsExactlyInAnyOrder(Promise.ONLY_OWNERS_COMMIT, Promise.BILLED_ONCE);
+  }
+
+  @Test
+  void findsAnOkForTheCursorOfAnEarlierStayThatMovedNothing() {
+    Story story = new Story();
+    story.publish(LOG);
+    Mark former = story.poll("ann", 1, "a1 b1");
+    story.commit(story.poll("bob", 2, "a1 b1"));
+    story.commit(story.ok("ann-again"), former);
+    assertThat(story.broken(LOG)).containsExactly(Promise.BILLED_ONCE);
+  }
+
+  @Test
+  void findsAFetchThatGoesOnFromUncommittedRecordsOfAnEarlierStay() {
+    story.commit(story.poll("bob", 2, "a2"));
+    story.add(new Operation.Carry(story.refused("ann-again", ErrorCode.NOT_OWNER), inHand));
+    assertThat(story.broken(LOG)).isEmpty();
+
+    story.add(new Operation.Carry(story.ok("ann-again"), inHand));
+    assertThat(story.broken(LOG)).containsExactly(Promise.BILLED_ONCE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_OWNER", "UNKNOWN_MEMBER"})
+  void findsTheRefusedResendOfAnOkCommit(ErrorCode code) {
+    story.commit(inHand);
+    story.commit(story.failed("ann-again", Failure.unknown(code, "Perhaps.")), inHand);
+    assertThat(story.broken(LOG)).isEmpty();
+
+    story.commit(story.refused("ann-again", code), inHand);
+    assertThat(story.broken(LOG)).containsExactly(Promise.NO_WRONG_ANSWERS);
+  }
+
+  @Test
+  void findsTheRefusedResendOfAnUnknownCommitThatTookEffect() {
+    story.commit(story.failed("ann", Story.UNKNOWN), inHand);
+    story.commit(story.refused("ann", ErrorCode.UNKNOWN_MEMBER), inHand);
+    story.poll("bob", 2, "a3");
+    assertThat(story.broken(LOG)).contains(Promise.NO_GAPS);
+  }
+
+  @Test
+  void findsALibraryThatReleasedRecordsInHand() {
+    story.commit(story.refused("ann", ErrorCode.NOT_OWNER), inHand);
+    assertThat(story.broken(LOG)).containsExactly(Promise.NO_WRONG_ANSWERS);
   }
 
   @Test

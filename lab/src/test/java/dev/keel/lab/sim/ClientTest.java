@@ -15,17 +15,25 @@ import dev.keel.client.read.RecordId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.Token;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicSettings;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -193,11 +201,27 @@ class ClientTest {
   void aNullIsThrownBackAtItsCallerAndHarmsNobodyElse() {
     var member = joinGroups(1).getFirst();
     var reader = cluster.await(keel.read("arrivals", Start.EARLIEST));
+    var billing = new GroupName("billing");
+    var someone = new MemberId(Generation.NONE, 1);
     List<Runnable> mistakes =
         List.of(
             () -> keel.producer().send(null, "a", "a1"),
             () -> keel.read(null, Start.EARLIEST),
             () -> keel.read("arrivals", null),
+            () -> keel.read("arrivals", Start.from(null)),
+            () -> member.commit(new Cursor(null, null)),
+            () -> member.commit(new Cursor(Collections.singletonMap(new TopicId(1), null), null)),
+            () -> member.commit(new Cursor(Map.of(), new Cursor.Issuer(null, null, null))),
+            () -> keel.groupCalls().heartbeat(new Seat(null, someone)),
+            () -> keel.groupCalls().heartbeat(new Seat(billing, new MemberId(null, 1))),
+            () ->
+                keel.groupCalls()
+                    .commit(new Seat(billing, someone), new Token(null, null), null, true),
+            () -> keel.producer().send("arrivals", new NewRecord(null, null, Map.of())),
+            () -> keel.producer(ProducerOptions.DEFAULT.named(null, 0)),
+            () -> keel.admin().alterTopic("arrivals", null),
+            () -> keel.admin().split("arrivals", null),
+            () -> keel.admin().merge("arrivals", null),
             () -> keel.join(null, List.of("arrivals"), Start.EARLIEST),
             () -> keel.join("billing", List.of("arrivals"), null),
             () -> keel.groupCalls().leave(null),

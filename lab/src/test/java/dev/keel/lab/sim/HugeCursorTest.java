@@ -76,6 +76,7 @@ class HugeCursorTest {
   @Test
   void aJoinDoesNotSendItsWholeCursorToEveryTopic() {
     List<TopicDescription> topics = createTopics(40);
+    topics.forEach(topic -> cluster.publish(topic.name().value(), "a1"));
     Map<TopicId, Steps> positions = new LinkedHashMap<>();
     topics.forEach(topic -> positions.put(topic.id(), comb(1000, 0, 1).max(Steps.ZERO)));
     Cursor cursor = new Cursor(positions, null);
@@ -162,7 +163,9 @@ class HugeCursorTest {
 
   private CompletableFuture<Done> commit(Assignment member, TopicDescription topic, Steps to) {
     Cursor cursor =
-        new Cursor(Map.of(topic.id(), to), new Cursor.Issuer(GROUP, member.token().generation()));
+        new Cursor(
+            Map.of(topic.id(), to),
+            new Cursor.Issuer(GROUP, member.token().generation(), member.member()));
     return probe.send(
         coordinator, new Commit(GROUP, member.member(), member.token(), cursor, false));
   }

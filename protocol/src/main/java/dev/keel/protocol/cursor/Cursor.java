@@ -1,10 +1,14 @@
 package dev.keel.protocol.cursor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
@@ -35,8 +39,28 @@ public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issu
   private static final byte VERSION = 1;
   private static final Codec<Cursor> CODEC = Codec.of(Cursor.class);
 
+  public Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issuer) {
+    positions.forEach(
+        (topic, steps) -> {
+          requireNonNull(topic);
+          requireNonNull(steps);
+        });
+    this.positions = positions;
+    this.issuer = issuer;
+  }
+
   /** A member's cursor speaks only for keys that the member has held unbroken since then. */
-  public record Issuer(GroupName group, Generation generation) {}
+  public record Issuer(GroupName group, Generation generation, MemberId member) {
+    public Issuer {
+      requireNonNull(group);
+      requireNonNull(generation);
+      requireNonNull(member);
+    }
+
+    public static Issuer of(Seat seat, Generation generation) {
+      return new Issuer(seat.group(), generation, seat.member());
+    }
+  }
 
   /** Reads a cursor's text, or throws a {@link KeelException} with {@code INVALID_CURSOR}. */
   public static Cursor parse(String text) {
@@ -72,10 +96,10 @@ public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issu
     return found != null ? bounded(found) : Result.failed(foreignTo(topic));
   }
 
-  /** The generation in which a member of {@code group} was given this cursor, or a refusal. */
-  public Result<Generation> generationIn(GroupName group, Generation current) {
+  /** Which member of {@code group} was given this cursor and when, or a refusal. */
+  public Result<Issuer> issuerIn(GroupName group, Generation current) {
     return issuer != null && issuer.group().equals(group) && !issuer.generation().isAfter(current)
-        ? Result.ok(issuer.generation())
+        ? Result.ok(issuer)
         : Result.refused(
             ErrorCode.INVALID_CURSOR,
             "The cursor was not given to a member of group '" + group + "'.");

@@ -1,5 +1,7 @@
 package dev.keel.protocol.cursor;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
 import java.time.Instant;
@@ -20,7 +22,11 @@ public sealed interface Start {
   record At(long timestampMillis) implements Start {}
 
   /** Exactly where a cursor points. */
-  record From(Cursor cursor) implements Start {}
+  record From(Cursor cursor) implements Start {
+    public From {
+      requireNonNull(cursor);
+    }
+  }
 
   static Start at(Instant time) {
     return new At(time.toEpochMilli());

@@ -23,6 +23,11 @@ public record Holding(TopicName topic, Steps since, KeySet revoking) {
     return new Holding(topic, keys().minus(gone).select(since), revoking.minus(gone));
   }
 
+  /** What a cursor issued in {@code generation} says of the keys that have been lost since. */
+  public Steps lostOf(Steps positions, Generation generation) {
+    return KeySet.ALL.minus(heldSince(generation)).select(positions);
+  }
+
   /** The keys that a cursor issued in {@code generation} still speaks for. */
   public KeySet heldSince(Generation generation) {
     return KeySet.where(since, first -> first <= generation.value());

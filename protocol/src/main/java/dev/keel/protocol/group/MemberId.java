@@ -1,5 +1,7 @@
 package dev.keel.protocol.group;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
 import java.util.HexFormat;
@@ -9,6 +11,10 @@ import java.util.HexFormat;
  * generation makes sure that a late copy of a join can never bring back a member that has left.
  */
 public record MemberId(Generation joined, long nonce) {
+  public MemberId {
+    requireNonNull(joined);
+  }
+
   /** Reads what {@link #toString} wrote. */
   public static MemberId parse(String text) {
     if (!text.matches("\\d{1,18}-[0-9a-f]{16}")) {

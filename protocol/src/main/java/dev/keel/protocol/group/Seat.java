@@ -1,9 +1,16 @@
 package dev.keel.protocol.group;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /** One member of one group. */
 public record Seat(GroupName group, MemberId member) {
+  public Seat {
+    requireNonNull(group);
+    requireNonNull(member);
+  }
+
   // Looked up for every heartbeat and commit. A record's own methods would share one profile with
   // all other records, and so make a virtual call for each part.
   @Override

@@ -5,6 +5,7 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
@@ -60,4 +61,10 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
 
   /** Deletes a group that has had no member since {@code generation}; or finds it gone already. */
   record DeleteGroup(GroupName group, Generation generation) implements GroupRequest<Done> {}
+
+  /** Asks whether the cursor's member had committed its positions before losing those keys. */
+  record CheckCoverage(GroupName group, Cursor cursor)
+      implements GroupRequest<CheckCoverage.Answer> {
+    public record Answer(Coverage coverage) {}
+  }
 }

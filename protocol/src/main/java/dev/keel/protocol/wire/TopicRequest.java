@@ -95,6 +95,10 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   record MeasureLag(TopicName topic, TopicId id, Steps from) implements TopicRequest<Lag> {}
 
+  /** Fails with {@code INVALID_CURSOR} if a position lies beyond the acknowledged records. */
+  record CheckAcknowledged(TopicName topic, TopicId id, Steps positions)
+      implements TopicRequest<Done> {}
+
   /** A coordinator asks for the layout, and says how many of a group share it, and if they lag. */
   record Survey(TopicName topic, int members, boolean lagging)
       implements TopicRequest<Layout>, BetweenBrokers {}

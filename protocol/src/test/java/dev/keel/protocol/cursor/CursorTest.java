@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.ErrorCode;
@@ -21,7 +22,8 @@ class CursorTest {
   private static final Cursor CURSOR =
       new Cursor(
           Map.of(new TopicId(-7), POSITIONS),
-          new Cursor.Issuer(new GroupName("billing"), new Generation(3)));
+          new Cursor.Issuer(
+              new GroupName("billing"), new Generation(3), new MemberId(new Generation(2), 7)));
 
   @Test
   void itsTextIsSafeInAUrlAndComesBackTheSame() {

@@ -2,13 +2,13 @@ package dev.keel.broker.group.state;
 
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import java.util.ArrayList;
@@ -19,10 +19,8 @@ import java.util.Map;
 record Advancing(MemberId member, List<Rise> rises, boolean releases) {
   record Rise(Reading reading, Steps to) {}
 
-  private static final Failure NOT_READ =
-      Failure.refused(
-          ErrorCode.INVALID_CURSOR,
-          "The cursor is for a topic that the member does not read, or that has been deleted.");
+  private static final String NOT_READ =
+      "The cursor is for a topic that the member does not read, or that has been deleted";
 
   static Result<Advancing> plan(Group group, GroupCommand.Advance commit, Term term) {
     return switch (group.member(commit.member(), commit.token(), term)) {
@@ -30,8 +28,8 @@ record Advancing(MemberId member, List<Rise> rises, boolean releases) {
       case Result.Ok<Member>(var member) ->
           commit
               .cursor()
-              .generationIn(group.name(), group.generation())
-              .then(issued -> plan(group, member, issued, commit));
+              .issuerIn(group.name(), group.generation())
+              .then(issuer -> plan(group, member, issuer, commit));
     };
   }
 
@@ -39,15 +37,33 @@ record Advancing(MemberId member, List<Rise> rises, boolean releases) {
     return releases || !rises.isEmpty();
   }
 
-  /** A commit is a pointwise maximum, so it cannot move anything back. */
+  /**
+   * A commit is a pointwise maximum, so it cannot move anything back. Its caller bills all that was
+   * handed out under the cursor, so it is ok only if the member still holds each of the cursor's
+   * keys, or had committed that far when it released the key.
+   */
   private static Result<Advancing> plan(
-      Group group, Member member, Generation issued, GroupCommand.Advance commit) {
-    List<Rise> rises = new ArrayList<>(commit.cursor().positions().size());
-    for (Map.Entry<TopicId, Steps> topic : commit.cursor().positions().entrySet()) {
+      Group group, Member member, Cursor.Issuer issuer, GroupCommand.Advance commit) {
+    Generation issued = issuer.generation();
+    Map<TopicId, Steps> positions = commit.cursor().positions();
+    if (!issuer.member().equals(member.id())) {
+      return Result.failed(group.coverageOf(positions, issued).notOwner());
+    }
+    List<Rise> rises = new ArrayList<>(positions.size());
+    for (Map.Entry<TopicId, Steps> topic : positions.entrySet()) {
       Reading reading = group.reading(topic.getKey());
       Holding holding = reading == null ? null : member.holding(reading.topic());
       if (reading == null || holding == null) {
-        return Result.failed(NOT_READ);
+        return Result.failed(
+            group.coverageOf(positions, issued).explain(ErrorCode.INVALID_CURSOR, NOT_READ));
+      }
+      Steps lost = holding.lostOf(topic.getValue(), issued);
+      Coverage coverage =
+          lost.isEmpty()
+              ? Coverage.COMMITTED
+              : group.handovers().coverageOf(topic.getKey(), lost, issued, reading);
+      if (coverage != Coverage.COMMITTED) {
+        return Result.failed(coverage.notOwner());
       }
       Steps before = reading.committed();
       Steps after = before.max(holding.heldSince(issued).select(topic.getValue()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Holding;
@@ -21,6 +22,7 @@ import dev.keel.protocol.topic.Layout;
 import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -40,14 +42,15 @@ public record Group(
     Generation generation,
     List<Member> members,
     List<MemberId> released,
-    List<Reading> readings) {
+    List<Reading> readings,
+    Handovers handovers) {
   private static final int MAX_MEMBERS = 2048;
 
   /** Every replica goes over all of them at each change, on the loop that runs all its vnodes. */
   private static final int MAX_HOLDINGS = 32_768;
 
   static Group empty(GroupName name, Generation generation) {
-    return new Group(name, generation, List.of(), List.of(), List.of());
+    return new Group(name, generation, List.of(), List.of(), List.of(), Handovers.none(generation));
   }
 
   public Result<Member> member(MemberId id) {
@@ -98,6 +101,17 @@ public record Group(
     return new Assignment(member.id(), new Token(term, generation), shares);
   }
 
+  /** Whether a cursor's positions had been committed when its member lost those keys. */
+  Coverage coverageOf(Map<TopicId, Steps> positions, Generation issued) {
+    Coverage all = Coverage.COMMITTED;
+    for (Map.Entry<TopicId, Steps> topic : positions.entrySet()) {
+      Coverage one =
+          handovers.coverageOf(topic.getKey(), topic.getValue(), issued, reading(topic.getKey()));
+      all = all == Coverage.UNCOMMITTED || one == Coverage.COMMITTED ? all : one;
+    }
+    return all;
+  }
+
   /** Refuses unless the group has no member, and has had none since that generation. */
   public Result<Done> idleSince(Generation seen) {
     return members.isEmpty() && generation.equals(seen)
@@ -145,7 +159,7 @@ public record Group(
   }
 
   /** Whether a commit would change anything, or why it would be refused. */
-  public Result<Boolean> isChangedBy(GroupCommand.Advance commit, Term term) {
+  Result<Boolean> isChangedBy(GroupCommand.Advance commit, Term term) {
     return Advancing.plan(this, commit, term).map(Advancing::changesAnything);
   }
 
@@ -210,7 +224,7 @@ public record Group(
 
   private Group release(MemberId id) {
     List<MemberId> more = Stream.concat(released.stream(), Stream.of(id)).distinct().toList();
-    return new Group(name, generation, members, more, readings);
+    return new Group(name, generation, members, more, readings, handovers);
   }
 
   private Group giveUp(BiFunction<Member, Holding, KeySet> which) {
@@ -233,11 +247,12 @@ public record Group(
         assigned.equals(before.members) ? before.generation : before.generation.next(),
         assigned,
         List.of(),
-        readings);
+        readings,
+        handovers.after(before, assigned));
   }
 
   private Group with(List<Member> others) {
-    return new Group(name, generation, others, released, readings);
+    return new Group(name, generation, others, released, readings, handovers);
   }
 
   private Group with(Reading reading) {
@@ -248,6 +263,6 @@ public record Group(
     } else {
       updated.set(index, reading);
     }
-    return new Group(name, generation, members, released, List.copyOf(updated));
+    return new Group(name, generation, members, released, List.copyOf(updated), handovers);
   }
 }

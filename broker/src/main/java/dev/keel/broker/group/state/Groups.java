@@ -1,6 +1,8 @@
 package dev.keel.broker.group.state;
 
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Seat;
@@ -56,6 +58,23 @@ public final class Groups {
         : group.canAdmit(admit);
   }
 
+  /** Whether a commit would change anything, or why it would fail. */
+  public Result<Boolean> isChangedBy(GroupCommand.Advance commit, Term term) {
+    return findToCommit(commit).then(group -> group.isChangedBy(commit, term));
+  }
+
+  /** Whether a cursor's member had committed its positions by the time that it lost those keys. */
+  public Coverage coverageOf(GroupName name, Cursor cursor) {
+    Cursor.Issuer issuer = cursor.issuer();
+    if (issuer == null || !issuer.group().equals(name) || cursor.positions().isEmpty()) {
+      return Coverage.UNCOMMITTED;
+    }
+    Group group = byName.get(name);
+    return group == null
+        ? Coverage.UNCERTAIN
+        : group.coverageOf(cursor.positions(), issuer.generation());
+  }
+
   public Result<Done> apply(GroupCommand command, Term term) {
     return switch (command) {
       case GroupCommand.Rebalance(var name, var changes) -> rebalance(name, changes);
@@ -86,14 +105,22 @@ public final class Groups {
   /** Most commits leave the same group in place, and so write nothing to the map. */
   @SuppressWarnings("ReferenceEquality")
   private Result<Done> advance(GroupCommand.Advance commit, Term term) {
+    return findToCommit(commit)
+        .then(
+            group -> {
+              Result<Group> next = group.advance(commit, term);
+              return next instanceof Result.Ok<Group>(var same) && same == group
+                  ? Result.ok(Done.DONE)
+                  : keep(next);
+            });
+  }
+
+  /** A commit of a member that is gone may be the resend of one that took effect. */
+  private Result<Group> findToCommit(GroupCommand.Advance commit) {
     Group group = byName.get(commit.group());
-    if (group == null) {
-      return Result.failed(Group.unknownMember(commit.group()));
-    }
-    Result<Group> next = group.advance(commit, term);
-    return next instanceof Result.Ok<Group>(var same) && same == group
-        ? Result.ok(Done.DONE)
-        : keep(next);
+    return group != null && group.member(commit.member()) instanceof Result.Ok
+        ? Result.ok(group)
+        : Result.failed(coverageOf(commit.group(), commit.cursor()).unknownMember());
   }
 
   private Result<Done> noteSilence(SilenceNote note) {

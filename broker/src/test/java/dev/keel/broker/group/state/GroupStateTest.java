@@ -212,7 +212,8 @@ class GroupStateTest {
 
   private GroupCommand commit(Member member, boolean release) {
     Generation now = group().generation();
-    Cursor cursor = new Cursor(Map.of(ID, KeySet.ALL.at(9)), new Cursor.Issuer(BILLING, now));
+    Cursor cursor =
+        new Cursor(Map.of(ID, keysOf(member).at(9)), new Cursor.Issuer(BILLING, now, member.id()));
     return new GroupCommand.Advance(BILLING, member.id(), new Token(TERM, now), cursor, release);
   }
 

@@ -10,6 +10,7 @@ import dev.keel.lab.history.Mark;
 import dev.keel.lab.history.Operation;
 import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Carry;
 import dev.keel.lab.history.Operation.Commit;
 import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Fault;
@@ -69,6 +70,7 @@ final class Parser {
       case "fetch" -> new Fetch(call, group(line), carried(line), generation(line), events(line));
       case "linger" -> new Linger(call, group(line), token(line), events(line));
       case "commit" -> new Commit(call, group(line), carried(line), cursor(line));
+      case "carry" -> new Carry(call, cursor(line));
       case "leave" -> new Leave(call, group(line));
       case "reshape" -> new Reshape(call, line.text("topic"));
       case "retain" ->

@@ -9,6 +9,7 @@ import dev.keel.lab.history.Event;
 import dev.keel.lab.history.Mark;
 import dev.keel.lab.history.Operation;
 import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Carry;
 import dev.keel.lab.history.Operation.Commit;
 import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Fault;
@@ -80,6 +81,7 @@ final class Printer {
         put(commit.token());
         put(commit.cursor());
       }
+      case Carry carry -> put(carry.cursor());
       case Join join -> join.topics().forEach(line.putArray("topics")::add);
       case Ask ask -> put(ask.answer());
       case Reshape reshape -> line.put("topic", reshape.topic());

@@ -91,6 +91,7 @@ class HistoryFileTest {
             new Linger(OK, "billing", TOKEN, List.of(EVENT)),
             new Commit(OK, "billing", TOKEN, MARK),
             new Commit(OK, "billing", null, MARK),
+            new Operation.Carry(OK, MARK),
             new Leave(OK, "billing"),
             new Reshape(OK, "arrivals"),
             new Retain(OK, "arrivals", 1000, 4096),

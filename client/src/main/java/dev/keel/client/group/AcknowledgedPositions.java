@@ -1,0 +1,84 @@
+package dev.keel.client.group;
+
+import dev.keel.client.session.Session;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Keeps a cursor from the future, which would make a group skip records, out of {@link GroupCalls}.
+ * A position needs no question if the group has committed it, or if this client has handed it out
+ * or asked about it before. So only a member that moves between gateways costs the topic a request.
+ */
+final class AcknowledgedPositions {
+  /** About 4 MiB. Beyond that all is forgotten, which costs only more requests. */
+  private static final int MAX_STEPS = 1 << 18;
+
+  private final Session session;
+  private final Map<TopicId, Steps> known = new HashMap<>();
+  private int steps;
+
+  AcknowledgedPositions(Session session) {
+    this.session = session;
+  }
+
+  boolean cover(Cursor cursor) {
+    return cursor.positions().entrySet().stream()
+        .noneMatch(topic -> topic.getValue().exceeds(of(topic.getKey())));
+  }
+
+  void add(TopicId topic, Steps positions) {
+    Steps before = known.get(topic);
+    Steps after = before == null ? positions : before.max(positions);
+    steps += after.size() - (before == null ? 0 : before.size());
+    known.put(topic, after);
+    if (steps > MAX_STEPS) {
+      known.clear();
+      steps = 0;
+    }
+  }
+
+  /** Checks the keys that the member holds, since the cursor can move no others. */
+  void check(Assignment assignment, Cursor cursor, Callback<Done> done) {
+    Gather.<Assignment.Share, Done>all(
+        assignment.shares(),
+        (share, checked) ->
+            check(share, cursor.positions().getOrDefault(share.topic(), Steps.NONE), checked),
+        done.after(shares -> done.ok(Done.DONE)));
+  }
+
+  private void check(Assignment.Share share, Steps positions, Callback<Done> done) {
+    Steps doubtful =
+        share
+            .holding()
+            .keys()
+            .select(positions)
+            .combine(
+                of(share.topic()).max(share.committed()),
+                (position, certain) -> position > certain ? position : Steps.ABSENT);
+    if (doubtful.isEmpty()) {
+      done.ok(Done.DONE);
+      return;
+    }
+    session.call(
+        new CheckAcknowledged(share.holding().topic(), share.topic(), doubtful),
+        Callback.of(
+            checked -> {
+              add(share.topic(), doubtful);
+              done.ok(checked);
+            },
+            failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));
+  }
+
+  private Steps of(TopicId topic) {
+    return known.getOrDefault(topic, Steps.NONE);
+  }
+}
