@@ -266,7 +266,7 @@ public final class Coordinator {
         request,
         done.after(
             topics ->
-                admit(request.group(), new GroupChange.Admit(request.nonce(), topics), admitted)));
+                admit(request.group(), GroupChange.Admit.of(request.nonce(), topics), admitted)));
   }
 
   private void admit(GroupName name, GroupChange.Admit admit, Callback<Done> done) {

@@ -2,6 +2,7 @@ package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupChange;
+import dev.keel.broker.group.state.GroupChange.Admit.Subscription;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.protocol.group.GroupName;
@@ -9,9 +10,12 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,13 +33,47 @@ final class Rebalances {
   private static final Duration DELAY_PER_MEMBER = Duration.ofMillis(2);
   private static final Duration LONGEST_DELAY = Duration.ofMillis(500);
 
-  /** Counts joins by the topics that they name, and keeps a command far below Raft's limit. */
-  private static final int MAX_WEIGHT = 2_048;
+  /** In topic names, ranges and steps of cursors. It keeps a command far below Raft's limit. */
+  private static final int MAX_WEIGHT = 8_192;
+
+  private record Carried(TopicName topic, long version, boolean withStart) {}
 
   private static final class Batch {
     final List<GroupChange> changes = new ArrayList<>();
     final List<Callback<Done>> waiting = new ArrayList<>();
+    final Set<Carried> carried = new HashSet<>();
     int weight;
+
+    void add(GroupChange change) {
+      switch (change) {
+        case GroupChange.Admit(var nonce, var topics, var subscriptions) -> {
+          weight += topics.size();
+          changes.add(new GroupChange.Admit(nonce, topics, keepNew(subscriptions)));
+        }
+        case GroupChange.Relayout(var layout) -> {
+          weight += layout.ranges().size();
+          changes.add(change);
+        }
+        case GroupChange.Remove remove -> {
+          weight++;
+          changes.add(change);
+        }
+      }
+    }
+
+    /** A layout may have a thousand ranges, and as many joins may bring it. */
+    private List<Subscription> keepNew(List<Subscription> subscriptions) {
+      List<Subscription> kept = new ArrayList<>();
+      for (Subscription each : subscriptions) {
+        Layout layout = each.layout();
+        if (carried.add(new Carried(layout.topic(), layout.version(), each.start() != null))) {
+          kept.add(each);
+          weight +=
+              layout.ranges().size() + (each.start() == null ? 0 : each.start().starts().length);
+        }
+      }
+      return List.copyOf(kept);
+    }
   }
 
   private final Loop loop;
@@ -58,9 +96,8 @@ final class Rebalances {
   /** Answers once the batch has been applied, even if the change was left out of the result. */
   void add(GroupName group, GroupChange change, Callback<Done> done) {
     Batch batch = batchOf(group);
-    batch.changes.add(change);
+    batch.add(change);
     batch.waiting.add(done);
-    batch.weight += change instanceof GroupChange.Admit admit ? admit.topics().size() : 1;
     if (batch.weight >= MAX_WEIGHT) {
       propose(group);
     }

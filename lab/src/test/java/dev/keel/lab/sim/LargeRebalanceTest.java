@@ -16,13 +16,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/**
- * A group is doubled under load, so each old member must commit and release a range. For more
- * members, run with {@code -Dkeel.rebalance.members=512}.
- */
+/** A group is doubled under load, so each old member must commit and release a range. */
 @SuppressWarnings("FutureReturnValueIgnored") // The group's state shows what became of them.
 class LargeRebalanceTest {
-  private static final int MEMBERS = Integer.getInteger("keel.rebalance.members", 256);
+  private static final int MEMBERS = 512;
   private static final int FEW = 8;
 
   private final SimCluster cluster = new SimCluster(new World(3), 5, 4, StorageSettings.DEFAULT);
@@ -32,7 +29,7 @@ class LargeRebalanceTest {
   private int expelled;
 
   @Test
-  void doublingALargeGroupTakesAFewGenerationsAndExpelsNobody() {
+  void doublingToAThousandMembersTakesAFewGenerationsAndExpelsNobody() {
     cluster.world().setUsualLatency(Duration.ofMillis(4), Duration.ofMillis(6));
     start(MEMBERS);
 
@@ -80,8 +77,8 @@ class LargeRebalanceTest {
     cluster.runFor(Duration.ofSeconds(20));
 
     assertThat(expelled).isZero();
+    assertThat(describe().members().size()).isEqualTo(2 * members);
     assertThat(describe().members())
-        .hasSize(2 * members)
         .allMatch(member -> !member.isRevoking() && !member.holdings().getFirst().keys().isEmpty());
     assertThat(generation() - before).isLessThanOrEqualTo(FEW);
   }

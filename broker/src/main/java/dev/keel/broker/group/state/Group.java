@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,11 +135,15 @@ public record Group(
               + MAX_HOLDINGS
               + " topics in all, counting each member's.");
     }
+    Set<TopicName> started =
+        admit.subscriptions().stream()
+            .filter(subscription -> subscription.start() != null)
+            .map(subscription -> subscription.layout().topic())
+            .collect(Collectors.toSet());
     return admit.topics().stream()
-            .allMatch(topic -> topic.start() != null || reading(topic.layout().topic()).isPresent())
+            .allMatch(topic -> started.contains(topic) || reading(topic).isPresent())
         ? Result.ok(Done.DONE)
-        : Result.refused(
-            ErrorCode.UNAVAILABLE, "The group was deleted while the member was joining.");
+        : Result.refused(ErrorCode.UNAVAILABLE, "The group changed while the member was joining.");
   }
 
   Group rebalance(List<GroupChange> changes) {
@@ -178,17 +183,17 @@ public record Group(
       return this;
     }
     Group next = this;
-    List<Holding> holdings = new ArrayList<>();
-    for (var subscription : admit.topics()) {
+    for (var subscription : admit.subscriptions()) {
       Layout layout = subscription.layout();
       next =
           reading(layout.topic()).isPresent()
               ? next.relayout(layout)
               : next.with(Reading.from(layout, requireNonNull(subscription.start())));
-      holdings.add(new Holding(layout.topic(), Steps.NONE, KeySet.NONE));
     }
+    List<Holding> holdings =
+        admit.topics().stream().map(topic -> new Holding(topic, Steps.NONE, KeySet.NONE)).toList();
     List<Member> joined = new ArrayList<>(next.members);
-    joined.add(new Member(new MemberId(generation.next(), admit.nonce()), List.copyOf(holdings)));
+    joined.add(new Member(new MemberId(generation.next(), admit.nonce()), holdings));
     return next.with(joined);
   }
 

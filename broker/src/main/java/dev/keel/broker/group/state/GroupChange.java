@@ -3,12 +3,19 @@ package dev.keel.broker.group.state;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change to a group's members or topics. Many share one {@link GroupCommand.Rebalance}. */
 public sealed interface GroupChange {
-  record Admit(long nonce, List<Subscription> topics) implements GroupChange {
+  /** {@code subscriptions} may leave out those that an earlier join of the rebalance carries. */
+  record Admit(long nonce, List<TopicName> topics, List<Subscription> subscriptions)
+      implements GroupChange {
+    public static Admit of(long nonce, List<Subscription> all) {
+      return new Admit(nonce, all.stream().map(each -> each.layout().topic()).toList(), all);
+    }
+
     /** {@code start} is left out if the leader found the group to be reading the topic already. */
     public record Subscription(Layout layout, @Nullable Steps start) {}
   }

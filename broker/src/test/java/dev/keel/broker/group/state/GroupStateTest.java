@@ -100,7 +100,7 @@ class GroupStateTest {
     join();
 
     var later = new GroupChange.Admit.Subscription(layout, KeySet.ALL.at(9));
-    rebalance(new GroupChange.Admit(nonces++, List.of(later)));
+    rebalance(GroupChange.Admit.of(nonces++, List.of(later)));
 
     assertThat(group().members()).hasSize(2);
     assertThat(group().readings().getFirst().committed()).isEqualTo(Steps.ZERO);
@@ -202,7 +202,7 @@ class GroupStateTest {
   }
 
   private GroupChange newcomer() {
-    return new GroupChange.Admit(
+    return GroupChange.Admit.of(
         nonces++, List.of(new GroupChange.Admit.Subscription(layout, Steps.ZERO)));
   }
 
