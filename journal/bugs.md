@@ -127,3 +127,6 @@
 | The resend of a commit that had taken effect was refused once its member had expired, so its caller would skip the bill. | The checker judged each attempt alone, and an attempt that changes nothing may be refused. | It is unknown, unless the group knows that no copy took effect. The checker holds a refusal against the earlier copies. | `CommitCoverageTest`, `BillingPromisesTest` |
 | A cursor forged to lie in the future could be committed, or start a group, which then skipped records for good. | Histories use only cursors that Keel gave, and the forged ones of `HugeCursorTest` were judged only by their size. | Positions that the client has not handed out are checked against the acknowledged ones. | `CommitCoverageTest.aCursorFromTheFutureMovesNoGroup` |
 | `Start.from(null)` threw on the client's thread, and so aborted a client that others shared. | The test of nulls tried each argument, but not the parts of one, and NullAway checks only Keel's own callers. | `Start`, `Cursor`, `Seat`, `MemberId` and `Token` check their parts when they are made, and `Admin` its other arguments. | `ClientTest.aNullIsThrownBackAtItsCallerAndHarmsNobodyElse` |
+| Doubling a group of 256 expelled 62 members that had answered at once. Each release was a generation, and made the others stale. | No story rebalanced a large group under load. `simulate` has a handful of members in a group, and its checker allows any member that was asked to release to be expelled. Both are still so. | [Many changes share a generation](batched-rebalances.md), and the deadline for a release stands still during a revocation. | `LargeRebalanceTest`, `ReleaseTest` |
+| A silent member kept its keys for up to 16.6 s if its coordinator was paused and then took its vnode back. | It was seen, and the test and documents were loosened to match. The checker gave a member a new timeout at the start and end of each fault. | [The silence is recorded against a replicated count of ticks](session-timeouts.md). The checker holds it to 12 s through one broker's loss and return. | `SilentMemberTest`, `StalledConsumerTest`, `MemberPromisesTest` |
+| `PausedCoordinatorTest` allowed waits of 2 s, and not 1,100 ms, from 120e83d on. | The limit was raised with no note, and not lowered again when failover became quicker. | The limit is restored. At 4d7dfc3 the longest wait in seeds 1 to 12 is 806 ms, so the system needed no change. | `PausedCoordinatorTest` |

@@ -87,6 +87,16 @@ class SilentMemberTest {
   }
 
   @Test
+  void aSuccessorWaitsForMembersThatAreStillLookingForIt() {
+    SimBroker coordinator = cluster.coordinatorOf("billing");
+    cluster.runFor(Duration.ofMillis(9_900));
+    cluster.pause(coordinator, Duration.ofSeconds(8));
+    cluster.runFor(Duration.ofMillis(1_200));
+
+    assertThat(cluster.await(calls.heartbeat(silent)).member()).isEqualTo(silent.member());
+  }
+
+  @Test
   void timeWithoutACoordinatorIsNotCounted() {
     cluster.runFor(Duration.ofSeconds(3));
     cluster.brokers().forEach(broker -> cluster.pause(broker, Duration.ofSeconds(20)));
