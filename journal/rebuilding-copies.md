@@ -12,6 +12,12 @@ A sealed segment has a list of replicas, and **the list only grows**. When fewer
 
 The lost disk stays on the list. If it comes back, the segment has four copies until it is deleted.
 
+## The lender's queue
+
+At e470320 a lender queued 256 requests. A chunk of small batches takes it 80 ms, so the queue was 20 s long and a call lasts 10 s: every chunk
+was sent to a caller that had gone. A shorter count would still be wrong for a slow disk, and its instant refusals would come straight back. So the
+queue is bounded by time. A request is refused after 4 s, which is also the back-off: a broker's four fills ask about once a second in all.
+
 ## Set aside, unbuilt
 
 *Swap the lost disk for the new one.* It is the obvious design. But a segment may be whole on only two disks when one is declared lost. If the

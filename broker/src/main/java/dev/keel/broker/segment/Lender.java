@@ -2,9 +2,12 @@ package dev.keel.broker.segment;
 
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.DataRequest.Copy;
+import dev.keel.runtime.Loop;
 import dev.keel.storage.SegmentStore;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -12,29 +15,43 @@ import java.util.List;
 /**
  * Reads this broker's copies for replicas that are filling theirs. After a loss, hundreds may turn
  * to the same few brokers, so those that are in no hurry take turns.
+ *
+ * <p>The queue is bounded by time, since a turn of small batches takes ten times as long as one of
+ * large batches. A turn that came after its caller had given up would be wasted, and with enough
+ * callers every turn would be. The wait also keeps the callers that are refused from asking often.
  */
 final class Lender {
   private static final int MAX_READ_BYTES = 1 << 20;
-  private static final int MAX_WAITING = 256;
 
-  private record Turn(Copy request, Callback<Copy.Batches> done) {}
+  /** Well within the 10 s for which a caller waits. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
 
+  /** This only bounds memory: each broker has a few requests out, so 4,000 brokers fit. */
+  private static final int MAX_WAITING = 32_768;
+
+  private static final Failure CROWDED =
+      Failure.refused(ErrorCode.OVERLOADED, "Too many replicas are copying from this one.");
+
+  private record Turn(Copy request, Callback<Copy.Batches> done, long askedNanos) {}
+
+  private final Loop loop;
   private final SegmentStore store;
   private final Pace pace;
   private final Deque<Turn> turns = new ArrayDeque<>();
 
   Lender(DataContext context) {
+    this.loop = context.loop();
     this.store = context.store();
-    this.pace = new Pace(context.loop());
+    this.pace = new Pace(loop);
   }
 
   void lend(Copy request, Callback<Copy.Batches> done) {
     if (request.urgent()) {
       read(request, done);
     } else if (turns.size() >= MAX_WAITING) {
-      done.refuse(ErrorCode.OVERLOADED, "Too many replicas are copying from this one.");
+      done.fail(CROWDED);
     } else {
-      turns.add(new Turn(request, done));
+      turns.add(new Turn(request, done, loop.nanoTime()));
       if (turns.size() == 1) {
         serveFirst();
       }
@@ -55,6 +72,10 @@ final class Lender {
 
   private void endTurn() {
     turns.remove();
+    long oldestNanos = loop.nanoTime() - LONGEST_WAIT.toNanos();
+    while (!turns.isEmpty() && turns.element().askedNanos() < oldestNanos) {
+      turns.remove().done().fail(CROWDED);
+    }
     if (!turns.isEmpty()) {
       serveFirst();
     }

@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 
 /**
  * Gives a sealed segment another replica, when one of its disks is lost or has no room for it. That
@@ -24,6 +26,8 @@ import java.util.SequencedSet;
 final class Rebuilder {
   private static final int BACKLOG_FOR_A_REPLICA = 32;
   private static final int LOOKS_AT_ONCE = 2_000;
+
+  private record Taker(DiskId disk, Standing standing, int backlog, int tiebreak) {}
 
   private final TopicContext context;
   private final Housekeeper housekeeper;
@@ -100,12 +104,7 @@ final class Rebuilder {
 
   /** A segment stays doubtful until it is seen to have enough, so a failed proposal loses none. */
   private List<TopicCommand.AddReplicas.Addition> choose(Standings standings) {
-    List<DiskId> takers = new ArrayList<>(standings.disks());
-    takers.removeIf(disk -> !standings.forNewWork(disk).takesRecords());
-    Collections.shuffle(takers, context.loop().random());
-    Map<DiskId, Integer> backlog = new HashMap<>();
-    takers.forEach(disk -> backlog.put(disk, context.topics().chores().owedBy(disk).size()));
-
+    NavigableSet<Taker> takers = takers(standings);
     List<TopicCommand.AddReplicas.Addition> additions = new ArrayList<>();
     for (SegmentId id : doubtful.stream().limit(LOOKS_AT_ONCE).toList()) {
       SealedSegment segment = context.topics().sealed(id);
@@ -113,17 +112,37 @@ final class Rebuilder {
         doubtful.remove(id);
         continue;
       }
-      List<DiskId> strangers =
-          takers.stream().filter(disk -> !segment.replicas().contains(disk)).toList();
-      if (strangers.isEmpty()) {
+      Taker best =
+          takers.stream()
+              .filter(taker -> !segment.replicas().contains(taker.disk()))
+              .findFirst()
+              .orElse(null);
+      if (best == null) {
         doubtful.addLast(id); // It must not keep those behind it from being looked at.
+      } else if (best.backlog() < BACKLOG_FOR_A_REPLICA) {
+        additions.add(new TopicCommand.AddReplicas.Addition(id, best.disk()));
+        takers.remove(best);
+        takers.add(new Taker(best.disk(), best.standing(), best.backlog() + 1, best.tiebreak()));
       }
-      strangers.stream()
-          .min(Comparator.comparing(standings::forNewWork).thenComparing(backlog::get))
-          .filter(taker -> backlog.merge(taker, 1, Integer::sum) <= BACKLOG_FOR_A_REPLICA)
-          .ifPresent(taker -> additions.add(new TopicCommand.AddReplicas.Addition(id, taker)));
     }
     return additions;
+  }
+
+  /** Sorted, the best first, so that no segment costs a look at every broker. */
+  private NavigableSet<Taker> takers(Standings standings) {
+    List<DiskId> disks = new ArrayList<>(standings.disks());
+    disks.removeIf(disk -> !standings.forNewWork(disk).takesRecords());
+    Collections.shuffle(disks, context.loop().random());
+    NavigableSet<Taker> takers =
+        new TreeSet<>(
+            Comparator.comparing(Taker::standing)
+                .thenComparingInt(Taker::backlog)
+                .thenComparingInt(Taker::tiebreak));
+    for (DiskId disk : disks) {
+      int backlog = context.topics().chores().owedBy(disk).size();
+      takers.add(new Taker(disk, standings.forNewWork(disk), backlog, takers.size()));
+    }
+    return takers;
   }
 
   /** How many whole copies the segment has, or will have once those who are away are back. */
