@@ -94,6 +94,7 @@ public final class BrokerNode {
                   controlLoop,
                   host.network(),
                   identity.disk(),
+                  settings.id(),
                   witness.controlMarks(),
                   membership,
                   storage.ledgers(),

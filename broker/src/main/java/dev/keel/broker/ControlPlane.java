@@ -9,6 +9,7 @@ import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.vnode.ControlContext;
 import dev.keel.broker.vnode.Vnodes;
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
@@ -66,6 +67,7 @@ final class ControlPlane implements Service {
       Loop loop,
       Network network,
       DiskId self,
+      BrokerId brokerName,
       Marks marks,
       Membership membership,
       Ledgers ledgers,
@@ -89,7 +91,8 @@ final class ControlPlane implements Service {
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =
         new Vnodes(
-            new ControlContext(loop, self, replicas, router, retries, new Pacer(loop), this::view),
+            new ControlContext(
+                loop, self, brokerName, replicas, router, retries, new Pacer(loop), this::view),
             raft,
             membership,
             root);

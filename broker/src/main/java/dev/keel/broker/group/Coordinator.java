@@ -6,6 +6,7 @@ import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.Groups;
 import dev.keel.broker.group.state.Reading;
 import dev.keel.broker.raft.Leadership;
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
@@ -55,6 +56,7 @@ public final class Coordinator {
   private static final Duration USE_REPORT_PERIOD = Duration.ofSeconds(10);
 
   private final LeaderHint self;
+  private final BrokerId brokerName;
   private final Leadership<GroupCommand, Done> leadership;
   private final Term term;
   private final Groups groups;
@@ -71,12 +73,14 @@ public final class Coordinator {
   public Coordinator(
       Loop loop,
       LeaderHint self,
+      BrokerId brokerName,
       Leadership<GroupCommand, Done> leadership,
       Groups groups,
       Router router,
       Pacer pacer,
       BooleanSupplier inMinority) {
     this.self = self;
+    this.brokerName = brokerName;
     this.leadership = leadership;
     this.term = leadership.term();
     this.groups = groups;
@@ -344,6 +348,11 @@ public final class Coordinator {
                         reading.topic(), reading.layout().id(), reading.committed()))
             .toList();
     return new GroupDescription(
-        group.name(), self.leader(), new Token(term, group.generation()), group.members(), topics);
+        group.name(),
+        self.leader(),
+        new Token(term, group.generation()),
+        group.members(),
+        topics,
+        brokerName);
   }
 }

@@ -1,6 +1,7 @@
 package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.Pacer;
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.runtime.Loop;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
 public record ControlContext(
     Loop loop,
     DiskId self,
+    BrokerId brokerName,
     Links replicas,
     Router router,
     Retries retries,

@@ -86,6 +86,7 @@ final class VnodeLeader {
         new Coordinator(
             context.loop(),
             self,
+            context.brokerName(),
             new Part<>(leadership, VnodeCommand.ForGroups::new),
             groups,
             context.router(),

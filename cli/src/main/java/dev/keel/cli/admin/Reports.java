@@ -8,7 +8,9 @@ import dev.keel.cli.terminal.Unit;
 import dev.keel.client.admin.ClusterStatus;
 import dev.keel.client.admin.GroupStatus;
 import dev.keel.gateway.json.ClusterJson;
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Holding;
@@ -65,8 +67,8 @@ final class Reports {
       ranges.row(
           segment.keys(),
           percent(KeySet.of(segment.keys())),
-          view.nameOf(placement.writer()),
-          commas(placement.followers().stream().map(view::nameOf)));
+          nameOf(placement.writer(), view),
+          commas(placement.followers().stream().map(disk -> nameOf(disk, view))));
     }
     return facts + "\n" + ranges;
   }
@@ -93,6 +95,10 @@ final class Reports {
       }
     }
     return facts + (group.members().isEmpty() ? "" : "\n" + members);
+  }
+
+  private static String nameOf(DiskId disk, ClusterView view) {
+    return view.nameOf(disk).map(BrokerId::value).orElse("(lost disk)");
   }
 
   private static String limit(Unit unit, long amount) {

@@ -91,7 +91,7 @@ public final class TopicCommands {
   private void show(Function<Admin, CompletableFuture<TopicDescription>> request) {
     try (KeelClient client = server.connect()) {
       TopicDescription topic = request.apply(client.admin()).join();
-      ClusterView view = client.admin().view().join();
+      ClusterView view = client.admin().viewFor(topic).join();
       output.print(TopicJson.of(topic, view), Reports.topic(topic, view));
     }
   }

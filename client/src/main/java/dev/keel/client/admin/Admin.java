@@ -6,6 +6,7 @@ import dev.keel.client.session.Session;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Cursor;
@@ -73,6 +74,26 @@ public final class Admin {
   /** The picture of the cluster that the client has. It asks a broker only the first time. */
   public CompletableFuture<ClusterView> view() {
     return session.submit(session::view);
+  }
+
+  /**
+   * A view in which to look up the names of a topic's brokers. The client's own may be older than
+   * their disks, and then a new one is asked for. This never fails for want of a new one.
+   */
+  public CompletableFuture<ClusterView> viewFor(TopicDescription topic) {
+    List<DiskId> disks =
+        topic.ranges().stream().flatMap(range -> range.placement().replicas().stream()).toList();
+    return session.submit(
+        done ->
+            session.view(
+                done.after(
+                    cached -> {
+                      if (cached.namesOf(disks).size() == disks.size()) {
+                        done.ok(cached);
+                      } else {
+                        session.freshView(Callback.of(done::ok, failure -> done.ok(cached)));
+                      }
+                    })));
   }
 
   public CompletableFuture<ClusterStatus> clusterStatus() {
@@ -272,15 +293,11 @@ public final class Admin {
         this::measureLag,
         done.<List<Lag>>after(
             lags ->
-                session.view(
-                    done.after(
-                        view ->
-                            done.ok(
-                                new GroupStatus(
-                                    group,
-                                    view.nameOf(group.coordinator()),
-                                    new Cursor(committed, null),
-                                    lags.stream().reduce(Lag.NONE, Lag::plus)))))));
+                done.ok(
+                    new GroupStatus(
+                        group,
+                        new Cursor(committed, null),
+                        lags.stream().reduce(Lag.NONE, Lag::plus)))));
   }
 
   /** A group is not behind in a topic that has been deleted. */

@@ -10,5 +10,8 @@ import dev.keel.protocol.topic.Lag;
  *
  * @param committed the committed cursor, from which a reader or another group may start
  */
-public record GroupStatus(
-    GroupDescription description, BrokerId coordinator, Cursor committed, Lag lag) {}
+public record GroupStatus(GroupDescription description, Cursor committed, Lag lag) {
+  public BrokerId coordinator() {
+    return description.coordinatorName();
+  }
+}

@@ -99,9 +99,8 @@ record TopicCalls(Admin admin) {
         given.number("segmentMs").orElse(old.segmentMillis()));
   }
 
-  /** The view is at hand once any call has succeeded, so asking for it afterwards costs nothing. */
   private CompletableFuture<TopicJson> shown(CompletableFuture<TopicDescription> described) {
     return described.thenCompose(
-        topic -> admin.view().thenApply(view -> TopicJson.of(topic, view)));
+        topic -> admin.viewFor(topic).thenApply(view -> TopicJson.of(topic, view)));
   }
 }

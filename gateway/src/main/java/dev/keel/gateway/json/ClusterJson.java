@@ -3,6 +3,7 @@ package dev.keel.gateway.json;
 import dev.keel.client.admin.ClusterStatus;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -51,7 +52,10 @@ public record ClusterJson(
     }
   }
 
-  /** A vnode. All that follows its {@code replicas} is left out if no leader answered. */
+  /**
+   * A vnode. All that follows its {@code replicas} is left out if no leader answered, and so is a
+   * disk that is not on the roster.
+   */
   public record VnodeJson(
       int id,
       List<String> replicas,
@@ -67,7 +71,7 @@ public record ClusterJson(
       return new VnodeJson(
           vnode.id().value(),
           replicas,
-          view.nameOf(status.leader().leader()).value(),
+          view.nameOf(status.leader().leader()).map(BrokerId::value).orElse(null),
           status.leader().term().value(),
           status.topics(),
           status.groups());
@@ -90,6 +94,6 @@ public record ClusterJson(
   }
 
   static List<String> namesOf(List<DiskId> disks, ClusterView view) {
-    return disks.stream().map(disk -> view.nameOf(disk).value()).toList();
+    return view.namesOf(disks).stream().map(BrokerId::value).toList();
   }
 }

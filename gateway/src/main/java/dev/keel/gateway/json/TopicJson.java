@@ -1,11 +1,13 @@
 package dev.keel.gateway.json;
 
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicSettings;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A topic: its settings, in which a retention of 0 is no limit, and its active ranges. */
 public record TopicJson(
@@ -24,17 +26,18 @@ public record TopicJson(
    * A range and its active segment.
    *
    * @param keys its first and last key hash, in hexadecimal
-   * @param writer a broker's id, as are the {@code followers}
+   * @param writer a broker's id, as are the {@code followers}; a disk that is not on the roster is
+   *     left out
    */
   public record Range(
-      String keys, long segment, long start, String writer, List<String> followers) {
+      String keys, long segment, long start, @Nullable String writer, List<String> followers) {
     static Range of(Segment segment, ClusterView view) {
       Placement placement = segment.placement();
       return new Range(
           segment.keys().toString(),
           segment.id().number(),
           segment.start(),
-          view.nameOf(placement.writer()).value(),
+          view.nameOf(placement.writer()).map(BrokerId::value).orElse(null),
           ClusterJson.namesOf(placement.followers(), view));
     }
   }

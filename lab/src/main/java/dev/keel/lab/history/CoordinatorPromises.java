@@ -3,6 +3,7 @@ package dev.keel.lab.history;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.lab.history.Operation.Ask;
+import dev.keel.lab.history.Operation.Serving;
 import dev.keel.lab.history.Operation.Standing;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
@@ -23,6 +24,7 @@ final class CoordinatorPromises {
 
   private final History history;
   private final Findings findings;
+  private final Set<String> brokers = new HashSet<>();
   private final Map<Era, String> coordinators = new HashMap<>();
   private final Map<String, String> lastCoordinators = new HashMap<>();
   private final Map<Era, Set<MemberId>> rosters = new HashMap<>();
@@ -31,6 +33,7 @@ final class CoordinatorPromises {
   CoordinatorPromises(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
+    history.all(Serving.class).forEach(serving -> brokers.addAll(serving.brokers()));
   }
 
   void check() {
@@ -64,6 +67,10 @@ final class CoordinatorPromises {
   }
 
   private void checkCoordinator(Ask ask, Era term, String coordinator) {
+    String broker = coordinator.replaceFirst("@[^@]*$", "");
+    if (!brokers.isEmpty() && !brokers.contains(broker)) {
+      findings.breach(Promise.ONE_COORDINATOR, "%s names no broker of %s", ask, brokers);
+    }
     String other = coordinators.putIfAbsent(term, coordinator);
     if (other == null) {
       String last = lastCoordinators.put(ask.group(), coordinator);

@@ -1,7 +1,6 @@
 package dev.keel.lab.recording;
 
 import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.GroupStatus;
 import dev.keel.client.produce.Producer;
 import dev.keel.client.read.ReadRecord;
 import dev.keel.lab.history.Beginning;
@@ -16,6 +15,7 @@ import dev.keel.lab.history.Operation.Pinned;
 import dev.keel.lab.history.Operation.Produce;
 import dev.keel.lab.history.Operation.Retain;
 import dev.keel.lab.history.Operation.Standing;
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupDescription;
@@ -182,7 +182,9 @@ public final class Recorder {
                 new Ask(
                     call,
                     group,
-                    status.map(GroupStatus::description).map(Recorder::standing).orElse(null)))
+                    status
+                        .map(told -> standing(told.description(), told.coordinator()))
+                        .orElse(null)))
         .thenApply(
             result ->
                 result.map(
@@ -226,7 +228,12 @@ public final class Recorder {
   }
 
   public static Standing standing(GroupDescription group) {
-    return new Standing(group.token(), group.coordinator().toString(), group.members());
+    return standing(group, group.coordinatorName());
+  }
+
+  /** The disk is recorded too, since two disks of one broker are two coordinators. */
+  private static Standing standing(GroupDescription group, BrokerId named) {
+    return new Standing(group.token(), named + "@" + group.coordinator(), group.members());
   }
 
   private static Failure failureOf(Throwable thrown) {

@@ -198,7 +198,7 @@ public final class SimCluster {
   }
 
   public SimBroker withDisk(DiskId disk) {
-    BrokerId id = await(admin().view()).nameOf(disk);
+    BrokerId id = await(admin().view()).nameOf(disk).orElseThrow();
     return brokers.stream().filter(broker -> broker.id().equals(id)).findFirst().orElseThrow();
   }
 

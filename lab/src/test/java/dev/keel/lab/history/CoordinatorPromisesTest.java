@@ -34,6 +34,23 @@ class CoordinatorPromisesTest {
   }
 
   @Test
+  void findsTwoDisksOfOneBrokerInATerm() {
+    story.answer(token(2, 1), "broker-1@0a", member(1, LOW));
+    story.answer(token(2, 1), "broker-1@0b", member(1, LOW));
+    assertThat(story.broken("")).containsExactly(Promise.ONE_COORDINATOR);
+  }
+
+  @Test
+  void findsACoordinatorThatIsNoBroker() {
+    story.serve("broker-0 broker-1");
+    story.answer(token(2, 1), "broker-1@0a", member(1, LOW));
+    assertThat(story.broken("")).isEmpty();
+
+    story.answer(token(3, 1), "0b@0b", member(1, LOW));
+    assertThat(story.broken("")).containsExactly(Promise.ONE_COORDINATOR);
+  }
+
+  @Test
   void findsAGenerationUsedAgainForOtherKeys() {
     story.answer(token(2, 1), null, member(1, HIGH));
     assertThat(story.broken("")).containsExactly(Promise.ONE_COORDINATOR);

@@ -32,8 +32,16 @@ public record ClusterView(
     return seen != null && seen.condition().strained();
   }
 
-  /** The operator's name for the broker that has this disk. */
-  public BrokerId nameOf(DiskId disk) {
-    return map.broker(disk).map(Broker::id).orElseGet(() -> new BrokerId(disk.toString()));
+  /**
+   * The operator's name for the broker that has this disk. There is none if the disk has been
+   * replaced or dropped, or has joined since this view was taken.
+   */
+  public Optional<BrokerId> nameOf(DiskId disk) {
+    return map.broker(disk).map(Broker::id);
+  }
+
+  /** The names of those of the disks that have one. */
+  public List<BrokerId> namesOf(List<DiskId> disks) {
+    return disks.stream().flatMap(disk -> nameOf(disk).stream()).toList();
   }
 }

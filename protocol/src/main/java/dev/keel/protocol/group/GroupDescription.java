@@ -1,18 +1,24 @@
 package dev.keel.protocol.group;
 
+import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 
-/** A group as operators see it. */
+/**
+ * A group as operators see it.
+ *
+ * @param coordinatorName comes from the coordinator itself, as the client's roster may be older
+ */
 public record GroupDescription(
     GroupName name,
     DiskId coordinator,
     Token token,
     List<Member> members,
-    List<GroupDescription.Committed> topics) {
+    List<GroupDescription.Committed> topics,
+    BrokerId coordinatorName) {
   /** How far the group has committed in one topic. */
   public record Committed(TopicName topic, TopicId id, Steps positions) {}
 }
