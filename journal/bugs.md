@@ -130,3 +130,6 @@
 | Doubling a group of 256 expelled 62 members that had answered at once. Each release was a generation, and made the others stale. | No story rebalanced a large group under load. `simulate` has a handful of members in a group, and its checker allows any member that was asked to release to be expelled. Both are still so. | [Many changes share a generation](batched-rebalances.md), and the deadline for a release stands still during a revocation. | `LargeRebalanceTest`, `ReleaseTest` |
 | A silent member kept its keys for up to 16.6 s if its coordinator was paused and then took its vnode back. | It was seen, and the test and documents were loosened to match. The checker gave a member a new timeout at the start and end of each fault. | [The silence is recorded against a replicated count of ticks](session-timeouts.md). The checker holds it to 12 s through one broker's loss and return. | `SilentMemberTest`, `StalledConsumerTest`, `MemberPromisesTest` |
 | `PausedCoordinatorTest` allowed waits of 2 s, and not 1,100 ms, from 120e83d on. | The limit was raised with no note, and not lowered again when failover became quicker. | The limit is restored. At 4d7dfc3 the longest wait in seeds 1 to 12 is 806 ms, so the system needed no change. | `PausedCoordinatorTest` |
+| With 80 brokers a lost disk was never rebuilt. `Lender` queued 256 requests, which took longer than a call's 10 s, so every chunk went to a caller that had given up. | The simulator has at most 30 brokers and little data, and the stories of pacing had two callers and large batches. | The queue is bounded by time: a request that has waited 4 s is refused. | `LenderQueueTest`, with the requests of 80, 400 and 4,000 brokers |
+| Once Raft logs outgrew the headroom, a full broker rewrote them all at once, ran out of room, and took no commit or deletion again. A large checkpoint had no room kept for it either. | The simulator filled one disk at a time and gave the room back within 10 s, and no story had more metadata than headroom. | `MetadataRoom` is kept free and held in the reserve. Ledgers are rewritten a file at a time, and long logs as snapshots. | `LargeMetadataTest`, `FullDiskDrillTest`; `simulate` runs that drill for one seed in fifty |
+| A group's `coordinator`, and likewise a range's writer and followers and a vnode's replicas, could be a disk's id. The client looked the disk up in its cached roster, and `nameOf` fell back on the id. | The history recorded the coordinator's disk, not the name that the caller was given. | The coordinator names itself. `nameOf` has no fallback: a topic's description gets a newer roster, and leaves out a disk that has left it. | `BrokerNamesTest`; the checker demands that a coordinator be a serving broker (`CoordinatorPromisesTest`) |

@@ -28,6 +28,17 @@ A writer refuses when it is full, or when full followers leave it no majority. F
 background fills refuse too. A seal's fill may use the headroom: with every disk full, copies differ
 by their last records, and without that no segment could be sealed and no topic deleted.
 
+## Room for metadata
+
+At e470320 the headroom took no account of metadata, and a full broker rewrote all its ledgers at once. Once they outgrew the headroom, the
+journal waited for ever. Now the room that is kept, and the reserve, grow with the ledgers and the checkpoint (`MetadataRoom`). Ledgers are
+rewritten oldest first, a file's worth at a time, and each file is freed before long, so a restart loses one step and not the whole pass.
+A log that is half as long as its snapshot is rewritten as a snapshot.
+
+Keeping twice the ledgers was the first try. With `FullDiskDrill` after every run, 5 of seeds 1 to 60 still stuck. The four that were looked at
+had one vnode, whose snapshot was over half as large again as the log that made it. So the largest ledger counts twice more.
+Snapshots in files of their own would need less room, and were not built.
+
 ## Wrong guesses
 
 - The first version had only the headroom, 64 KiB at the simulator's sizes, measured once a second.
@@ -50,6 +61,7 @@ Three brokers, each on a tmpfs of 600 MiB, one run, on a shared machine.
 ## Limits
 
 - A broker needs a disk of about half a gigabyte to be of any use, and a new one needs room to begin.
+- Nothing refuses new topics or groups on a full disk. Metadata that about doubles there can still use up its room.
 - Someone who takes each byte as it is freed can drain the reserve. The broker then stalls until there is room.
 - A file system that compresses zeros, or needs room to overwrite, gets no help from the reserve. One that
   reports a lack of room only at the flush stops the broker.

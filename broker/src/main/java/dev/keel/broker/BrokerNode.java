@@ -57,13 +57,14 @@ public final class BrokerNode {
   private final Vitals vitals;
   private volatile boolean inMinority;
 
-  private BrokerNode(Host host, Disk disk, BrokerSettings settings, Supervisor supervisor) {
+  private BrokerNode(Host host, ReservedDisk disk, BrokerSettings settings, Supervisor supervisor) {
     this.supervisor = supervisor;
     controlLoop = host.newLoop("control");
     dataLoop = host.newLoop("data");
     Loop diskLoop = host.newLoop("identity");
     directory = DataDirectory.claim(disk, settings.id(), controlLoop.random());
     Storage storage = recover(host, disk, settings, diskLoop.random());
+    disk.reserveFor(storage.metadataRoom());
     Identity identity = directory.identity();
     vitals = new Vitals(host.newLoop("vitals"), identity.disk(), this::declare);
     var witness =
@@ -122,7 +123,7 @@ public final class BrokerNode {
    */
   public static BrokerNode start(
       Host host, Disk disk, BrokerSettings settings, Supervisor supervisor) {
-    Disk reserved =
+    ReservedDisk reserved =
         new ReservedDisk(disk, host.newLoop("reserve"), settings.storage().headroomBytes());
     BrokerNode node = new BrokerNode(host, reserved, settings, supervisor);
     var control =

@@ -10,8 +10,8 @@ import dev.keel.storage.journal.Journal;
 import dev.keel.storage.journal.JournalScrub;
 import dev.keel.storage.journal.LedgerWrite;
 import dev.keel.storage.journal.Unit;
+import dev.keel.storage.space.MetadataRoom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,17 +28,19 @@ final class Backlog implements Journal.Observer {
   /** The part of one file that must hold records before an idle journal is worth emptying. */
   private static final int WORTH_EMPTYING_DIVISOR = 32;
 
-  /** The disk is measured each time that records have taken this part of its headroom. */
+  /** The disk is measured each time that the journal has taken this part of its headroom. */
   private static final int MEASURE_DIVISOR = 64;
+
+  /** Short of room, the ledgers are rewritten to free this part of their size, or of that room. */
+  private static final int GARBAGE_DIVISOR = 4;
 
   private final Disk disk;
   private final StorageSettings settings;
   private final Sorter sorter;
   private final Scrubber scrubber;
   private final Consumer<VnodeId> askToReplace;
-
-  /** The file in which each ledger's oldest live record is. */
-  private final Map<VnodeId, FileStart> ledgerStarts = new LinkedHashMap<>();
+  private final MetadataRoom metadata;
+  private final LedgerIndex ledgers = new LedgerIndex();
 
   /** Each file that is still needed, and the number after that of its last unit. */
   private final Map<FileStart, Long> endUnits = new LinkedHashMap<>();
@@ -48,6 +50,7 @@ final class Backlog implements Journal.Observer {
 
   private long handedEnd;
   private long unmeasuredBytes;
+  private long replacedBytesInFile;
   private long units;
   private FileMap map = new FileMap(-1);
   private FileStart newest;
@@ -56,7 +59,7 @@ final class Backlog implements Journal.Observer {
   private long emptiedBelow;
   private long appendedBytesSinceEmptied;
   private boolean deletedSinceEmptied;
-  private boolean grownSinceEmptied;
+  private long writtenBytesSinceEmptied;
   private boolean appendedSinceTick;
   private boolean wasBusy;
   private boolean checkpointOwed;
@@ -67,11 +70,13 @@ final class Backlog implements Journal.Observer {
       FileStart keptFrom,
       Sorter sorter,
       Scrubber scrubber,
+      MetadataRoom metadata,
       Consumer<VnodeId> askToReplace) {
     this.settings = settings;
     this.disk = disk;
     this.sorter = sorter;
     this.scrubber = scrubber;
+    this.metadata = metadata;
     this.askToReplace = askToReplace;
     this.newest = keptFrom;
     this.keptFrom = keptFrom;
@@ -97,24 +102,36 @@ final class Backlog implements Journal.Observer {
         handOver(true, Optional.of(map));
       }
       map = new FileMap(unit.file().number());
+      replacedBytesInFile = 0;
     }
     map.add(unit);
     note(unit);
-    if (unit.number() == unit.file().unit()) {
+    if (unit.number() == unit.file().unit()
+        || unit.entries().stream().anyMatch(e -> e instanceof LedgerWrite w && w.replaces())) {
       askForOldLedgers();
     }
-    boolean justEmptied = keptFrom.number() < emptiedBelow && keepFrom().number() >= emptiedBelow;
-    if (justEmptied || flushedEnd - handedEnd >= sortBytes()) {
-      handOver(!justEmptied, Optional.empty());
-    } else if (unmeasuredBytes >= settings.headroomBytes() / MEASURE_DIVISOR) {
+    // While emptying, each file goes as soon as it can, and so makes room for the next ledgers.
+    boolean fileEmptied = keptFrom.number() < Math.min(emptiedBelow, keepFrom().number());
+    if (fileEmptied || flushedEnd - handedEnd >= sortBytes()) {
+      handOver(!fileEmptied, Optional.empty());
+    }
+  }
+
+  @Override
+  public void afterCommit(Journal journal) {
+    if (unmeasuredBytes >= settings.headroomBytes() / MEASURE_DIVISOR) {
       unmeasuredBytes = 0;
       sorter.measureSoon();
+      if (needsRoom()) {
+        empty(journal);
+      }
     }
   }
 
   @Override
   public boolean awaitsFile() {
-    return map.isWorthKeeping();
+    // A file is freed only whole, so one must not take in many large ledgers.
+    return map.isWorthKeeping() || replacedBytesInFile >= settings.journal().fileBytes();
   }
 
   /** Memory has all that the file held, so it is made needless before a recovery can meet it. */
@@ -145,11 +162,21 @@ final class Backlog implements Journal.Observer {
     scrubber.expectInJournal(filled);
   }
 
-  /** In the headroom, Raft can go on for ever only if its old entries give way to its new ones. */
   private boolean isWorthEmptying() {
     long worthBytes = settings.journal().fileBytes() / WORTH_EMPTYING_DIVISOR;
     return (!appendedSinceTick && deletedSinceEmptied && appendedBytesSinceEmptied >= worthBytes)
-        || (grownSinceEmptied && disk.freeBytes() < settings.headroomBytes());
+        || needsRoom();
+  }
+
+  /**
+   * On a full disk, Raft can go on for ever only if its old entries give way to its new ones, and
+   * that must begin while there is still room to write every ledger again.
+   */
+  private boolean needsRoom() {
+    long freeBytes = disk.freeBytes();
+    long garbageBytes = writtenBytesSinceEmptied - ledgers.baseBytes();
+    return freeBytes < settings.headroomBytes() + ledgers.bytes()
+        && garbageBytes > Math.min(freeBytes, ledgers.baseBytes()) / GARBAGE_DIVISOR;
   }
 
   private void empty(Journal journal) {
@@ -158,23 +185,20 @@ final class Backlog implements Journal.Observer {
       emptiedBelow = fresh.getAsLong();
       appendedBytesSinceEmptied = 0;
       deletedSinceEmptied = false;
-      grownSinceEmptied = false;
+      writtenBytesSinceEmptied = 0;
     }
   }
 
   private void noteLedger(LedgerWrite write) {
-    if (write.replaces()) {
-      ledgerStarts.remove(write.ledger());
-    } else {
-      grownSinceEmptied = true;
-    }
-    if (!write.records().isEmpty()) {
-      ledgerStarts.putIfAbsent(write.ledger(), newest);
-    }
+    ledgers.note(write, newest);
+    replacedBytesInFile += write.replaces() ? write.sizeBytes() : 0;
+    metadata.setLedgerBytes(ledgers.bytes(), ledgers.largestBytes());
+    writtenBytesSinceEmptied += write.sizeBytes();
+    unmeasuredBytes += write.sizeBytes();
   }
 
   private void noteChanges(Changes changes) {
-    grownSinceEmptied = true;
+    writtenBytesSinceEmptied += Math.max(changes.sizeBytes(), changes.appendedBytes());
     appendedBytesSinceEmptied += changes.appendedBytes();
     appendedSinceTick |= changes.appendedBytes() > 0;
     deletedSinceEmptied |= changes.deletes();
@@ -182,14 +206,15 @@ final class Backlog implements Journal.Observer {
     flushedEnd = changes.to();
   }
 
+  /**
+   * Asks for a file's worth at a time, oldest first, so that a restart loses little of the work.
+   * Large ledgers lengthen the journal, or their own copies would make them old again at once.
+   */
   private void askForOldLedgers() {
-    long oldest = Math.max(emptiedBelow, newest.number() - settings.journal().filesKept() + 1);
-    ledgerStarts.forEach(
-        (ledger, start) -> {
-          if (start.number() < oldest) {
-            askToReplace.accept(ledger);
-          }
-        });
+    int fileBytes = settings.journal().fileBytes();
+    long filesKept = settings.journal().filesKept() + 2 * ledgers.baseBytes() / fileBytes;
+    long oldest = Math.max(emptiedBelow, newest.number() - filesKept + 1);
+    ledgers.nextToReplace(oldest, fileBytes).forEach(askToReplace);
   }
 
   /** A file can be kept only when it is finished, which is worth waiting for. */
@@ -209,8 +234,6 @@ final class Backlog implements Journal.Observer {
   }
 
   private FileStart keepFrom() {
-    return ledgerStarts.values().stream()
-        .min(Comparator.comparingLong(FileStart::number))
-        .orElse(newest);
+    return ledgers.oldestStart().orElse(newest);
   }
 }

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -26,13 +27,14 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
   private static final String NAME = FileKind.CHECKPOINT.fileName(0);
 
   /** Reads the last checkpoint, afresh each time. A new disk has an empty one. */
-  static Checkpoint read(Disk disk) {
+  static Checkpoint read(Disk disk, LongConsumer sizeBytes) {
     if (!disk.list().contains(NAME)) {
       return new Checkpoint(FileStart.FIRST, 0, new Shelf(List.of()), new Catalog());
     }
     try (DiskFile file = disk.open(NAME)) {
       long sortedUnits = FileKind.CHECKPOINT.readHeader(file, NAME);
       ByteBuffer in = readBody(file);
+      sizeBytes.accept(FileKind.HEADER_BYTES + in.remaining());
       FileStart keepFrom = new FileStart(in.getLong(), in.getLong());
       return new Checkpoint(keepFrom, sortedUnits, Shelf.get(in), Catalog.get(in));
     }

@@ -15,6 +15,7 @@ import dev.keel.storage.sorted.Archive;
 import dev.keel.storage.sorted.Runs;
 import dev.keel.storage.sorted.Shelf;
 import dev.keel.storage.sorted.SortedFile;
+import dev.keel.storage.space.MetadataRoom;
 import dev.keel.storage.space.Space;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -52,6 +53,7 @@ final class Sorter {
   private final StorageSettings settings;
   private final Spares spares;
   private final Holdings holdings;
+  private final MetadataRoom metadata;
   private final Catalog catalog;
   private final Archive archive;
   private final List<SortedFile> retired = new ArrayList<>();
@@ -61,7 +63,6 @@ final class Sorter {
   private final ByteBuffer buffer;
   private long appliedEnd;
   private long savedEnd;
-  private long checkpointBytes;
   private FileStart keepFrom;
   private long sortedUnits;
   private long savedUnits;
@@ -76,12 +77,14 @@ final class Sorter {
       Tape tape,
       Spares spares,
       Holdings holdings,
+      MetadataRoom metadata,
       Alarms alarms) {
     this.disk = disk;
     this.loop = loop;
     this.settings = settings;
     this.spares = spares;
     this.holdings = holdings;
+    this.metadata = metadata;
     this.catalog = from.catalog();
     this.archive =
         new Archive(
@@ -175,7 +178,7 @@ final class Sorter {
   /** A recovery must hold in memory all that the last checkpoint does not cover. */
   private boolean isCheckpointDue() {
     long bytes = appliedEnd - savedEnd;
-    return bytes >= SORTED_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes
+    return bytes >= SORTED_BYTES_PER_CHECKPOINT_BYTE * metadata.checkpointBytes()
         || bytes + settings.sortBytes() >= settings.overloadBytes()
         || unsaved
         || measure().isTight();
@@ -200,8 +203,8 @@ final class Sorter {
 
   /** Writes a checkpoint, and lets go of the files that it no longer names. */
   private void checkpoint() {
-    checkpointBytes =
-        new Checkpoint(keepFrom, sortedUnits, archive.shelf(), catalog).write(disk, buffer);
+    metadata.setCheckpointBytes(
+        new Checkpoint(keepFrom, sortedUnits, archive.shelf(), catalog).write(disk, buffer));
     savedEnd = appliedEnd;
     savedUnits = sortedUnits;
     List<SortedFile> gone = List.copyOf(retired);
@@ -238,7 +241,8 @@ final class Sorter {
 
   /** A write that has found no room outweighs the device's own figure, which knows of no quota. */
   private Space measure() {
-    long keptBytes = settings.headroomBytes() + archive.shelf().largestFileBytes();
+    long keptBytes =
+        settings.headroomBytes() + archive.shelf().largestFileBytes() + metadata.bytes();
     return new Space(unsaved ? 0 : disk.freeBytes(), keptBytes);
   }
 

@@ -10,10 +10,11 @@ import dev.keel.storage.journal.Recorder;
 import dev.keel.storage.journal.Replay;
 import dev.keel.storage.journal.Spares;
 import dev.keel.storage.journal.Turns;
+import dev.keel.storage.space.MetadataRoom;
 import java.util.function.LongConsumer;
 
 /** A broker's disk, recovered and running. It runs for as long as its host does. */
-public record Storage(Ledgers ledgers, SegmentStore segments) {
+public record Storage(Ledgers ledgers, SegmentStore segments, MetadataRoom metadataRoom) {
   /**
    * Recovers, on the calling thread, and starts the loops that do the blocking work. All that the
    * result shows is durable.
@@ -32,7 +33,8 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
       LongConsumer recovered) {
     // After a kill, the names that are about to be trusted may not be durable yet.
     disk.flushDirectory();
-    Checkpoint checkpoint = Checkpoint.read(disk);
+    MetadataRoom metadata = new MetadataRoom();
+    Checkpoint checkpoint = Checkpoint.read(disk, metadata::setCheckpointBytes);
     FileStart keepFrom = checkpoint.keepFrom();
 
     Loop journalLoop = host.newLoop("journal");
@@ -46,10 +48,19 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     // A second reading gives the sorter a catalog of its own.
     Sorter sorter =
         new Sorter(
-            disk, sorterLoop, settings, Checkpoint.read(disk), tape, spares, holdings, alarms);
+            disk,
+            sorterLoop,
+            settings,
+            Checkpoint.read(disk, bytes -> {}),
+            tape,
+            spares,
+            holdings,
+            metadata,
+            alarms);
     ReplaceRequests requests = new ReplaceRequests(control);
     Scrubber scrubber = new Scrubber(disk, sorterLoop, sorter, spares, alarms);
-    Backlog backlog = new Backlog(disk, settings, keepFrom, sorter, scrubber, requests::ask);
+    Backlog backlog =
+        new Backlog(disk, settings, keepFrom, sorter, scrubber, metadata, requests::ask);
 
     Recovery recovery = new Recovery(checkpoint.sortedUnits(), holdings, recorder, backlog);
     FileStart next = Replay.run(disk, keepFrom, checkpoint.sortedUnits(), recovery::replay);
@@ -71,6 +82,7 @@ public record Storage(Ledgers ledgers, SegmentStore segments) {
     scrubber.start(settings);
     return new Storage(
         new JournalledLedgers(control, journal, next.unit(), requests, recovery.ledgers()),
-        segments);
+        segments,
+        metadata);
   }
 }

@@ -65,6 +65,9 @@ final class Rig {
           Disk device = faults.apply(machine.disk());
           Disk disk = reserving ? new ReservedDisk(device, main, settings.headroomBytes()) : device;
           var storage = Storage.open(host, disk, control, data, settings, units -> {});
+          if (disk instanceof ReservedDisk reserved) {
+            reserved.reserveFor(storage.metadataRoom());
+          }
           main.execute(() -> running = new Running(storage, control, data));
         });
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** MicroRaft's state machine: it decodes each committed entry and applies it to the real one. */
 final class Applier<C, R> implements io.microraft.statemachine.StateMachine {
   private static final long LEAST_BYTES_BETWEEN_SNAPSHOTS = 1 << 20;
+  private static final long LEAST_BYTES_WORTH_COMPACTING = 64 << 10;
 
   /** The first piece of a snapshot. The state machine's own follow it. */
   record Head(@Nullable Move aim) {}
@@ -47,6 +48,11 @@ final class Applier<C, R> implements io.microraft.statemachine.StateMachine {
   /** Waiting for the log to outgrow the state keeps a large state from being copied too often. */
   boolean wantsSnapshot() {
     return bytesSinceSnapshot > Math.max(LEAST_BYTES_BETWEEN_SNAPSHOTS, snapshotBytes);
+  }
+
+  /** Whether a ledger that must be rewritten anyway would be much smaller as a snapshot. */
+  boolean isWorthCompacting() {
+    return bytesSinceSnapshot > Math.max(LEAST_BYTES_WORTH_COMPACTING, snapshotBytes / 2);
   }
 
   @Override

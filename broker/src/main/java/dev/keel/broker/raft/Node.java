@@ -146,8 +146,13 @@ final class Node {
     finish(raft.takeSnapshot());
   }
 
+  /** The logs of hundreds of vnodes, each too short for a snapshot, could outgrow a full disk. */
   void rewriteLedger() {
-    store.rewrite(raft.state());
+    if (applier.isWorthCompacting()) {
+      takeSnapshot();
+    } else {
+      store.rewrite(raft.state());
+    }
   }
 
   void emptyOutbox(BiConsumer<Tenure, Message> post) {

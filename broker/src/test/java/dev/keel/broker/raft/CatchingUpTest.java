@@ -81,6 +81,16 @@ class CatchingUpTest {
   }
 
   @Test
+  void aLongLogThatMustBeRewrittenBecomesASnapshot() {
+    cluster.commit(IDLE, 9, 100_000);
+
+    cluster.commit(BUSY, 100, 4_000);
+    world.runFor(ofSeconds(5));
+
+    assertThat(bytesOn(leader.machine().disk())).isLessThan(9 * 100_000 / 2);
+  }
+
+  @Test
   void aLedgerWhoseGroupIsNotYetStartedIsKept() {
     cluster.commit(IDLE, 3, 0);
     cluster.converge(IDLE);

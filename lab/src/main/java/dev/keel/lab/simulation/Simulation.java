@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 public final class Simulation {
   private static final Duration GLANCE = Duration.ofMillis(20);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int SEEDS_PER_FULL_DISK_DRILL = 50;
 
   private final long seed;
   private final Scenario scenario;
@@ -50,7 +51,7 @@ public final class Simulation {
   public Report run() {
     List<Report.Breach> breaches = new ArrayList<>();
     try {
-      play();
+      SimCluster cluster = play();
       Verdict verdict = history().check();
       verdict.reached().forEach((reached, times) -> chronicle.count("reached", reached, times));
       verdict
@@ -59,13 +60,17 @@ public final class Simulation {
               found ->
                   breaches.add(
                       new Report.Breach(seed, found.promise() + ": " + found.evidence(), null)));
+      if (seed % SEEDS_PER_FULL_DISK_DRILL == 0) {
+        chronicle.note("filling every disk");
+        new FullDiskDrill(cluster).run();
+      }
     } catch (RuntimeException | AssertionError e) {
       breaches.add(new Report.Breach(seed, String.valueOf(e.getMessage()), e));
     }
     return new Report(1, world.now(), world.traceHash(), breaches, chronicle.counts());
   }
 
-  private void play() {
+  private SimCluster play() {
     chronicle.note(scenario.toString());
     SimCluster cluster =
         new SimCluster(world, scenario.brokers(), scenario.vnodes(), scenario.terrain().storage());
@@ -93,6 +98,7 @@ public final class Simulation {
     await("the audit has read all", traffic.audit());
     chronicle.note("comparing the copies");
     scenario.mix().topics().keySet().forEach(new Inspection(cluster)::inspect);
+    return cluster;
   }
 
   private void awaitRepairs(SimCluster cluster) {

@@ -35,7 +35,12 @@ public final class Journal {
     /** Hears of every unit, in order, before its writer does. */
     void onFlushed(Unit unit);
 
-    /** Whether records wait in memory for the file that is being written to be finished. */
+    /** Hears that a group's writers have all been told, so that the journal may start afresh. */
+    void afterCommit(Journal journal);
+
+    /**
+     * Whether the file that is being written must end once it is full, even with no spare ready.
+     */
     boolean awaitsFile();
   }
 
@@ -131,6 +136,7 @@ public final class Journal {
     waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
     waiting.clear();
     arrangeWitness(group);
+    observer.afterCommit(this);
     rollIfFull(requireNonNull(current));
   }
 

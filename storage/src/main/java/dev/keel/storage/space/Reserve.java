@@ -16,12 +16,13 @@ final class Reserve {
   private static final int CRUMBS = 4096;
 
   private final Disk disk;
-  private final long largestBytes;
+  private final long usualBytes;
   private volatile long bytes;
 
-  Reserve(Disk disk, long largestBytes) {
+  /** It grows and shrinks by small parts of {@code usualBytes}. */
+  Reserve(Disk disk, long usualBytes) {
     this.disk = disk;
-    this.largestBytes = largestBytes;
+    this.usualBytes = usualBytes;
     if (disk.list().contains(NAME)) {
       try (DiskFile file = disk.open(NAME)) {
         this.bytes = file.size();
@@ -39,7 +40,7 @@ final class Reserve {
       return false;
     }
     try (DiskFile file = disk.open(NAME)) {
-      file.truncate(Math.max(floorBytes, bytes - wantedBytes - largestBytes / CRUMBS));
+      file.truncate(Math.max(floorBytes, bytes - wantedBytes - usualBytes / CRUMBS));
       bytes = file.size();
       // Some file systems reuse the blocks only once their freeing is durable.
       file.flush();
@@ -49,11 +50,11 @@ final class Reserve {
 
   /** Takes one step towards a size, and says whether another is worth trying. */
   synchronized boolean growTowards(long targetBytes) {
-    long wantedBytes = Math.min(targetBytes, largestBytes) - bytes;
+    long wantedBytes = targetBytes - bytes;
     if (wantedBytes <= 0) {
       return false;
     }
-    long stepBytes = Math.min(Math.min(wantedBytes, largestBytes / STEPS), disk.freeBytes());
+    long stepBytes = Math.min(Math.min(wantedBytes, usualBytes / STEPS), disk.freeBytes());
     if (stepBytes == 0) {
       return false;
     }

@@ -26,13 +26,16 @@ public final class ReservedDisk implements Disk {
   private final Loop loop;
   private final Reserve reserve;
   private final long coreBytes;
+  private final long halfHeadroomBytes;
   private final AtomicLong writtenBytes = new AtomicLong();
+  private volatile MetadataRoom metadata = new MetadataRoom();
 
-  /** The reserve grows on {@code loop}, up to half of the headroom. */
+  /** The reserve grows on {@code loop}, up to half of the headroom and the metadata's room. */
   public ReservedDisk(Disk disk, Loop loop, long headroomBytes) {
     this.disk = disk;
     this.loop = loop;
-    this.reserve = new Reserve(disk, headroomBytes / 2);
+    this.halfHeadroomBytes = headroomBytes / 2;
+    this.reserve = new Reserve(disk, halfHeadroomBytes);
     this.coreBytes = headroomBytes / 32;
     loop.execute(
         () -> {
@@ -41,10 +44,15 @@ public final class ReservedDisk implements Disk {
         });
   }
 
+  /** Has the reserve hold this room too, which is known only once the storage is recovered. */
+  public void reserveFor(MetadataRoom room) {
+    metadata = room;
+  }
+
   /** Counts as much of the reserve as any file may have. */
   @Override
   public long freeBytes() {
-    return disk.freeBytes() + Math.max(0, reserve.bytes() - coreBytes);
+    return disk.freeBytes() + Math.max(0, reserve.bytes() - coreBytes - metadata.checkpointBytes());
   }
 
   @Override
@@ -89,7 +97,8 @@ public final class ReservedDisk implements Disk {
 
   /** A broker that has written little has little to sort or to free, and needs little reserve. */
   private void replenish() {
-    if (reserve.growTowards(coreBytes * (1 + Math.ceilDiv(writtenBytes.get(), coreBytes)))) {
+    long forWrittenBytes = coreBytes * (1 + Math.ceilDiv(writtenBytes.get(), coreBytes));
+    if (reserve.growTowards(Math.min(forWrittenBytes, halfHeadroomBytes) + metadata.bytes())) {
       loop.execute(this::replenish);
     }
   }
@@ -108,10 +117,10 @@ public final class ReservedDisk implements Disk {
 
   private long floorFor(String name) {
     if (FileKind.SORTED.owns(name)) {
-      return coreBytes;
+      return coreBytes + metadata.checkpointBytes();
     }
     if (FileKind.JOURNAL.owns(name)) {
-      return coreBytes / 2;
+      return coreBytes / 2 + metadata.checkpointBytes();
     }
     return FileKind.CHECKPOINT.owns(name) ? coreBytes / 4 : 0;
   }

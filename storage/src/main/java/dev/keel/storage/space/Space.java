@@ -3,8 +3,8 @@ package dev.keel.storage.space;
 /**
  * How the disk stood when it was measured.
  *
- * @param keptBytes how much of what is free must stay free of records: the headroom, and room to
- *     write the largest file again without what has been deleted from it
+ * @param keptBytes how much of what is free must stay free of records: the headroom, the {@link
+ *     MetadataRoom}, and room to write the largest file again without what has been deleted from it
  */
 public record Space(long freeBytes, long keptBytes) {
   /** A full disk must gain this part of what is kept before it takes records, so as not to flap. */
