@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.simulator.Drive;
@@ -88,6 +89,34 @@ class LargeMetadataTest {
       }
       rig.machine.kill();
       restart();
+    }
+
+    assertADeletionFreesSpace();
+  }
+
+  @Test
+  void noJournalFileTakesInManyLedgers() {
+    for (int vnode = 0; vnode < VNODES; vnode++) {
+      snapshot(new VnodeId(vnode));
+      rig.flush();
+    }
+
+    assertThat(rig.files(FileKind.JOURNAL))
+        .allMatch(file -> drive.sizeOf(file) < 2 * SNAPSHOT_BYTES);
+  }
+
+  @Test
+  void aSnapshotTwiceAsLargeAsItsLogStillFits() {
+    rig.fill(List.of(BULK), BULK_BYTES / 10_000, 10_000);
+    rig.ledgers().append(new VnodeId(0), rig.randomBytes(1 << 20));
+    rig.idle();
+    rig.fillToTheLastByte();
+    List<Bytes> snapshot = List.of(rig.randomBytes(2 << 20));
+    rig.ledgers().onReplaceWanted(vnode -> rig.ledgers().replace(vnode, snapshot));
+
+    for (int i = 0; i < 3; i++) {
+      rig.ledgers().replace(new VnodeId(0), snapshot);
+      rig.idle();
     }
 
     assertADeletionFreesSpace();
