@@ -133,3 +133,5 @@
 | With 80 brokers a lost disk was never rebuilt. `Lender` queued 256 requests, which took longer than a call's 10 s, so every chunk went to a caller that had given up. | The simulator has at most 30 brokers and little data, and the stories of pacing had two callers and large batches. | The queue is bounded by time: a request that has waited 4 s is refused. | `LenderQueueTest`, with the requests of 80, 400 and 4,000 brokers |
 | Once Raft logs outgrew the headroom, a full broker rewrote them all at once, ran out of room, and took no commit or deletion again. A large checkpoint had no room kept for it either. | The simulator filled one disk at a time and gave the room back within 10 s, and no story had more metadata than headroom. | `MetadataRoom` is kept free and held in the reserve. Ledgers are rewritten a file at a time, and long logs as snapshots. | `LargeMetadataTest`, `FullDiskDrillTest`; `simulate` runs that drill for one seed in fifty |
 | A group's `coordinator`, and likewise a range's writer and followers and a vnode's replicas, could be a disk's id. The client looked the disk up in its cached roster, and `nameOf` fell back on the id. | The history recorded the coordinator's disk, not the name that the caller was given. | The coordinator names itself. `nameOf` has no fallback: a topic's description gets a newer roster, and leaves out a disk that has left it. | `BrokerNamesTest`; the checker demands that a coordinator be a serving broker (`CoordinatorPromisesTest`) |
+| One range with two lost replicas stopped, for good, every group that had ever read its topic. Neither the topic nor the group could be deleted, and the range could not be brought back. | It was written down as the price of permits, and never tried. The simulator lost one disk at a time, and demanded progress only once every fault had ended. It now ends by losing two replicas of a range (`MajorityLoss`). | [A permit covers only what both followers have](offline-ranges.md), so one fence revokes it. `topic revive`, or a deletion, ends the segment from its surviving copy. | `OfflineRangeTest`, `PermitTest.aWriterThatKeepsOneFollower…` |
+| Such a range also held up its topic's other keys: a client's one look-up waited on it, a merge stopped its buddy, and a group's lag could not be measured. | The same. | Look-ups and lag leave an offline range out, and its merge is cancelled. | `OfflineRangeTest` |

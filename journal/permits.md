@@ -22,7 +22,7 @@ It is simpler than it was first designed to be:
   nothing about them is replicated.
 
 The price: after a change of token a group needs every topic that it has ever read. One range without a majority holds up its joins,
-commits and heartbeats for all the others too, and its members may time out meanwhile.
+commits and heartbeats for all the others too, and its members may time out meanwhile. [That was mended later](offline-ranges.md).
 
 ## What review and stories found
 

@@ -117,6 +117,9 @@ final class DataPlane implements Service {
     view = next;
     router.update(next);
     damage.ringIsKnown();
+    if (next.inMinority()) {
+      writers.abandonThoseMissingAFollower();
+    }
   }
 
   @Override

@@ -31,16 +31,15 @@ final class Escort {
     this.keys = keys;
   }
 
-  /**
-   * Whether a batch, whose records are fixed, may go without asking.
-   *
-   * @param active the segment's range, while it is being written. A permit dies with its writer.
-   */
-  boolean waves(@Nullable KeyRange active) {
-    return active != null && permit.isValid();
+  boolean hasPermit() {
+    return permit.isValid();
   }
 
-  /** Asks whether it may go. */
+  /**
+   * Asks whether a batch, whose records are fixed, may go.
+   *
+   * @param active the segment's range, while it is being written
+   */
   void ask(@Nullable KeyRange active, Callback<Done> done) {
     ask(new Claim(pass.seat(), pass.token(), topic, keys, active), MOST_QUESTIONS, done);
   }

@@ -7,9 +7,10 @@ import java.util.Map;
 /**
  * Lets a stream at a segment's tail go on without asking, once it has had one batch confirmed.
  *
- * <p>Every later record was either there before that question, or has been through a replication
- * round since. Such a round is proof enough: a coordinator shows nobody a new token until this
- * broker has dropped the group's permits, or has been sealed out and can finish no round.
+ * <p>A permit covers only records that every follower took while it was not fenced. That is proof
+ * enough: a coordinator shows nobody a new token until this broker has dropped the group's permits,
+ * or one of the segment's replicas is fenced. A majority's round would need a majority of fences,
+ * which a range with two lost replicas can never give.
  */
 final class Permits {
   /** What the streams of one group share. */

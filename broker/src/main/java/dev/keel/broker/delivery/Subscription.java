@@ -142,8 +142,12 @@ final class Subscription implements Tail.Listener {
     }
   }
 
+  /** A stream is first called caught up only when it has all that has been acknowledged. */
   private long limit() {
-    return tail == null ? request.until() : tail.committed();
+    if (tail == null) {
+      return request.until();
+    }
+    return toldCaughtUp ? tail.announced() : tail.committed();
   }
 
   private boolean isGrowing() {
@@ -175,7 +179,7 @@ final class Subscription implements Tail.Listener {
       subscriber.spend(weight);
     }
     KeyRange active = tail != null && isGrowing() ? tail.keys() : null;
-    if (escort == null || escort.waves(active)) {
+    if (escort == null || (escort.hasPermit() && isCoveredByPermit(reached))) {
       send(delivery, weight);
       return;
     }
@@ -187,6 +191,11 @@ final class Subscription implements Tail.Listener {
           subscriber.hold(-weight, keepingUp);
           Callback.<Done>of(allowed -> send(delivery, weight), this::end).complete(result);
         });
+  }
+
+  /** A permit dies with its writer, and a fence at any one follower ends what it covers. */
+  private boolean isCoveredByPermit(long position) {
+    return tail != null && isGrowing() && position <= tail.onAllFollowers();
   }
 
   private void send(Notice.Deliver delivery, int weight) {

@@ -18,6 +18,10 @@ final class Audience implements Tail.Listener {
     present = null;
   }
 
+  boolean isEmpty() {
+    return listeners.isEmpty();
+  }
+
   void remove(Tail.Listener listener) {
     listeners.remove(listener);
     present = null;

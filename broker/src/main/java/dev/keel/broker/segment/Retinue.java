@@ -71,8 +71,28 @@ final class Retinue {
 
   /** Whether none is missing, and each has flushed up to {@code position}. */
   boolean allHave(long position) {
-    return followers.size() == size
-        && followers.stream().allMatch(follower -> follower.flushed >= position);
+    return followers.size() == size && flushedOnAll() >= position;
+  }
+
+  /**
+   * How far every follower has flushed. One that awaits its substitute counts as having nothing.
+   */
+  long flushedOnAll() {
+    long lowest = followers.size() == size ? Long.MAX_VALUE : 0;
+    for (Follower follower : followers) {
+      lowest = Math.min(lowest, follower.flushed);
+    }
+    return lowest;
+  }
+
+  /** Whether no follower is missing, down or full. */
+  boolean allTakeRecords() {
+    for (Follower follower : followers) {
+      if (!follower.replicator.takesRecords()) {
+        return false;
+      }
+    }
+    return followers.size() == size;
   }
 
   /** Whether too few can be reached to commit anything more. */

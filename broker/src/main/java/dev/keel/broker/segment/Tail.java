@@ -9,7 +9,7 @@ public interface Tail {
   interface Listener {
     /**
      * More is committed, or the writer has stopped with all that it took committed. {@code fresh}
-     * is all that has just been committed, so a listener that had the rest need read nothing.
+     * is all that has just been announced, so a listener that had the rest need read nothing.
      */
     void advanced(List<Batch> fresh);
 
@@ -21,6 +21,14 @@ public interface Tail {
 
   /** The position after the last record that an unfenced majority has flushed. */
   long committed();
+
+  /**
+   * How far listeners have been told of. It follows {@link #committed} within a few milliseconds.
+   */
+  long announced();
+
+  /** The position after the last record that every follower took while it was not fenced. */
+  long onAllFollowers();
 
   /** Whether {@link #committed} will never rise again. */
   boolean isClosed();

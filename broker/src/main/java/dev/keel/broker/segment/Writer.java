@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.protocol.Invariant;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
@@ -51,13 +52,14 @@ final class Writer implements Tail {
   private final Meter meter = new Meter();
   private final Retinue retinue;
   private final Deque<Waiting> waiting = new ArrayDeque<>(2);
-  private final Deque<Batch> uncommitted = new ArrayDeque<>(2);
+  private final Deque<Batch> unannounced = new ArrayDeque<>(2);
   private final Audience audience = new Audience();
   private Segment segment;
   private TopicSettings settings;
   private long end;
   private long flushedHere;
   private long committed;
+  private long announced;
   private long bytes;
   private long batches;
   private long firstTimestampMillis;
@@ -78,6 +80,7 @@ final class Writer implements Tail {
     this.end = segment.start();
     this.flushedHere = end;
     this.committed = end;
+    this.announced = end;
     this.lastTimestampMillis = open.notBeforeMillis();
     this.retinue = new Retinue(this, owner, context.peers(), segment.placement());
   }
@@ -175,6 +178,10 @@ final class Writer implements Tail {
     }
   }
 
+  boolean missesAFollower() {
+    return !retinue.allTakeRecords();
+  }
+
   boolean isCutOff() {
     return retinue.isCutOff();
   }
@@ -195,25 +202,32 @@ final class Writer implements Tail {
     if (closed) {
       return;
     }
+    long before = committed;
     committed = retinue.flushedOnMajority(flushedHere, committed);
-    List<Batch> fresh = takeCommitted();
     while (!waiting.isEmpty() && waiting.getFirst().end() <= committed) {
       answer(waiting.removeFirst(), Result.ok(Done.DONE));
     }
     if (stopping && waiting.isEmpty()) {
       close();
     }
-    if (!fresh.isEmpty() || closed) {
-      audience.advanced(fresh);
+    // A permit covers only what every follower has, and the last one is quicker than the gate.
+    boolean awaitsAll = !closed && !audience.isEmpty() && retinue.allTakeRecords();
+    announce(awaitsAll ? Math.min(committed, retinue.flushedOnAll()) : committed);
+    if (committed > Math.max(before, announced)) {
+      owner.announcementTimer().add(this, committed);
     }
   }
 
-  private List<Batch> takeCommitted() {
+  /** Tells the streams of the committed records up to {@code position}. */
+  void announce(long position) {
     List<Batch> fresh = new ArrayList<>(2);
-    while (!uncommitted.isEmpty() && uncommitted.getFirst().end() <= committed) {
-      fresh.add(uncommitted.removeFirst());
+    while (!unannounced.isEmpty() && unannounced.getFirst().end() <= position) {
+      fresh.add(unannounced.removeFirst());
     }
-    return fresh;
+    announced = Math.max(announced, position);
+    if (!fresh.isEmpty() || closed) {
+      audience.advanced(fresh);
+    }
   }
 
   private void append(ProducerId producer, Intake.Fresh fresh) {
@@ -228,9 +242,11 @@ final class Writer implements Tail {
             fresh.lastSequence(),
             fresh.records());
     end = batch.end();
+    Invariant.check(
+        end <= segment.positionLimit(), "a segment is rolled before its position limit");
     bytes += batch.records().length();
     batches++;
-    uncommitted.add(batch);
+    unannounced.add(batch);
     context.store().append(segment.id(), batch);
     context
         .store()
@@ -248,6 +264,7 @@ final class Writer implements Tail {
   private void rollIfDue() {
     boolean due =
         bytes >= settings.rollAtBytes()
+            || end - segment.start() >= Segment.MAX_RECORDS / 2
             || (bytes > 0 && lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis())
             || intake.isCrowded(context.loop().wallMillis());
     if (due && !rollRequested) {
@@ -325,6 +342,16 @@ final class Writer implements Tail {
   @Override
   public long committed() {
     return committed;
+  }
+
+  @Override
+  public long announced() {
+    return announced;
+  }
+
+  @Override
+  public long onAllFollowers() {
+    return retinue.flushedOnAll();
   }
 
   @Override

@@ -29,6 +29,7 @@ public final class Writers implements Links.Listener {
   private final LoadReporter loads;
   private final Admission admission;
   private final Pace dismissals;
+  private final AnnouncementTimer announcementTimer;
   private long uncommittedBytes;
 
   public Writers(DataContext context) {
@@ -36,6 +37,7 @@ public final class Writers implements Links.Listener {
     this.loads = new LoadReporter(context);
     this.admission = new Admission(context.loop(), context.store()::isOverloaded);
     this.dismissals = new Pace(context.loop());
+    this.announcementTimer = new AnnouncementTimer(context.loop());
     context.peers().listen(this);
   }
 
@@ -132,6 +134,18 @@ public final class Writers implements Links.Listener {
   @Override
   public void down(DiskId peer) {
     abandonAll(Writer::isCutOff);
+  }
+
+  /**
+   * For a broker in a minority. The other side may revive such a segment from the missing follower,
+   * and whatever was acknowledged here after the heal would then be lost.
+   */
+  public void abandonThoseMissingAFollower() {
+    abandonAll(Writer::missesAFollower);
+  }
+
+  AnnouncementTimer announcementTimer() {
+    return announcementTimer;
   }
 
   Admission admission() {

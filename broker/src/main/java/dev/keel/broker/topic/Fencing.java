@@ -25,15 +25,18 @@ import org.jspecify.annotations.Nullable;
 final class Fencing {
   private final Links replicas;
   private final Segment segment;
+  private final Runnable onFence;
   private final Callback<Tally> done;
   private final Map<DiskId, Tally> replies = new LinkedHashMap<>();
   private Map.@Nullable Entry<DiskId, Tally> longest;
   private int holders;
   private int failures;
 
-  Fencing(Links replicas, Segment segment, Callback<Tally> done) {
+  /** {@code onFence} hears of each replica that has flushed its fence. */
+  Fencing(Links replicas, Segment segment, Runnable onFence, Callback<Tally> done) {
     this.replicas = replicas;
     this.segment = segment;
+    this.onFence = onFence;
     this.done = done;
   }
 
@@ -45,6 +48,7 @@ final class Fencing {
   }
 
   private void fenced(DiskId replica, Tally tally) {
+    onFence.run();
     replies.put(replica, tally);
     if (longest != null) {
       bringUp(replica, tally, longest); // It may be quicker than one that is still being filled.

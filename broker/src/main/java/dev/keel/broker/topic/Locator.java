@@ -80,7 +80,9 @@ final class Locator {
         unready.add(range);
       }
     }
-    if (!unready.isEmpty() && roundsLeft > 0) {
+    // A client has one look-up at a time for a topic, so an offline range must not prolong it.
+    boolean onlyOffline = unready.stream().allMatch(range -> range.isOffline(context.map()));
+    if (!unready.isEmpty() && roundsLeft > 0 && (ready.isEmpty() || !onlyOffline)) {
       Gather.<Range, Done>each(
           unready,
           (range, changed) -> opener.openOrReplace(topic, range, changed),
@@ -89,7 +91,7 @@ final class Locator {
                   request,
                   Gather.values(results).size() == results.size() ? roundsLeft - 1 : 0,
                   done));
-    } else if (ready.isEmpty()) {
+    } else if (ready.isEmpty() && (unready.isEmpty() || !onlyOffline)) {
       done.refuse(
           ErrorCode.UNAVAILABLE,
           "Topic '"

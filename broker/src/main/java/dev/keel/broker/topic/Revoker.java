@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends groups' permits in topics. Each writer says that it has dropped them, or its segment is
- * sealed, after which it can commit nothing more to deliver.
+ * sealed. Where a seal cannot finish, one fenced replica is enough: a permit covers only records
+ * that every follower took before its fence.
  */
 final class Revoker {
   /** How long those that have ended wait for the rest of their request, to share an answer. */
@@ -89,11 +90,24 @@ final class Revoker {
 
   /** A roll also ends when another's attempt has come to nothing, so its word is not enough. */
   private void seal(Topic topic, Range range, Callback<Done> done) {
-    if (context.topics().isActive(topic, range)) {
-      sealer.roll(topic, range, done.after(changed -> seal(topic, range, done)));
-    } else {
+    if (coversNothingNew(topic, range)) {
       done.ok(Done.DONE);
+    } else {
+      sealer.roll(
+          topic,
+          range,
+          Callback.of(
+              changed -> seal(topic, range, done),
+              failure ->
+                  done.complete(
+                      coversNothingNew(topic, range)
+                          ? Result.ok(Done.DONE)
+                          : Result.failed(failure))));
     }
+  }
+
+  private boolean coversNothingNew(Topic topic, Range range) {
+    return !context.topics().isActive(topic, range) || sealer.hasFencedAReplicaOf(range);
   }
 
   /** Given once: soon after the first has ended, or when all have ended or failed. */

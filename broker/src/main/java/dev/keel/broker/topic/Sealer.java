@@ -41,7 +41,8 @@ import java.util.stream.Stream;
  * </ol>
  *
  * <p>Steps 2 to 4 are {@link Fencing}. A writer that is alive makes them needless: it stops, waits
- * until a majority has all that it took, and reports the end itself.
+ * until a majority has all that it took, and reports the end itself. Without a majority a seal is
+ * tried again and again, until a replica returns or the {@link Reviver} lets it end.
  */
 final class Sealer {
   /** How long a request waits for a seal, before it is told to ask again. */
@@ -55,6 +56,9 @@ final class Sealer {
 
   /** The successors that have been proposed, and are not yet in their topics. */
   private final Map<Job, List<Placement>> finishing = new LinkedHashMap<>();
+
+  /** The segments being sealed of which at least one replica has flushed a fence. */
+  private final Set<SegmentId> fenced = new HashSet<>();
 
   private boolean resigned;
 
@@ -115,6 +119,10 @@ final class Sealer {
     return range.sealing() != null || beginning.contains(range.id());
   }
 
+  boolean hasFencedAReplicaOf(Range range) {
+    return fenced.contains(range.id());
+  }
+
   private void begin(Job job, Callback<Done> changed) {
     beginning.addAll(job.ids());
     context
@@ -144,22 +152,60 @@ final class Sealer {
     Callback<Done> finished =
         Callback.of(
             done -> sealed(job),
-            failure -> context.retries().after(failures + 2, () -> findEnds(job, failures + 1)));
+            failure -> context.retries().after(failures + 2, () -> retry(job, failures + 1)));
     Gather.all(
         job.ranges,
-        this::findEnd,
+        (range, found) -> findEnd(job.topic, range, found),
         finished.<List<Tally>>after(ends -> commit(job, ends, finished)));
   }
 
-  private void findEnd(Range range, Callback<Tally> done) {
+  /** An offline range must not hold up the buddy that it was being merged with. */
+  private void retry(Job job, int failures) {
+    if (resigned
+        || !job.isMerge()
+        || job.ranges.stream().noneMatch(range -> range.isOffline(context.map()))) {
+      findEnds(job, failures);
+      return;
+    }
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.CancelMerge(job.topic.name(), job.ids(), job.plan),
+            Callback.of(
+                cancelled ->
+                    job.ranges.forEach(
+                        range -> findEnds(new Job(job.topic, Plan.roll(range.keys())), 0)),
+                failure -> findEnds(job, failures)));
+  }
+
+  private void findEnd(Topic topic, Range range, Callback<Tally> done) {
     Segment segment = range.segment();
-    Runnable fence = () -> new Fencing(context.replicas(), segment, done).start();
+    Callback<Tally> orFromSurvivors =
+        Callback.of(
+            done::ok,
+            failure -> {
+              if (topic.rangeAt(range.keys().from()).reviving() && range.isOffline(context.map())) {
+                Reviver.longestSurvivingCopy(context, range, done);
+              } else {
+                done.fail(failure);
+              }
+            });
+    Runnable fence =
+        () ->
+            new Fencing(context.replicas(), segment, () -> noteFence(topic, range), orFromSurvivors)
+                .start();
     if (context.replicas().isDown(range.writer())) {
       fence.run();
     } else {
       context
           .replicas()
           .call(range.writer(), new Stop(segment), Callback.of(done::ok, failure -> fence.run()));
+    }
+  }
+
+  private void noteFence(Topic topic, Range range) {
+    if (context.topics().isActive(topic, range)) {
+      fenced.add(range.id());
     }
   }
 
@@ -197,6 +243,7 @@ final class Sealer {
   }
 
   private void sealed(Job job) {
+    job.ids().forEach(fenced::remove);
     job.ids().forEach(onSealed);
     job.ids().forEach(waiters::wake);
   }
@@ -211,6 +258,10 @@ final class Sealer {
       this.topic = topic;
       this.plan = plan;
       this.ranges = topic.rangesOver(plan.keys().from(), plan.keys().to());
+    }
+
+    boolean isMerge() {
+      return ranges.size() > 1 && !plan.equals(Plan.DELETE);
     }
 
     List<SegmentId> ids() {

@@ -24,6 +24,7 @@ import dev.keel.protocol.wire.DataRequest.Copy;
 import dev.keel.protocol.wire.DataRequest.Seek;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** Answers what takes the replicas' help: where a start lies, and how far a cursor is behind. */
 final class Surveyor {
@@ -80,9 +81,11 @@ final class Surveyor {
         done.after(ranges -> done.ok(Done.DONE)));
   }
 
+  /** An offline range's active segment cannot be measured, and counts as empty. */
   void lag(Topic topic, Steps cursor, Callback<Lag> done) {
     acknowledged(
         topic,
+        range -> range.isOffline(context.map()),
         done.after(
             tail -> {
               Steps from = cursor.raisedTo(topic.floor());
@@ -120,15 +123,24 @@ final class Surveyor {
    * range's active segment, or that segment's writer acknowledged it and knows so.
    */
   private void acknowledged(Topic topic, Callback<Steps> done) {
+    acknowledged(topic, range -> false, done);
+  }
+
+  private void acknowledged(Topic topic, Predicate<Range> takenAsEmpty, Callback<Steps> done) {
     Gather.<Range, Steps>all(
         List.copyOf(topic.ranges()),
-        (range, found) ->
+        (range, found) -> {
+          if (takenAsEmpty.test(range)) {
+            found.ok(Steps.over(range.keys(), range.segment().start()));
+          } else {
             opener.progress(
                 topic,
                 range,
                 result ->
                     found.complete(
-                        result.map(progress -> Steps.over(range.keys(), progress.end())))),
+                        result.map(progress -> Steps.over(range.keys(), progress.end()))));
+          }
+        },
         done.after(parts -> done.ok(join(parts))));
   }
 

@@ -3,6 +3,7 @@ package dev.keel.broker.topic;
 import dev.keel.broker.raft.Leadership;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.broker.topic.state.Topics;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Done;
@@ -23,6 +24,10 @@ public record TopicContext(
     Links replicas,
     Retries retries,
     Supplier<ClusterView> view) {
+  ClusterMap map() {
+    return view.get().map();
+  }
+
   /** Whether neither gossip nor this broker's own link takes a broker for down. */
   boolean isUsable(DiskId disk) {
     return view.get().isUp(disk) && !replicas.isDown(disk);

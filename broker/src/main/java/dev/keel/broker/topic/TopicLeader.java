@@ -4,6 +4,7 @@ import dev.keel.broker.topic.state.Plan;
 import dev.keel.broker.topic.state.Range;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.keys.KeyRange;
@@ -13,6 +14,7 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.SegmentId;
@@ -31,6 +33,7 @@ import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.TopicRequest.Merge;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.protocol.wire.TopicRequest.Revive;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.protocol.wire.TopicRequest.Split;
 import dev.keel.protocol.wire.TopicRequest.Substitute;
@@ -63,6 +66,7 @@ public final class TopicLeader {
   private final Reshaper reshaper;
   private final Retention retention;
   private final Revoker revoker;
+  private final Reviver reviver;
   private final Mover mover;
   private final Rebuilder rebuilder;
   private final Forgetter forgetter;
@@ -92,6 +96,7 @@ public final class TopicLeader {
     this.reshaper = new Reshaper(context, sealer);
     this.retention = new Retention(context, opener, sealer);
     this.revoker = new Revoker(context, sealer);
+    this.reviver = new Reviver(context, sealer);
     this.substitutes = new Substitutes(context, placer, sealer);
     this.mover = new Mover(context, placer, sealer, substitutes);
     this.forgetter = new Forgetter(context);
@@ -143,6 +148,14 @@ public final class TopicLeader {
     loads.forEach(reshaper::noteLoad);
   }
 
+  public List<String> offlineTopics() {
+    ClusterMap map = context.map();
+    return context.topics().all().stream()
+        .filter(topic -> topic.hasOfflineRange(map))
+        .map(topic -> topic.name().value())
+        .toList();
+  }
+
   public Census census() {
     return Census.take(context.topics(), new Standings(context));
   }
@@ -157,6 +170,12 @@ public final class TopicLeader {
       case DescribeTopic describe -> describe(describe.topic(), describe.replyTo(done));
       case Split split -> split(split, split.replyTo(done));
       case Merge merge -> merge(merge, merge.replyTo(done));
+      case Revive revive ->
+          with(
+              revive.topic(),
+              revive.id(),
+              done,
+              topic -> reviver.revive(topic, revive.ranges(), revive.replyTo(done)));
       case Roll roll -> roll(roll, roll.replyTo(done));
       case Substitute substitute -> substitutes.name(substitute, substitute.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
@@ -218,7 +237,7 @@ public final class TopicLeader {
                           Gather.<Range, Progress>each(
                               List.copyOf(topic.ranges()),
                               (range, told) -> opener.progress(topic, range, told),
-                              results -> done.ok(topic.describe()));
+                              results -> done.ok(topic.describe(context.map())));
                         })));
   }
 
@@ -227,14 +246,22 @@ public final class TopicLeader {
    */
   private void delete(DeleteTopic request, Callback<Done> done) {
     Callback.<Topic>of(
-            topic ->
-                sealer.replace(topic, Plan.DELETE, done.after(changed -> delete(request, done))),
+            topic -> {
+              if (topic.hasOfflineRange(context.map())) {
+                Callback<Done> rest =
+                    Callback.of(
+                        done::ok, failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
+                reviver.reviveForDeletion(topic, done.after(revived -> delete(request, rest)));
+              } else {
+                sealer.replace(topic, Plan.DELETE, done.after(changed -> delete(request, done)));
+              }
+            },
             gone -> done.ok(Done.DONE))
         .complete(context.topics().find(request.topic(), request.id()));
   }
 
   private void describe(TopicName name, Callback<TopicDescription> done) {
-    done.complete(context.topics().find(name).map(Topic::describe));
+    done.complete(context.topics().find(name).map(topic -> topic.describe(context.map())));
   }
 
   private void split(Split request, Callback<TopicDescription> done) {
@@ -246,7 +273,7 @@ public final class TopicLeader {
           Range range = topic.rangeAt(request.range().from());
           KeyRange present = range.keys();
           if (!present.contains(request.range())) {
-            done.ok(topic.describe());
+            done.ok(topic.describe(context.map()));
           } else if (range.layoutVersion() > request.layoutVersion()) {
             done.fail(RESHAPED);
           } else if (present.width() == 1) {
@@ -266,7 +293,7 @@ public final class TopicLeader {
         topic -> {
           List<Range> pieces = topic.rangesOver(request.range().from(), request.range().to());
           if (pieces.size() == 1) {
-            done.ok(topic.describe());
+            done.ok(topic.describe(context.map()));
           } else if (pieces.stream()
               .anyMatch(piece -> piece.layoutVersion() > request.layoutVersion())) {
             done.fail(RESHAPED);

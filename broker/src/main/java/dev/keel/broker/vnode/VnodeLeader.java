@@ -142,7 +142,8 @@ final class VnodeLeader {
         census.underReplicated(),
         census.missed(),
         context.view().get().map().epoch(),
-        whole);
+        whole,
+        topicLeader.offlineTopics());
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {

@@ -8,6 +8,7 @@ import dev.keel.cli.terminal.Unit;
 import dev.keel.client.admin.ClusterStatus;
 import dev.keel.client.admin.GroupStatus;
 import dev.keel.gateway.json.ClusterJson;
+import dev.keel.gateway.json.RevivalJson;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -19,8 +20,10 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicSettings;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -46,7 +49,12 @@ final class Reports {
       String state = broker.up() ? "up" : broker.lost() ? "lost" : "down";
       brokers.row(broker.id(), state, broker.address(), http, broker.leads());
     }
-    return facts + "\n" + brokers;
+    String offline =
+        status.offlineTopics().isEmpty()
+            ? ""
+            : "\nThese topics have a range that has lost most of its replicas, so see keel topic describe: "
+                + commas(status.offlineTopics().stream());
+    return facts + "\n" + brokers + offline;
   }
 
   static String topic(TopicDescription topic, ClusterView view) {
@@ -70,7 +78,40 @@ final class Reports {
           nameOf(placement.writer(), view),
           commas(placement.followers().stream().map(disk -> nameOf(disk, view))));
     }
-    return facts + "\n" + ranges;
+    return facts + "\n" + ranges + offlineAdvice(topic, view);
+  }
+
+  static String revival(RevivalJson revival) {
+    return revival.revived().stream()
+        .map(
+            range ->
+                "Revived range %s, keeping %s of its last segment. %s"
+                    .formatted(
+                        range.keys(),
+                        Output.count(range.keptRecords(), "record"),
+                        range.mayBeLost()))
+        .collect(joining("\n"));
+  }
+
+  private static String offlineAdvice(TopicDescription topic, ClusterView view) {
+    if (topic.offline().isEmpty()) {
+      return "";
+    }
+    Table offline = new Table().row("OFFLINE RANGE", "SURVIVING COPY");
+    for (OfflineRange range : topic.offline()) {
+      List<DiskId> survivors = range.survivors();
+      offline.row(
+          range.keys(),
+          survivors.isEmpty()
+              ? "none"
+              : commas(survivors.stream().map(disk -> nameOf(disk, view))));
+    }
+    return "\n"
+        + offline
+        + "\nStart a lost broker with its disk, and nothing is lost. If they are off for good, give up\n"
+        + "the records that only they had: keel topic revive "
+        + topic.name()
+        + " --accept-loss";
   }
 
   static String group(GroupStatus status) {

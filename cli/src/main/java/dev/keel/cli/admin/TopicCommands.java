@@ -5,6 +5,7 @@ import dev.keel.cli.terminal.Server;
 import dev.keel.cli.terminal.Values;
 import dev.keel.client.KeelClient;
 import dev.keel.client.admin.Admin;
+import dev.keel.gateway.json.RevivalJson;
 import dev.keel.gateway.json.TopicJson;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ClusterView;
@@ -86,6 +87,23 @@ public final class TopicCommands {
       @Option(names = "--key", paramLabel = "K", required = true, description = KEY_HELP)
           String key) {
     show(admin -> admin.merge(topic.value(), Bytes.utf8(key)));
+  }
+
+  @Command(
+      description =
+          "Carry on each range that has lost most of its replicas from its surviving copy.",
+      footer = "  keel topic revive arrivals --accept-loss")
+  void revive(
+      @Parameters(paramLabel = "TOPIC") TopicName topic,
+      @Option(
+              names = "--accept-loss",
+              description = "Give up the records that only the lost replicas had.")
+          boolean acceptLoss) {
+    Values.require(
+        acceptLoss,
+        "Acknowledged records that only the lost replicas had will be lost: add --accept-loss if those brokers are off for good.");
+    RevivalJson revival = RevivalJson.of(server.ask(admin -> admin.reviveTopic(topic.value())));
+    output.print(revival, Reports.revival(revival));
   }
 
   private void show(Function<Admin, CompletableFuture<TopicDescription>> request) {

@@ -21,6 +21,7 @@ import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
@@ -35,6 +36,7 @@ import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.TopicRequest.Merge;
+import dev.keel.protocol.wire.TopicRequest.Revive;
 import dev.keel.protocol.wire.TopicRequest.Split;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
@@ -155,6 +157,16 @@ public final class Admin {
           return new Merge(
               found.name(), found.id(), found.layoutVersion(), found.rangeOf(key).parent());
         });
+  }
+
+  /**
+   * Carries on each {@linkplain TopicDescription#offline offline range} from its surviving copy.
+   * Acknowledged records that only the lost replicas had are lost. It fails with {@code CONFLICT}
+   * if no range is offline.
+   */
+  public CompletableFuture<Revival> reviveTopic(String topic) {
+    return describeTopic(topic)
+        .thenCompose(found -> call(new Revive(found.name(), found.id(), found.offline())));
   }
 
   public CompletableFuture<List<String>> listTopics() {

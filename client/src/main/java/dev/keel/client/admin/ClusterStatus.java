@@ -34,6 +34,14 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
     return segments + map.ring().vnodes().size() - (int) wholeVnodes + shortRoot + silent;
   }
 
+  /**
+   * The topics with a range that has lost a majority of its replicas: see {@link
+   * Admin#reviveTopic}.
+   */
+  public List<String> offlineTopics() {
+    return vnodes.stream().flatMap(vnode -> vnode.offlineTopics().stream()).sorted().toList();
+  }
+
   private boolean isWhole(VnodeStatus vnode) {
     return vnode.whole()
         && (root == null || vnode.epoch() >= root.epoch())

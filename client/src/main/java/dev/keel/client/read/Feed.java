@@ -204,6 +204,7 @@ final class Feed {
   }
 
   private void located(Locate.Legs found) {
+    failures += found.legs().isEmpty() ? 1 : 0;
     int windowBytes =
         Math.min(shareAmong(inflows.size() + found.legs().size()), FIRST_WINDOW_BYTES);
     for (Leg leg : found.legs()) {
@@ -226,7 +227,7 @@ final class Feed {
 
   private int shareAmong(int count) {
     return Math.clamp(
-        Math.min(streams.shareBytes(), BUFFER_BYTES / count),
+        Math.min(streams.shareBytes(), BUFFER_BYTES / Math.max(1, count)),
         SMALLEST_WINDOW_BYTES,
         LARGEST_WINDOW_BYTES);
   }

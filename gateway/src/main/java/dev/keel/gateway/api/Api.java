@@ -40,6 +40,7 @@ public final class Api {
             new Route("GET", TOPIC + "/records", reading::read),
             withBody("POST", TOPIC + "/split", topics::split),
             withBody("POST", TOPIC + "/merge", topics::merge),
+            withBody("POST", TOPIC + "/revive", topics::revive),
             bare("GET", "/v1/groups", request -> groups.list()),
             bare("GET", GROUP, groups::describe),
             bare("DELETE", GROUP, groups::delete),

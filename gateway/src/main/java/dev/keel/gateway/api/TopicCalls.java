@@ -3,6 +3,7 @@ package dev.keel.gateway.api;
 import dev.keel.client.admin.Admin;
 import dev.keel.gateway.http.Request;
 import dev.keel.gateway.http.Work;
+import dev.keel.gateway.json.RevivalJson;
 import dev.keel.gateway.json.TopicJson;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.ErrorCode;
@@ -52,6 +53,15 @@ record TopicCalls(Admin admin) {
 
   Work merge(Request request) {
     return Work.changing(shown(admin.merge(nameIn(request), keyIn(request))));
+  }
+
+  Work revive(Request request) {
+    Fields given = Fields.ofBody(request, "acceptLoss");
+    if (!given.flag("acceptLoss")) {
+      throw given.bad(
+          "acceptLoss", "must be true, since records that only the lost replicas had will be lost");
+    }
+    return Work.changing(admin.reviveTopic(nameIn(request)).thenApply(RevivalJson::of));
   }
 
   static String nameIn(Request request) {

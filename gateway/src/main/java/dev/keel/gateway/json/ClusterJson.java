@@ -28,6 +28,7 @@ public record ClusterJson(
     boolean serving,
     int maxRecordBytes,
     int underReplicated,
+    List<String> offlineTopics,
     List<BrokerJson> brokers,
     List<VnodeJson> vnodes) {
 
@@ -87,6 +88,7 @@ public record ClusterJson(
         status.isServing(),
         map.maxRecordBytes(),
         status.underReplicated(),
+        status.offlineTopics(),
         map.roster().stream().map(broker -> BrokerJson.of(broker, status)).toList(),
         map.ring().vnodes().stream()
             .map(vnode -> VnodeJson.of(vnode, answered.get(vnode.id()), status.view()))

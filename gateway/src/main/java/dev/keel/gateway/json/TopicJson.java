@@ -19,6 +19,7 @@ public record TopicJson(
     long segmentBytes,
     long segmentMs,
     List<Range> ranges,
+    List<OfflineJson> offline,
     int sealedSegments,
     long sealedBytes) {
 
@@ -42,6 +43,9 @@ public record TopicJson(
     }
   }
 
+  /** A range that has lost a majority of its replicas, and the brokers that still have a copy. */
+  public record OfflineJson(String keys, List<String> survivors) {}
+
   public static TopicJson of(TopicDescription topic, ClusterView view) {
     TopicSettings settings = topic.settings();
     return new TopicJson(
@@ -53,6 +57,12 @@ public record TopicJson(
         settings.segmentBytes(),
         settings.segmentMillis(),
         topic.ranges().stream().map(segment -> Range.of(segment, view)).toList(),
+        topic.offline().stream()
+            .map(
+                range ->
+                    new OfflineJson(
+                        range.keys().toString(), ClusterJson.namesOf(range.survivors(), view)))
+            .toList(),
         topic.sealedSegments(),
         topic.sealedBytes());
   }

@@ -63,6 +63,8 @@ public final class Simulation {
       if (seed % SEEDS_PER_FULL_DISK_DRILL == 0) {
         chronicle.note("filling every disk");
         new FullDiskDrill(cluster).run();
+      } else {
+        new MajorityLoss(cluster, chronicle).play();
       }
     } catch (RuntimeException | AssertionError e) {
       breaches.add(new Report.Breach(seed, String.valueOf(e.getMessage()), e));

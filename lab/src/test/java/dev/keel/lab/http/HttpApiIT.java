@@ -53,6 +53,14 @@ class HttpApiIT {
   }
 
   @Test
+  void aRevivalMustAcceptTheLossAndBeNeeded() {
+    String revive = "POST " + script.topic("sound", 1) + "/revive";
+
+    assertThat(script.ask(revive, Map.of()).status()).isEqualTo(400);
+    assertThat(script.ask(revive, Map.of("acceptLoss", true)).status()).isEqualTo(409);
+  }
+
+  @Test
   void aWaitingReadGetsWhatIsPublishedAfterTheLatest() {
     String topic = script.topic("tail", 2);
     script.publish(topic, 0, 10);

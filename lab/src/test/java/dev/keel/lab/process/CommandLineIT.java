@@ -35,6 +35,9 @@ class CommandLineIT {
     assertThat(keel("topic split life --key k --json").json().get("ranges")).hasSize(2);
     assertThat(keel("topic merge life --key k --json").json().get("ranges")).hasSize(1);
 
+    assertThat(keel("topic revive life").sentence(2)).contains("will be lost", "--accept-loss");
+    assertThat(keel("topic revive life --accept-loss").sentence(1)).contains("no range to revive");
+
     assertThat(keel("topic delete life").lines()).containsExactly("Deleted topic life.");
     assertThat(keel("topic list --json").json().get("topics"))
         .noneMatch(name -> name.asText().equals("life"));

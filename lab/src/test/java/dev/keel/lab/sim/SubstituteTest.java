@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,7 @@ class SubstituteTest {
   @Test
   void aFollowerThatReturnsJustAfterItsDismissalCausesNoRoll() {
     Story story = new Story();
+    AtomicBoolean dismissed = new AtomicBoolean();
     story
         .cluster
         .world()
@@ -74,11 +76,12 @@ class SubstituteTest {
                   instanceof Frame.Call(long id, TopicRequest.Substitute request)) {
                 story.cluster.world().after(Duration.ZERO, story.follower.machine()::resume);
                 sent.hold(Duration.ofMillis(500));
+                dismissed.set(true);
               }
             });
     story.follower.machine().pause();
 
-    story.cluster.runFor(SimBroker.LOST_AFTER);
+    story.cluster.runUntil(dismissed::get);
     story.awaitRepair();
 
     assertThat(story.segment().id()).isEqualTo(story.first.id());

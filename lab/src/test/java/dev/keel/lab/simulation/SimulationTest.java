@@ -25,6 +25,7 @@ class SimulationTest {
     assertThat(report.breaches()).isEmpty();
     assertThat(report.counts())
         .containsKeys(names("faults", Fault.values()))
+        .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
         .containsKeys(names("ambushes", Moment.values()))
         .containsKeys(
             names(

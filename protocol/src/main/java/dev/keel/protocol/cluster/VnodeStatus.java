@@ -9,6 +9,7 @@ import java.util.List;
  * @param missed the disks that are not serving, but are still named by one of its segments
  * @param epoch of the map by which it judged those two
  * @param whole whether every voter has answered since the question came, and is caught up
+ * @param offlineTopics those with a range that has lost a majority of its replicas
  */
 public record VnodeStatus(
     LeaderHint leader,
@@ -17,4 +18,5 @@ public record VnodeStatus(
     int underReplicated,
     List<DiskId> missed,
     long epoch,
-    boolean whole) {}
+    boolean whole,
+    List<String> offlineTopics) {}

@@ -23,7 +23,8 @@ public record TopicDescription(
     List<Segment> ranges,
     int sealedSegments,
     long sealedBytes,
-    long splits) {
+    long splits,
+    List<OfflineRange> offline) {
   public KeyRange rangeOf(Bytes key) {
     long hash = KeyRange.hash(key);
     return ranges.stream()

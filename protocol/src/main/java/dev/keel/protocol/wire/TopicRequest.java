@@ -13,7 +13,9 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.Layout;
 import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.Origin;
+import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
@@ -84,7 +86,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record Locate(TopicName topic, @Nullable TopicId id, Steps from, List<SegmentId> suspects)
       implements TopicRequest<Locate.Legs> {
     /**
-     * At least one leg. Keys whose writer is still being replaced are left out.
+     * Keys whose writer is still being replaced are left out. There is at least one leg, unless a
+     * range is offline.
      *
      * @param onward the active legs that directly follow a sealed one, which spares another look-up
      */
@@ -102,4 +105,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   /** A coordinator asks for the layout, and says how many of a group share it, and if they lag. */
   record Survey(TopicName topic, int members, boolean lagging)
       implements TopicRequest<Layout>, BetweenBrokers {}
+
+  /**
+   * Ends these segments where their surviving copies end. It is refused if there is none to end, or
+   * if one is active and not offline.
+   */
+  record Revive(TopicName topic, TopicId id, List<OfflineRange> ranges)
+      implements TopicRequest<Revival> {}
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Placement;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param notBeforeMillis the latest stamp before it, so that a key's timestamps never fall
  * @param dismissed its former followers, which may hold a part of it, and never follow it again
  * @param sealing set once a leader has begun to seal it; every later leader must finish that
+ * @param reviving set once an operator has allowed the seal to end without a majority
  */
 public record Range(
     Segment segment,
@@ -25,7 +27,8 @@ public record Range(
     ProducerTable producers,
     long notBeforeMillis,
     List<DiskId> dismissed,
-    @Nullable Plan sealing)
+    @Nullable Plan sealing,
+    boolean reviving)
     implements Replicated {
   public KeyRange keys() {
     return segment.keys();
@@ -49,8 +52,22 @@ public record Range(
     return segment.placement();
   }
 
+  /** The replicas of its placement that are not lost. */
+  public List<DiskId> survivors(ClusterMap map) {
+    return placement().replicas().stream().filter(map::isServing).toList();
+  }
+
+  /** Whether too few of its replicas are left to commit a record or to seal the segment. */
+  public boolean isOffline(ClusterMap map) {
+    return survivors(map).size() < placement().majority();
+  }
+
   Range sealedBy(Plan plan) {
-    return new Range(segment, layoutVersion, producers, notBeforeMillis, dismissed, plan);
+    return new Range(segment, layoutVersion, producers, notBeforeMillis, dismissed, plan, reviving);
+  }
+
+  Range revived() {
+    return new Range(segment, layoutVersion, producers, notBeforeMillis, dismissed, sealing, true);
   }
 
   Range replacing(DiskId out, DiskId in) {
@@ -60,6 +77,7 @@ public record Range(
         producers,
         notBeforeMillis,
         Stream.concat(dismissed.stream(), Stream.of(out)).toList(),
-        null);
+        null,
+        false);
   }
 }

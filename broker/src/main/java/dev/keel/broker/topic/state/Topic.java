@@ -2,6 +2,7 @@ package dev.keel.broker.topic.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
@@ -15,6 +16,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Layout;
 import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
@@ -98,12 +100,21 @@ public final class Topic {
     return ranges.values().stream().filter(range -> range.id().equals(segment)).findFirst();
   }
 
+  public boolean hasOfflineRange(ClusterMap map) {
+    return ranges.values().stream().anyMatch(range -> range.isOffline(map));
+  }
+
   public Layout layout() {
     return new Layout(name, id, layoutVersion, ranges.values().stream().map(Range::keys).toList());
   }
 
-  public TopicDescription describe() {
+  public TopicDescription describe(ClusterMap map) {
     List<Segment> active = ranges.values().stream().map(Range::segment).toList();
+    List<OfflineRange> offline =
+        ranges.values().stream()
+            .filter(range -> range.isOffline(map))
+            .map(range -> new OfflineRange(range.id(), range.keys(), range.survivors(map)))
+            .toList();
     return new TopicDescription(
         name,
         id,
@@ -113,7 +124,8 @@ public final class Topic {
         active,
         history.all().size(),
         history.bytes(),
-        splits);
+        splits,
+        offline);
   }
 
   /**
@@ -181,7 +193,13 @@ public final class Topic {
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
       put(
           new Range(
-              segment, version, producers.inheritedBy(keys), notBeforeMillis, List.of(), null));
+              segment,
+              version,
+              producers.inheritedBy(keys),
+              notBeforeMillis,
+              List.of(),
+              null,
+              false));
     }
   }
 

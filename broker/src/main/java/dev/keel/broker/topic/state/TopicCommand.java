@@ -64,4 +64,11 @@ public sealed interface TopicCommand {
 
   /** Has a replica fill its copies of these sealed segments again, if it still keeps them. */
   record Unsettle(DiskId replica, List<SegmentId> segments) implements TopicCommand {}
+
+  /** Lets the seal of a segment, which must have begun, end without a majority of its replicas. */
+  record AllowRevival(TopicName topic, SegmentId segment) implements TopicCommand {}
+
+  /** Turns the merge of these segments, which is under way, into a roll of each. */
+  record CancelMerge(TopicName topic, List<SegmentId> segments, Plan plan)
+      implements TopicCommand {}
 }

@@ -109,6 +109,10 @@ public final class Topics {
           find(begin.topic()).then(topic -> beginSeal(topic, begin));
       case TopicCommand.FinishSeal finish ->
           find(finish.topic()).then(topic -> finishSeal(topic, finish));
+      case TopicCommand.AllowRevival allow ->
+          find(allow.topic()).then(topic -> allowRevival(topic, allow.segment()));
+      case TopicCommand.CancelMerge cancel ->
+          find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
       case TopicCommand.Substitute substitute -> substitute(substitute);
       case TopicCommand.Expire expire -> find(expire.topic()).then(topic -> expire(topic, expire));
       case TopicCommand.AddReplicas add -> {
@@ -221,7 +225,9 @@ public final class Topics {
       Range range = ending.get(i);
       Tally tally = finish.ends().get(i);
       keep(topic, range, tally);
-      start = Math.max(start, Math.max(range.segment().start(), tally.end()));
+      // Lost replicas may have shown readers positions beyond a revived segment's end.
+      long end = range.reviving() ? range.segment().positionLimit() : tally.end();
+      start = Math.max(start, Math.max(range.segment().start(), end));
       notBeforeMillis =
           Math.max(notBeforeMillis, Math.max(range.notBeforeMillis(), tally.lastTimestampMillis()));
       producers =
@@ -233,6 +239,25 @@ public final class Topics {
       topic.noteReshaped(++layoutVersion, plan.successors().size() > ending.size());
     }
     topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
+    return APPLIED;
+  }
+
+  private static Result<Done> allowRevival(Topic topic, SegmentId segment) {
+    Range range = topic.rangeOf(segment).orElse(null);
+    if (range == null || range.sealing() == null) {
+      return OVERTAKEN;
+    }
+    topic.put(range.revived());
+    return APPLIED;
+  }
+
+  private static Result<Done> cancelMerge(Topic topic, TopicCommand.CancelMerge cancel) {
+    Plan plan = cancel.plan();
+    List<Range> ending = topic.rangesOver(plan.keys().from(), plan.keys().to());
+    if (!areExactly(ending, cancel.segments(), plan)) {
+      return OVERTAKEN;
+    }
+    ending.forEach(range -> topic.put(range.sealedBy(Plan.roll(range.keys()))));
     return APPLIED;
   }
 

@@ -1,0 +1,117 @@
+package dev.keel.lab.simulation;
+
+import dev.keel.client.admin.Admin;
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.read.ReadRecord;
+import dev.keel.client.read.Reader;
+import dev.keel.lab.sim.SimCluster;
+import dev.keel.lab.simulation.faults.Chronicle;
+import dev.keel.lab.traffic.Dice;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.segment.Placement;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A run's last act, which goes beyond the one lost disk that the history's promises allow: two of a
+ * range's replicas are lost for good. A group must still change generation and commit, and the
+ * operator must be able to revive the range, or to delete its topic.
+ */
+final class MajorityLoss {
+  /** What the operator does about it. */
+  enum Remedy {
+    REVIVE,
+    DELETE
+  }
+
+  private static final String TOPIC = "majority-loss";
+  private static final String GROUP = "majority-loss";
+  private static final Duration WAIT = Duration.ofSeconds(10);
+
+  private final SimCluster cluster;
+  private final Admin admin;
+  private final Chronicle chronicle;
+  private final Dice dice;
+
+  MajorityLoss(SimCluster cluster, Chronicle chronicle) {
+    this.cluster = cluster;
+    this.admin = cluster.admin();
+    this.chronicle = chronicle;
+    this.dice = new Dice(cluster.world().random());
+  }
+
+  /** Does nothing where the loss would also cost a Raft group, or the cluster, its majority. */
+  void play() {
+    ClusterMap map = cluster.awaitStatus(ClusterStatus::isServing).view().map();
+    if (map.serving().size() < 5) {
+      return;
+    }
+    cluster.createTopic(TOPIC);
+    cluster.publish(TOPIC, "a1");
+    GroupConsumer member = join();
+    expect("a1", member);
+    Cursor saved = cluster.read(TOPIC, Start.EARLIEST).cursor();
+
+    ClusterMap now = cluster.awaitStatus(ClusterStatus::isServing).view().map();
+    Placement placement = cluster.describe(TOPIC).ranges().getFirst().placement();
+    List<DiskId> lost = dice.some(2, placement.replicas());
+    if (now.lineups().values().stream().allMatch(lineup -> outlives(lineup, lost))) {
+      chronicle.note("lose " + lost + " for good");
+      lost.stream().map(cluster::withDisk).toList().forEach(broker -> broker.machine().cutPower());
+      cluster.awaitStatus(status -> lost.stream().noneMatch(status.view().map()::isServing));
+      cluster.await(member.leave());
+      remedy(dice.any(List.of(Remedy.values())), join(), saved);
+    }
+  }
+
+  private void remedy(Remedy remedy, GroupConsumer member, Cursor saved) {
+    // A writer that outlives its followers may have sealed the segment by itself.
+    if (cluster.describe(TOPIC).offline().isEmpty()) {
+      return;
+    }
+    chronicle.count("remedies", remedy, 1);
+    switch (remedy) {
+      case REVIVE -> {
+        cluster.await(admin.reviveTopic(TOPIC));
+        cluster.publish(TOPIC, "a2");
+        expect("a2", member);
+        try (Reader reader = cluster.await(cluster.client().read(TOPIC, new Start.From(saved)))) {
+          expect("a2", cluster.await(reader.poll(10, WAIT)).records());
+        }
+      }
+      case DELETE -> {
+        cluster.await(member.leave());
+        cluster.await(admin.deleteGroup(GROUP));
+        cluster.await(admin.deleteTopic(TOPIC));
+      }
+    }
+  }
+
+  private static boolean outlives(Lineup lineup, List<DiskId> lost) {
+    return lineup.move() == null
+        && 2 * lineup.disks().stream().filter(lost::contains).count() < lineup.disks().size();
+  }
+
+  private GroupConsumer join() {
+    return cluster.await(cluster.client().join(GROUP, List.of(TOPIC), Start.EARLIEST));
+  }
+
+  private void expect(String value, GroupConsumer member) {
+    Delivery delivery = cluster.await(member.poll(10, WAIT));
+    expect(value, delivery.records());
+    cluster.await(member.commit(delivery.cursor()));
+  }
+
+  private static void expect(String value, List<ReadRecord> records) {
+    List<String> values = SimCluster.valuesOf(records);
+    if (!values.equals(List.of(value))) {
+      throw new AssertionError("Expected " + value + " in " + TOPIC + ", but read " + values + ".");
+    }
+  }
+}
