@@ -140,6 +140,11 @@ final class Trails {
       case Delete delete -> List.of(delete.topic());
       case Join join -> join.topics();
       case InGroup inGroup -> topicsOf(inGroup.group());
+      case Operation.Carry carry ->
+          members.entrySet().stream()
+              .filter(group -> group.getValue().contains(carry.call().client()))
+              .flatMap(group -> topicsOf(group.getKey()).stream())
+              .toList();
       default -> open == null ? List.of() : List.of(open.topic());
     };
   }
