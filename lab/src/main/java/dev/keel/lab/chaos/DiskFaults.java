@@ -2,6 +2,8 @@ package dev.keel.lab.chaos;
 
 import dev.keel.lab.bench.fleet.Folders;
 import dev.keel.lab.bench.keel.KeelContender;
+import dev.keel.lab.history.Harm;
+import dev.keel.lab.recording.FaultLog;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.protocol.cluster.DiskId;
 import java.io.IOException;
@@ -39,6 +41,14 @@ record DiskFaults(
       meanwhile.run();
     }
     health.awaitRebuilt(name(), old);
+  }
+
+  /** It is down for no longer than it must be, so that the repair begins at once. */
+  void restartEmpty() {
+    narrator.accept(name() + " is wiped");
+    FaultLog.Entry wiped = processes.log().begin(Harm.DISK, List.of(name()));
+    whileDead(() -> processes.processes().machine(victim).wipe());
+    wiped.end();
   }
 
   /** Other faults wait until the broker has asked its peers, which must be reachable. */

@@ -63,6 +63,17 @@ final class Health {
         status -> hasNewDisk(broker, old, status) && isWhole(status, brokers));
   }
 
+  /**
+   * Asks without a break, so that a claim which is made too soon, and withdrawn, is likely to be
+   * seen.
+   */
+  void awaitFirstClaimOfRepair(String broker, DiskId old) {
+    await(
+        "a status said that the old disk of " + broker + " was rebuilt",
+        Duration.ZERO,
+        status -> hasNewDisk(broker, old, status) && isWhole(status, brokers));
+  }
+
   Optional<String> coordinatorOf(String group) {
     return admin
         .describeGroup(group)
@@ -79,13 +90,17 @@ final class Health {
   }
 
   private ClusterStatus await(String what, Predicate<ClusterStatus> wanted) {
+    return await(what, BETWEEN_LOOKS, wanted);
+  }
+
+  private ClusterStatus await(String what, Duration gap, Predicate<ClusterStatus> wanted) {
     Deadline deadline = Deadline.after(Patience.LIMIT);
     while (!deadline.hasPassed()) {
       Optional<ClusterStatus> found = status().filter(wanted);
       if (found.isPresent()) {
         return found.get();
       }
-      patience.pass(BETWEEN_LOOKS);
+      patience.pass(gap);
     }
     throw new Breach(
         "It took over %d s until %s: %s.".formatted(Patience.LIMIT.toSeconds(), what, lastSeen));

@@ -37,7 +37,7 @@ final class HomeGround implements Ground {
 
   private HomeGround(Fleet fleet, Plan plan, List<Mishap> mishaps, Consumer<String> narrator) {
     this.fleet = fleet;
-    this.cuttable = needsCuts(mishaps);
+    this.cuttable = Mishap.needCuts(mishaps);
     this.eachOnce = plan.eachOnce();
     this.nemesis =
         new Nemesis(fleet, mishaps, new Dice(new SplittableRandom(plan.seed())), narrator);
@@ -49,7 +49,7 @@ final class HomeGround implements Ground {
       throw new IllegalStateException("None of those faults can be done on this machine.");
     }
     KeelContender keel = new KeelContender(plan.home(), HASTE);
-    Fleet fleet = Fleet.start(keel, plan.brokers(), needsCuts(mishaps), directory);
+    Fleet fleet = Fleet.start(keel, plan.brokers(), Mishap.needCuts(mishaps), directory);
     try (Operator operator = keel.operate(fleet.addresses())) {
       operator.awaitCluster();
     } catch (RuntimeException e) {
@@ -99,15 +99,11 @@ final class HomeGround implements Ground {
   }
 
   private static List<Mishap> possible(List<Mishap> wanted, Consumer<String> narrator) {
-    Optional<String> obstacle = needsCuts(wanted) ? Namespaces.obstacle() : Optional.empty();
+    Optional<String> obstacle = Mishap.needCuts(wanted) ? Namespaces.obstacle() : Optional.empty();
     obstacle.ifPresent(why -> narrator.accept("Going without partitions. " + why));
     return wanted.stream()
         .filter(mishap -> obstacle.isEmpty() || mishap.part() != Mishap.Part.NETWORK)
         .toList();
-  }
-
-  private static boolean needsCuts(List<Mishap> mishaps) {
-    return mishaps.stream().anyMatch(mishap -> mishap.part() == Mishap.Part.NETWORK);
   }
 
   private static void emptyIfLong(Path log) {

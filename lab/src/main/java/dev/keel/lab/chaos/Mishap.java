@@ -3,6 +3,7 @@ package dev.keel.lab.chaos;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.protocol.group.Member;
 import java.time.Duration;
+import java.util.List;
 
 /** The kinds of fault. */
 public enum Mishap {
@@ -31,7 +32,14 @@ public enum Mishap {
    */
   ABANDON(Part.DISK),
   FLIP_BIT(Part.DISK),
-  TRUNCATE(Part.DISK);
+  TRUNCATE(Part.DISK),
+  /**
+   * A broker is wiped, or is dead, paused or cut off until it is lost. Up to three more faults
+   * strike from then on, and with five brokers another disk may be wiped before it returns.
+   */
+  FAULTS_DURING_REPAIR(Part.DISK),
+  /** A disk is wiped, and a second as soon as a status says that nothing is under-replicated. */
+  WIPE_AFTER_REPAIR(Part.DISK);
 
   public enum Part {
     PROCESS,
@@ -49,6 +57,10 @@ public enum Mishap {
     return part;
   }
 
+  static boolean needCuts(List<Mishap> mishaps) {
+    return mishaps.stream().anyMatch(mishap -> mishap.part == Part.NETWORK);
+  }
+
   /** Disks are harmed only in a cluster that is whole, and the log has one cut at a time. */
   boolean mayOverlap(Mishap first) {
     return part == Part.PROCESS || (part == Part.NETWORK && first.part != Part.NETWORK);
@@ -62,7 +74,7 @@ public enum Mishap {
       case PAUSE, STUTTER, ONE_WAY, BROKEN_LINKS -> dice.millis(1_500, 9_000);
       case ISOLATE, PARTITION -> dice.millis(3_000, 14_000);
       case MAROON -> Member.TIMEOUT.plus(dice.millis(100, 3_000));
-      case FLIP_BIT, TRUNCATE -> Duration.ZERO;
+      case FLIP_BIT, TRUNCATE, FAULTS_DURING_REPAIR, WIPE_AFTER_REPAIR -> Duration.ZERO;
     };
   }
 }

@@ -15,9 +15,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Chooses what goes wrong next. Kinds are dealt from a shuffled deck, so that even a short run
@@ -54,7 +54,7 @@ final class Nemesis {
   /** With {@code eachOnce} it goes on, if need be, until every kind has been done. */
   void strikeFor(Duration length, boolean eachOnce, Scene scene) {
     Deadline end = Deadline.after(length);
-    while (!end.hasPassed() || (eachOnce && done.size() < Set.copyOf(mishaps).size())) {
+    while (!end.hasPassed() || (eachOnce && !done.keySet().containsAll(mishaps))) {
       List<Mishap> losses = LOSSES.stream().filter(mishaps::contains).toList();
       if (dice.oneIn(LULL_ONE_IN) && !losses.isEmpty() && !end.hasPassed()) {
         scene.patience().pass(LULL);
@@ -100,7 +100,7 @@ final class Nemesis {
       case ONE_WAY -> cuts.get().oneWay(victims, meanwhile);
       case BROKEN_LINKS -> cuts.get().breakLinks(victims.getFirst(), meanwhile);
       case MAROON -> cuts.get().maroon(meanwhile);
-      case WIPE, ROLL_BACK, ABANDON, FLIP_BIT, TRUNCATE ->
+      case WIPE, ROLL_BACK, ABANDON, FLIP_BIT, TRUNCATE, FAULTS_DURING_REPAIR, WIPE_AFTER_REPAIR ->
           harmDisk(
               mishap,
               new DiskFaults(victims.getFirst(), signals, scene.health(), dice, narrator),
@@ -119,11 +119,37 @@ final class Nemesis {
       case WIPE -> disk.wipe(old, meanwhile);
       case ROLL_BACK -> disk.rollBack(old, meanwhile);
       case ABANDON -> disk.abandon(old, meanwhile);
+      case FAULTS_DURING_REPAIR ->
+          repairs(disk, scene).strikeDuringRepair(old, isCut -> strikeSeveral(isCut, scene));
+      case WIPE_AFTER_REPAIR -> repairs(disk, scene).wipeAfterRepair(old);
       case FLIP_BIT -> disk.rot(spot -> spot.flipBit(dice.from(0, 7)));
       default -> disk.rot(Spot::truncate);
     }
     fault.end();
     disk.discardWhatWasSetAside();
+  }
+
+  private RepairFaults repairs(DiskFaults disk, Scene scene) {
+    return new RepairFaults(
+        disk,
+        Mishap.needCuts(mishaps)
+            ? () -> new NetworkFaults(fleet.namespaces(), scene.log(), dice)
+            : null);
+  }
+
+  /** Faults of processes, whether or not they were asked for, and those cuts that were. */
+  private void strikeSeveral(boolean isCut, Scene scene) {
+    List<Mishap> kinds =
+        Stream.of(Mishap.values())
+            .filter(
+                kind ->
+                    kind.part() == Mishap.Part.PROCESS
+                        || (kind.part() == Mishap.Part.NETWORK && !isCut && mishaps.contains(kind)))
+            .toList();
+    for (int left = dice.from(1, 3); left > 0; left--) {
+      scene.patience().pass(dice.millis(5, 1_000));
+      strike(dice.any(kinds), scene, () -> {});
+    }
   }
 
   private List<Integer> aim(Mishap mishap, List<Integer> running, Scene scene) {
@@ -134,7 +160,17 @@ final class Nemesis {
       case PARTITION -> dice.some(dice.from(Math.max(1, minority - 1), minority), running);
       case ONE_WAY -> dice.some(dice.from(1, minority), running);
       case PAUSE, ISOLATE -> List.of(coordinator(running, scene));
-      case KILL, RESTART, STUTTER, BROKEN_LINKS, WIPE, ROLL_BACK, ABANDON, FLIP_BIT, TRUNCATE ->
+      case KILL,
+          RESTART,
+          STUTTER,
+          BROKEN_LINKS,
+          WIPE,
+          ROLL_BACK,
+          ABANDON,
+          FLIP_BIT,
+          TRUNCATE,
+          FAULTS_DURING_REPAIR,
+          WIPE_AFTER_REPAIR ->
           dice.some(1, running);
       case MAROON -> List.of();
     };
