@@ -63,8 +63,7 @@ final class Archive {
       gone.groups()
           .forEach(
               group -> patience.answer("a group was deleted", client.admin().deleteGroup(group)));
-      gone.topics()
-          .keySet()
+      Stream.concat(gone.topics().keySet().stream(), Stream.of(gone.recreatedTopic()))
           .forEach(
               topic -> patience.answer("a topic was deleted", client.admin().deleteTopic(topic)));
     }

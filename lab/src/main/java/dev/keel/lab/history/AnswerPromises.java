@@ -3,6 +3,7 @@ package dev.keel.lab.history;
 import dev.keel.lab.history.Operation.Fenced;
 import dev.keel.lab.history.Operation.InGroup;
 import dev.keel.lab.history.Operation.Join;
+import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.rules.Fate;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.result.ErrorCode;
@@ -15,13 +16,16 @@ import java.util.function.ToLongFunction;
 
 /** A failure never denies what is known to exist, or to be current. */
 final class AnswerPromises {
+  /** A topic or a group, between two deletions of its name. */
+  private record Incarnation(String name, int number) {}
+
   private final History history;
   private final Trails trails;
   private final Retention retention;
   private final Sightings sightings;
   private final Findings findings;
-  private final Map<String, Long> topicsKnown = new HashMap<>();
-  private final Map<String, Long> groupsKnown = new HashMap<>();
+  private final Map<Incarnation, Long> topicsKnown = new HashMap<>();
+  private final Map<Incarnation, Long> groupsKnown = new HashMap<>();
 
   AnswerPromises(
       History history, Trails trails, Retention retention, Sightings sightings, Findings findings) {
@@ -47,9 +51,10 @@ final class AnswerPromises {
     return switch (code) {
       case NO_SUCH_TOPIC -> !trails.topicsOf(failed).isEmpty() && allTopicsExist(failed);
       case NO_SUCH_GROUP ->
-          failed instanceof InGroup inGroup && wasKnown(groupsKnown, inGroup.group(), call);
+          failed instanceof InGroup inGroup
+              && existed(groupsKnown, history.groupDeletions(), inGroup.group(), call);
       // A history uses only cursors that Keel gave.
-      case INVALID_CURSOR -> !anyTopic(failed, retention::mayBeDeleted);
+      case INVALID_CURSOR -> !mayHaveLostItsTopic(failed);
       case CURSOR_EXPIRED -> {
         findings.reach(HardCase.CURSOR_EXPIRED);
         yield !anyTopic(failed, retention::mayHaveExpired);
@@ -62,9 +67,23 @@ final class AnswerPromises {
   }
 
   private boolean allTopicsExist(Operation failed) {
-    return !anyTopic(failed, retention::mayBeDeleted)
+    return !mayHaveLostItsTopic(failed)
         && trails.topicsOf(failed).stream()
-            .allMatch(topic -> wasKnown(topicsKnown, topic, failed.call()));
+            .allMatch(
+                topic -> existed(topicsKnown, history.topicDeletions(), topic, failed.call()));
+  }
+
+  /** A cursor or a member keeps to one incarnation, and any other call finds the current one. */
+  private boolean mayHaveLostItsTopic(Operation failed) {
+    Open reader = failed instanceof Open open ? open : trails.openOf(failed.call().client());
+    long since =
+        reader != null
+            ? trails.originOf(reader).call().invoked()
+            : failed instanceof InGroup && !(failed instanceof Join)
+                ? Long.MIN_VALUE
+                : failed.call().invoked();
+    return anyTopic(
+        failed, (topic, until) -> history.topicDeletions().mayLieBetween(topic, since, until));
   }
 
   private boolean anyTopic(Operation failed, BiPredicate<String, Long> byTheEnd) {
@@ -81,17 +100,30 @@ final class AnswerPromises {
             .wasCurrentThroughout(part.applyAsLong(request.token()), request.call());
   }
 
-  private static boolean wasKnown(Map<String, Long> known, String name, Call call) {
-    return known.getOrDefault(name, Fate.NEVER) < call.invoked();
+  private static boolean existed(
+      Map<Incarnation, Long> known, Deletions deletions, String name, Call call) {
+    return known.getOrDefault(incarnation(deletions, name, call), Fate.NEVER) < call.invoked()
+        && !deletions.mayLieBetween(name, call.invoked(), call.returned());
   }
 
+  private static Incarnation incarnation(Deletions deletions, String name, Call call) {
+    return new Incarnation(name, deletions.incarnationAt(name, call.invoked()));
+  }
+
+  /** A reader may still be given what it had fetched before a deletion, so reads show nothing. */
   private void learn(Operation ok) {
-    long time = ok.call().returned();
+    Call call = ok.call();
     if (ok instanceof InGroup inGroup) {
-      groupsKnown.merge(inGroup.group(), time, Math::min);
+      groupsKnown.merge(
+          incarnation(history.groupDeletions(), inGroup.group(), call), call.returned(), Math::min);
     }
-    if (ok instanceof Join || !(ok instanceof InGroup)) {
-      trails.topicsOf(ok).forEach(topic -> topicsKnown.merge(topic, time, Math::min));
+    if (ok instanceof Join
+        || ok instanceof Open
+        || (!(ok instanceof InGroup) && trails.openOf(call.client()) == null)) {
+      for (String topic : trails.topicsOf(ok)) {
+        topicsKnown.merge(
+            incarnation(history.topicDeletions(), topic, call), call.returned(), Math::min);
+      }
     }
   }
 }

@@ -14,37 +14,47 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Every group that bills on commit bills each record once. Each key has its own {@link Ledger}. */
-record BillingPromises(History history, Logs logs, Trails trails, Findings findings) {
+record BillingPromises(
+    History history, Logs logs, Trails trails, GroupStarts starts, Findings findings) {
   void check() {
     history.all(Commit.class).forEach(this::count);
     trails.answers().check(findings);
-    Set<String> drained =
+    Set<Trails.Group> drained =
         history
             .all(Healed.class)
-            .flatMap(healed -> healed.groups().stream())
+            .flatMap(
+                healed ->
+                    healed.groups().stream()
+                        .map(name -> trails.groupAt(name, healed.call().invoked())))
             .collect(Collectors.toSet());
-    Map<String, List<Open>> queries = new HashMap<>();
+    Map<Trails.Group, List<Open>> queries = new HashMap<>();
     for (Open open : trails.opens()) {
       if (open.beginning() instanceof Beginning.Committed at) {
-        queries.computeIfAbsent(at.group(), group -> new ArrayList<>()).add(open);
+        queries
+            .computeIfAbsent(
+                trails.groupAt(at.group(), at.query().invoked()), group -> new ArrayList<>())
+            .add(open);
       }
     }
-    for (String group : trails.groups()) {
+    for (Trails.Group group : trails.groups()) {
       check(group, queries.getOrDefault(group, List.of()), drained.contains(group));
     }
   }
 
-  private void check(String group, List<Open> queries, boolean drained) {
+  private void check(Trails.Group group, List<Open> queries, boolean drained) {
     Map<Key, Ledger> ledgers = new HashMap<>();
-    trails
-        .receiptsOf(group)
-        .forEach(
-            (key, receipts) -> {
-              new ReadingCheck(logs.of(key), receipts, findings).checkFrom(0);
-              ledgers.put(key, new Ledger(group, key, receipts, findings));
-            });
+    Map<Key, List<Receipt>> received = trails.receiptsOf(group);
+    Map<Key, Integer> began = starts.check(group, received, findings);
+    received.forEach(
+        (key, receipts) -> {
+          int start = began.getOrDefault(key, 0);
+          new ReadingCheck(logs.of(key), receipts, findings).checkFrom(start);
+          ledgers.put(key, new Ledger(group.name(), key, start, receipts, findings));
+        });
     Function<Key, Ledger> ledgerOf =
-        key -> ledgers.computeIfAbsent(key, k -> new Ledger(group, key, List.of(), findings));
+        key ->
+            ledgers.computeIfAbsent(
+                key, k -> new Ledger(group.name(), key, 0, List.of(), findings));
     for (Open query : queries) {
       Trail trail = trails.of(query.call().client());
       for (Key key : trail.keys()) {

@@ -49,6 +49,18 @@ public enum HardCase {
   REDELIVERY,
   /** A reader began at a saved cursor, and its topic had been split or merged since. */
   RESUME_ACROSS_RESHAPE,
+  /** A reader that began at a time passed over some of a key's records, and got a later one. */
+  READER_FROM_TIME,
+  READER_FROM_LATEST,
+  /** So did a group. It is counted for each topic. */
+  GROUP_FROM_TIME,
+  GROUP_FROM_LATEST,
+  /** A reader got records of a topic that was made under a deleted name. */
+  READ_OF_RECREATED_TOPIC,
+  /** A group got a key's records from one such topic, and then from the next. */
+  GROUP_ACROSS_RECREATED_TOPIC,
+  /** A member got records in a group that was made under a deleted name. */
+  FETCH_IN_RECREATED_GROUP,
   /** A reader showed where a group's committed cursor had stood. */
   COMMITTED_CURSOR_SEEN,
   /** A produce, a commit or an assignment failed, where only one broker could be reached. */

@@ -12,9 +12,13 @@ import java.util.stream.Stream;
 public final class History {
   private final List<Operation> operations;
   private final Map<Class<?>, List<Operation>> byKind = new ConcurrentHashMap<>();
+  private final Deletions topicDeletions;
+  private final Deletions groupDeletions;
 
   public History(List<Operation> operations) {
     this.operations = List.copyOf(operations);
+    this.topicDeletions = Deletions.ofTopics(this);
+    this.groupDeletions = Deletions.ofGroups(this);
   }
 
   public List<Operation> operations() {
@@ -30,14 +34,16 @@ public final class History {
     Findings findings = new Findings();
     Logs logs = new Logs(this, findings);
     Trails trails = new Trails(this, logs);
+    GroupStarts starts = new GroupStarts(this, logs, trails);
     Sightings sightings = new Sightings(this);
     Weather weather = new Weather(this, deadlines);
     Retention retention = new Retention(this, logs, weather);
     retention.excuseWhatIsGone();
     new RecordPromises(this, logs, weather, findings).check();
     new ReaderPromises(this, logs, trails, findings).check();
-    new BillingPromises(this, logs, trails, findings).check();
-    new RetentionPromises(logs, trails, retention, findings).check();
+    new BillingPromises(this, logs, trails, starts, findings).check();
+    new RetentionPromises(logs, trails, starts, retention, topicDeletions, findings).check();
+    new DeletionPromises(this, logs, trails, findings).check();
     new CoordinatorPromises(this, findings).check();
     new FencingPromises(this, logs, sightings, weather, findings).check();
     new AnswerPromises(this, trails, retention, sightings, findings).check();
@@ -61,6 +67,14 @@ public final class History {
   /** Those that took effect, or may have. */
   <T extends Operation> Stream<T> tried(Class<T> kind) {
     return all(kind).filter(operation -> !operation.call().isRefused());
+  }
+
+  Deletions topicDeletions() {
+    return topicDeletions;
+  }
+
+  Deletions groupDeletions() {
+    return groupDeletions;
   }
 
   Stream<Ask> answered() {

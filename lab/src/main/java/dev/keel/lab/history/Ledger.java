@@ -20,6 +20,7 @@ final class Ledger {
 
   private final String group;
   private final Key key;
+  private final int start;
   private final Findings findings;
   private final List<Seen> resumes = new ArrayList<>();
   private final List<Seen> queries = new ArrayList<>();
@@ -33,11 +34,13 @@ final class Ledger {
   private final Peaks billed = new Peaks();
 
   /**
+   * @param start the position at which the group began the key
    * @param receipts member by member
    */
-  Ledger(String group, Key key, List<Receipt> receipts, Findings findings) {
+  Ledger(String group, Key key, int start, List<Receipt> receipts, Findings findings) {
     this.group = group;
     this.key = key;
+    this.start = start;
     this.findings = findings;
     receipts.stream().map(Receipt::trail).distinct().forEach(this::addCommits);
     Receipt before = null;
@@ -123,9 +126,9 @@ final class Ledger {
         commits.getOrDefault(seen.position(), List.of()).stream()
             .filter(commit -> commit.invoked() <= seen.call().returned())
             .toList();
-    if (causes.isEmpty() && seen.position() > 0) {
+    if (causes.isEmpty() && seen.position() != start) {
       breach(Promise.ONLY_OWNERS_COMMIT, "no holder had committed " + seen);
-    } else if (seen.position() > 0 && causes.stream().allMatch(Call::isUnknown)) {
+    } else if (seen.position() > start && causes.stream().allMatch(Call::isUnknown)) {
       findings.reach(HardCase.UNKNOWN_COMMIT_TOOK_EFFECT);
     } else if (seen.position() < doubtful.before(seen.call().invoked())) {
       findings.reach(HardCase.UNKNOWN_COMMIT_DROPPED);

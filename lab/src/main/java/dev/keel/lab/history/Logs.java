@@ -3,6 +3,7 @@ package dev.keel.lab.history;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.lab.history.Operation.Audit;
+import dev.keel.lab.history.Operation.Identify;
 import dev.keel.lab.history.Operation.Produce;
 import dev.keel.lab.history.Operation.Receiving;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class Logs {
         .sorted(Comparator.comparingLong(each -> Sent.offered(each.getValue())))
         .forEach(each -> add(each.getKey(), each.getValue(), findings));
     history.all(Receiving.class).forEach(page -> take(page, findings));
+    history.all(Identify.class).forEach(this::stamp);
     all().forEach(Log::close);
   }
 
@@ -76,6 +78,13 @@ final class Logs {
       if (page instanceof Audit) {
         of(event.key()).audit(record, findings);
       }
+    }
+  }
+
+  private void stamp(Identify told) {
+    Sent record = find(told.event());
+    if (record != null) {
+      record.stamp(told.timestampMillis());
     }
   }
 

@@ -66,7 +66,17 @@ record MemberPromises(History history, Sightings sightings, Weather weather, Fin
         safe = Math.max(safe, ask.call().invoked() + TIMEOUT);
       }
     }
-    return weather.did(Harm.CLOCK, join.call().invoked() - TIMEOUT, safe) ? Long.MIN_VALUE : safe;
+    return weather.did(Harm.CLOCK, join.call().invoked() - TIMEOUT, safe)
+            || mayLoseATopic(join, safe)
+        ? Long.MIN_VALUE
+        : safe;
+  }
+
+  /** A library leaves, and joins again, when a topic has been made again. */
+  private boolean mayLoseATopic(Join join, long until) {
+    return join.topics().stream()
+        .anyMatch(
+            topic -> history.topicDeletions().mayLieBetween(topic, join.call().invoked(), until));
   }
 
   private static boolean asksNothing(Ask ask) {

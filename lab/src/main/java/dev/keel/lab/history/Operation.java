@@ -34,8 +34,8 @@ public sealed interface Operation {
 
   record Produce(Call call, Event event) implements Operation {}
 
-  /** A record was delivered with this id. Once is enough for each such pair. */
-  record Identify(Call call, Event event, String id) implements Operation {}
+  /** A record was delivered with this id and timestamp. Once is enough for each such triple. */
+  record Identify(Call call, Event event, String id, long timestampMillis) implements Operation {}
 
   /** A reader outside any group begins. */
   record Open(Call call, String topic, Beginning beginning) implements Operation {}
@@ -71,7 +71,14 @@ public sealed interface Operation {
   record Carry(Call call, Mark cursor) implements Operation {}
 
   /** If it was ok, its client is the new member. */
-  record Join(Call call, String group, List<String> topics) implements InGroup {}
+  record Join(Call call, String group, List<String> topics, Beginning start) implements InGroup {
+    public Join(Call call, String group, List<String> topics) {
+      this(call, group, topics, new Beginning.Earliest());
+    }
+  }
+
+  /** It is repeated until the group is known to be gone, and nobody joins meanwhile. */
+  record DeleteGroup(Call call, String group) implements InGroup {}
 
   record Leave(Call call, String group) implements InGroup {}
 
@@ -101,7 +108,7 @@ public sealed interface Operation {
   /** A topic is created or altered, to keep this age and size at least. 0 is no limit. */
   record Retain(Call call, String topic, long millis, long bytes) implements Operation {}
 
-  /** A topic is deleted. Its name is not used again. */
+  /** A topic is deleted. Its name is used again only once it is known to be gone. */
   record Delete(Call call, String topic) implements Operation {}
 
   /** The tester's word that these brokers serve, and that it will log every fault from now on. */

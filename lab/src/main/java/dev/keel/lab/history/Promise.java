@@ -8,7 +8,7 @@ public enum Promise {
   NO_INVENTION,
   /** A record is stored once at most, and one that anybody has seen stays. */
   STORED_ONCE,
-  /** A record has one id, and no other record has it. */
+  /** A record has one id and one timestamp, and no other record has that id. */
   ONE_ID,
   /** A key's records lie in the order of their acknowledgments, and of one producer's sending. */
   ACKNOWLEDGMENT_ORDER,
@@ -34,6 +34,8 @@ public enum Promise {
   ONLY_OWNERS_COMMIT,
   /** No record that is covered by an ok commit is delivered to a later holder, even if earlier. */
   BILLED_ONCE,
+  /** What is made under a deleted name shares no record, cursor or member with its namesake. */
+  DELETION_IS_FINAL,
   /** The smaller side of a partition takes no produce or commit, and makes no assignment. */
   MINORITY_REFUSES,
   /** What exists, or is current, is never said to be missing, expired or stale. */

@@ -46,28 +46,20 @@ final class ReaderPromises {
       findings.breach(Promise.NO_INVENTION, "%s got %s", open, receipts.getFirst().fate());
     }
     int first = Math.max(0, receipts.getFirst().fate().position());
-    if (open.beginning() instanceof Beginning.Latest) {
-      checkLatest(open, log, first);
+    if (startOf(open, log.key()).isEmpty()) {
+      trails
+          .startOf(open)
+          .ifPresent(start -> checkStart(open, start, log, receipts.getFirst().fate()));
     }
     new ReadingCheck(log, receipts, findings).checkFrom(startOf(open, log.key()).orElse(first));
   }
 
-  private void checkLatest(Open open, Log log, int start) {
-    if (start < log.acknowledgedBefore(open.call().invoked())) {
-      findings.breach(
-          Promise.NO_WRONG_ANSWERS,
-          "%s began %s at %d, behind an acknowledged record",
-          open,
-          log.key(),
-          start);
-    }
-    if (!log.wasSentBy(start, open.call().returned())) {
-      findings.breach(
-          Promise.NO_GAPS,
-          "%s began %s at %d, beyond a record that was sent later",
-          open,
-          log.key(),
-          start);
+  private void checkStart(Open open, StartRequest start, Log log, Sent first) {
+    start
+        .mismatch(log, first)
+        .ifPresent(wrong -> findings.breach(wrong.promise(), "%s %s", open, wrong.evidence()));
+    if (first.position() > 0) {
+      findings.reach(start.isLatest() ? HardCase.READER_FROM_LATEST : HardCase.READER_FROM_TIME);
     }
   }
 
@@ -80,8 +72,7 @@ final class ReaderPromises {
     boolean isShort =
         reached.isPresent()
             ? reached.getAsInt() < end
-            : open.beginning() instanceof Beginning.Latest
-                && !log.wasSentBy(end, open.call().returned());
+            : trails.startOf(open).filter(start -> !start.mayPassAll(log, end)).isPresent();
     if (isShort) {
       findings.breach(Promise.NO_GAPS, "%s ended %s at %s of %d", open, log.key(), reached, end);
     }

@@ -43,7 +43,9 @@ record RecordPromises(History history, Logs logs, Weather weather, Findings find
   }
 
   private void checkSame(Identify told, Identify first) {
-    if (!told.event().equals(first.event()) || !told.id().equals(first.id())) {
+    if (!told.event().equals(first.event())
+        || !told.id().equals(first.id())
+        || told.timestampMillis() != first.timestampMillis()) {
       findings.breach(Promise.ONE_ID, "%s contradicts %s", told, first);
     }
   }

@@ -1,7 +1,6 @@
 package dev.keel.lab.history;
 
 import dev.keel.lab.history.Operation.Audit;
-import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Retain;
 import dev.keel.lab.rules.Fate;
 import java.time.Duration;
@@ -20,7 +19,7 @@ final class Retention {
   private final Logs logs;
   private final Weather weather;
   private final Map<String, List<Retain>> limits;
-  private final Map<String, Long> deletions = new HashMap<>();
+  private final Deletions deletions;
   private final Map<String, Long> keptBytes = new HashMap<>();
   private final long audited;
 
@@ -34,25 +33,23 @@ final class Retention {
             .collect(Collectors.groupingBy(Retain::topic));
     this.audited =
         history.all(Audit.class).mapToLong(audit -> audit.call().returned()).max().orElse(0);
-    history
-        .tried(Delete.class)
-        .forEach(delete -> deletions.merge(delete.topic(), delete.call().invoked(), Math::min));
+    this.deletions = history.topicDeletions();
   }
 
   /** Marks what the audit need not have found: all of a deleted topic, or a key's oldest. */
   void excuseWhatIsGone() {
     for (Log log : logs.all()) {
       String topic = log.key().topic();
-      if (deletions.containsKey(topic)) {
-        log.sent().stream().filter(record -> !record.isStored()).forEach(Sent::delete);
-      } else if (limits.containsKey(topic)) {
+      log.sent().stream()
+          .filter(
+              record ->
+                  !record.isStored()
+                      && deletions.mayLieBetween(topic, record.offeredNanos(), Fate.NEVER))
+          .forEach(Sent::delete);
+      if (limits.containsKey(topic)) {
         excuseOldest(log);
       }
     }
-  }
-
-  boolean mayBeDeleted(String topic, long time) {
-    return deletions.getOrDefault(topic, Fate.NEVER) <= time;
   }
 
   /** Whether retention may have taken a record of the topic, by a time. */
@@ -97,7 +94,7 @@ final class Retention {
   private boolean mayBeFull(Retain limit) {
     String topic = limit.topic();
     return limit.bytes() > 0
-        && (deletions.containsKey(topic)
+        && (deletions.mayLieBetween(topic, Long.MIN_VALUE, Fate.NEVER)
             || limits.getOrDefault(topic, List.of()).stream().anyMatch(any -> any.millis() > 0)
             || keptBytes.computeIfAbsent(topic, this::mostBytesKept) >= limit.bytes());
   }

@@ -20,14 +20,24 @@ final class RetentionPromises {
   private record Step(Sent from, Sent to) {}
 
   private final Trails trails;
+  private final GroupStarts starts;
   private final Retention retention;
+  private final Deletions deletions;
   private final Findings findings;
   private final Map<Key, Forerunners> keys = new HashMap<>();
   private final Set<Step> steps = new HashSet<>();
 
-  RetentionPromises(Logs logs, Trails trails, Retention retention, Findings findings) {
+  RetentionPromises(
+      Logs logs,
+      Trails trails,
+      GroupStarts starts,
+      Retention retention,
+      Deletions deletions,
+      Findings findings) {
     this.trails = trails;
+    this.starts = starts;
     this.retention = retention;
+    this.deletions = deletions;
     this.findings = findings;
     logs.all().stream()
         .filter(log -> log.sent().stream().anyMatch(Sent::isDeleted))
@@ -58,7 +68,7 @@ final class RetentionPromises {
     }
   }
 
-  private void checkGroup(String group) {
+  private void checkGroup(Trails.Group group) {
     List<Skips> members = trails.membersOf(group).stream().map(trails::skipsOf).toList();
     long began = members.stream().mapToLong(Skips::firstPage).min().orElse(0);
     for (List<Receipt> receipts : trails.receiptsOf(group).values()) {
@@ -66,7 +76,10 @@ final class RetentionPromises {
           receipts,
           null,
           (missed, time) -> members.stream().anyMatch(skips -> wasSkipped(skips, missed, time)),
-          missed -> retention.mayHaveExpired(missed, began));
+          missed -> starts.mayPass(group, missed) || retention.mayHaveExpired(missed, began));
+      if (spansDeletion(receipts.getFirst().fate(), receipts.getLast().fate())) {
+        findings.reach(HardCase.GROUP_ACROSS_RECREATED_TOPIC);
+      }
     }
   }
 
@@ -97,6 +110,7 @@ final class RetentionPromises {
         boolean hadBegun = last != null && last.isSurelyBefore(missed);
         if (missed.isDeleted()
             && !had.contains(missed)
+            && !mayBeOfAnEarlierTopic(missed, receipt.fate())
             && (hadBegun || !beforeStart.test(missed))
             && !passed.test(missed, receipt.polledNanos())) {
           findings.breach(
@@ -105,6 +119,16 @@ final class RetentionPromises {
       }
       before = receipt;
     }
+  }
+
+  private boolean mayBeOfAnEarlierTopic(Sent missed, Sent got) {
+    return deletions.mayLieBetween(
+        got.event().key().topic(), missed.offeredNanos(), got.knownNanos());
+  }
+
+  private boolean spansDeletion(Sent first, Sent last) {
+    return deletions.liesBetween(
+        first.event().key().topic(), first.knownNanos(), last.offeredNanos());
   }
 
   private void checkStep(Sent last, Receipt next) {
@@ -138,9 +162,14 @@ final class RetentionPromises {
 
   private boolean liesBeforeStart(Open origin, Sent missed, long time) {
     long firstPage = trails.skipsOf(origin.call().client()).firstPage();
-    return origin.beginning() instanceof Beginning.Earliest
-        ? retention.mayHaveExpired(missed, Math.min(firstPage, time))
-        : missed.offeredNanos() <= origin.call().returned();
+    return trails
+        .startOf(origin)
+        .map(
+            start ->
+                start.mayPass(missed)
+                    || (!start.isLatest()
+                        && retention.mayHaveExpired(missed, Math.min(firstPage, time))))
+        .orElse(missed.offeredNanos() <= origin.call().returned());
   }
 
   private boolean wasSkipped(Skips skips, Sent missed, long time) {

@@ -2,12 +2,14 @@ package dev.keel.lab.history;
 
 import dev.keel.lab.rules.Fate;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.ToIntFunction;
 
 /** A record that was sent, perhaps several times, and what became of it. */
 final class Sent extends Fate {
   private final Event event;
   private final Call call;
+  private OptionalLong timestampMillis = OptionalLong.empty();
 
   /**
    * @param attempts in the order of their beginning
@@ -25,6 +27,15 @@ final class Sent extends Fate {
 
   Event event() {
     return event;
+  }
+
+  /** Known only for a record that was delivered. */
+  OptionalLong timestampMillis() {
+    return timestampMillis;
+  }
+
+  void stamp(long millis) {
+    timestampMillis = OptionalLong.of(millis);
   }
 
   /** Whether clients can tell that this record, of the same key, lies before the other. */

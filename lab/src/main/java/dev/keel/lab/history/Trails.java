@@ -20,21 +20,27 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Who read what: the trail of each client, where each reader began, and who is in each group. */
 final class Trails {
+  /** One incarnation of a group. Each has a committed cursor of its own. */
+  record Group(String name, int incarnation) {}
+
+  private final Deletions groupDeletions;
   private final Map<String, Trail> trails = new HashMap<>();
   private final CommitAnswers answers;
   private final Map<String, Open> opens = new LinkedHashMap<>();
-  private final Map<String, Set<String>> members = new LinkedHashMap<>();
-  private final Map<String, Set<String>> subscriptions = new HashMap<>();
+  private final Map<Group, Set<String>> members = new LinkedHashMap<>();
+  private final Map<Group, Set<String>> subscriptions = new HashMap<>();
   private final Map<String, Skips> skips = new HashMap<>();
 
   Trails(History history, Logs logs) {
     answers = new CommitAnswers(history);
+    groupDeletions = history.groupDeletions();
     history.ok(Open.class).forEach(open -> opens.put(open.call().client(), open));
     history.all(InGroup.class).forEach(this::enrol);
     history
@@ -103,17 +109,31 @@ final class Trails {
     return origin;
   }
 
-  Set<String> groups() {
+  /** What the first of a reader's forebears asked for, unless that was a cursor. */
+  Optional<StartRequest> startOf(Open reader) {
+    Open origin = originOf(reader);
+    return StartRequest.of(origin.beginning(), origin.call().invoked(), origin.call().returned());
+  }
+
+  Group groupOf(InGroup operation) {
+    return groupAt(operation.group(), operation.call().invoked());
+  }
+
+  Group groupAt(String name, long time) {
+    return new Group(name, groupDeletions.incarnationAt(name, time));
+  }
+
+  Set<Group> groups() {
     return members.keySet();
   }
 
   /** The clients that fetched. */
-  Set<String> membersOf(String group) {
+  Set<String> membersOf(Group group) {
     return members.getOrDefault(group, Set.of());
   }
 
   /** All that a group received of each key, member by member. */
-  Map<Key, List<Receipt>> receiptsOf(String group) {
+  Map<Key, List<Receipt>> receiptsOf(Group group) {
     Map<Key, List<Receipt>> receipts = new LinkedHashMap<>();
     for (String member : membersOf(group)) {
       Trail trail = of(member);
@@ -125,7 +145,7 @@ final class Trails {
     return receipts;
   }
 
-  Set<String> topicsOf(String group) {
+  Set<String> topicsOf(Group group) {
     return subscriptions.getOrDefault(group, Set.of());
   }
 
@@ -139,7 +159,7 @@ final class Trails {
       case Retain retain -> List.of(retain.topic());
       case Delete delete -> List.of(delete.topic());
       case Join join -> join.topics();
-      case InGroup inGroup -> topicsOf(inGroup.group());
+      case InGroup inGroup -> topicsOf(groupOf(inGroup));
       case Operation.Carry carry ->
           members.entrySet().stream()
               .filter(group -> group.getValue().contains(carry.call().client()))
@@ -150,8 +170,8 @@ final class Trails {
   }
 
   private void enrol(InGroup operation) {
-    Set<String> topics = subscriptions.computeIfAbsent(operation.group(), g -> new TreeSet<>());
-    Set<String> clients = members.computeIfAbsent(operation.group(), g -> new LinkedHashSet<>());
+    Set<String> topics = subscriptions.computeIfAbsent(groupOf(operation), g -> new TreeSet<>());
+    Set<String> clients = members.computeIfAbsent(groupOf(operation), g -> new LinkedHashSet<>());
     if (operation instanceof Fetch) {
       clients.add(operation.call().client());
     } else if (operation instanceof Join join && join.call().isOk()) {

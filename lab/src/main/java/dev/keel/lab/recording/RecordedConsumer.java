@@ -11,7 +11,6 @@ import dev.keel.lab.history.Operation.Join;
 import dev.keel.lab.history.Operation.Leave;
 import dev.keel.lab.history.Operation.Skip;
 import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
@@ -40,12 +39,18 @@ public final class RecordedConsumer {
 
   public static CompletableFuture<Result<RecordedConsumer>> join(
       Recorder recorder, KeelClient client, String group, List<String> topics) {
+    return join(recorder, client, group, topics, Place.EARLIEST);
+  }
+
+  public static CompletableFuture<Result<RecordedConsumer>> join(
+      Recorder recorder, KeelClient client, String group, List<String> topics, Place start) {
     String name = newName(recorder);
     return recorder
         .record(
             "joiner",
-            () -> client.join(group, topics, Start.EARLIEST),
-            (call, consumer) -> new Join(call.isOk() ? call.by(name) : call, group, topics))
+            () -> client.join(group, topics, start.start()),
+            (call, consumer) ->
+                new Join(call.isOk() ? call.by(name) : call, group, topics, start.beginning()))
         .thenApply(
             joined -> joined.map(member -> new RecordedConsumer(recorder, group, member, name)));
   }

@@ -31,11 +31,13 @@ import dev.keel.protocol.topic.TopicSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** Collects the operations of a run. Any thread may use it. */
 public final class Recorder {
@@ -201,17 +203,22 @@ public final class Recorder {
     List<Event> events = new ArrayList<>(records.size());
     for (ReadRecord read : records) {
       Event event = eventOf(read.topic(), new NewRecord(read.key(), read.value(), read.headers()));
-      identify(event, read.id().toString());
+      identify(event, read.id().toString(), read.timestampMillis());
       events.add(event);
     }
     return events;
   }
 
-  /** Notes the id with which a record was delivered. */
-  public void identify(Event event, String id) {
-    if (tape.isNews(event, id)) {
-      add(new Identify(moment("reader"), event, id));
+  /** Notes the id and the timestamp with which a record was delivered. */
+  public void identify(Event event, String id, long timestampMillis) {
+    if (tape.isNews(event, id, timestampMillis)) {
+      add(new Identify(moment("reader"), event, id, timestampMillis));
     }
+  }
+
+  /** The timestamp of any record that has been delivered. */
+  public OptionalLong anyTimestamp(RandomGenerator random) {
+    return tape.anyTimestamp(random);
   }
 
   /** A record as the history names it, whether it is sent or read. */

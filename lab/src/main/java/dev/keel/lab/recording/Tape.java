@@ -3,12 +3,15 @@ package dev.keel.lab.recording;
 import dev.keel.lab.history.Event;
 import dev.keel.lab.history.Operation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /** The operations of one run, on one clock. Any thread may use it. */
 final class Tape {
@@ -17,11 +20,14 @@ final class Tape {
     List<Operation> between(long began, long ended);
   }
 
+  private record Identity(String id, long timestampMillis) {}
+
   private final LongSupplier clock;
   private final List<Operation> operations = new ArrayList<>();
   private final Map<Long, Unfinished> unfinished = new LinkedHashMap<>();
   private final Map<Event, Event> events = new ConcurrentHashMap<>();
-  private final Map<Event, String> ids = new ConcurrentHashMap<>();
+  private final Map<Event, Identity> identities = new HashMap<>();
+  private final List<Long> timestamps = new ArrayList<>();
   private long last = Long.MIN_VALUE;
   private boolean concluded;
 
@@ -68,9 +74,20 @@ final class Tape {
     concluded = true;
   }
 
-  /** Whether a record was not last delivered with this id. */
-  boolean isNews(Event event, String id) {
-    return !id.equals(ids.put(event, id));
+  /** Whether a record was not last delivered with this id and timestamp. */
+  synchronized boolean isNews(Event event, String id, long timestampMillis) {
+    Identity identity = new Identity(id, timestampMillis);
+    if (identity.equals(identities.put(event, identity))) {
+      return false;
+    }
+    timestamps.add(timestampMillis);
+    return true;
+  }
+
+  synchronized OptionalLong anyTimestamp(RandomGenerator random) {
+    return timestamps.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(timestamps.get(random.nextInt(timestamps.size())));
   }
 
   /** However often a record is read, the history holds one copy of it. */

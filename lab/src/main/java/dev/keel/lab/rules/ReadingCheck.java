@@ -51,7 +51,7 @@ public final class ReadingCheck {
       } else if (record.isStored() && record.position() < next) {
         report(Breach.READ_OUT_OF_ORDER, delivery, () -> "which was past it");
       } else if (record.position() > next) {
-        checkJump(previous, delivery);
+        checkJump(previous, delivery, start);
       }
       had.set(record.index());
       next = Math.max(next, record.position() + 1);
@@ -59,20 +59,21 @@ public final class ReadingCheck {
     }
   }
 
-  private void checkJump(@Nullable Delivery previous, Delivery delivery) {
+  private void checkJump(@Nullable Delivery previous, Delivery delivery, int start) {
     if (previous != null && previous.generation() == delivery.generation()) {
       report(Breach.SKIPPED, delivery, () -> "straight after " + previous.fate());
     } else if (referee.precedes(
-        delivery.polledNanos(), passableNanos()[delivery.fate().position() - 1])) {
+        delivery.polledNanos(), passableNanos(start)[delivery.fate().position() - 1])) {
       report(Breach.SKIPPED, delivery, () -> "past a record that it was due");
     }
   }
 
   /** For each position, from when the committed cursor may have been beyond it. */
-  private long[] passableNanos() {
+  private long[] passableNanos(int start) {
     if (passableNanos == null) {
       long[] passable = new long[log.stored().size()];
       Arrays.fill(passable, Fate.NEVER);
+      Arrays.fill(passable, 0, start, Long.MIN_VALUE);
       for (Delivery delivery : deliveries) {
         if (delivery.fate().isStored()) {
           int position = delivery.fate().position();

@@ -57,7 +57,7 @@ record Scenario(
         dice.millis(200, 2_000),
         dice.millis(500, 10_000),
         dice.scale(10, 300),
-        dice.oneIn(8));
+        dice.oneIn(4));
   }
 
   private static TopicSettings drawSettings(Dice dice) {

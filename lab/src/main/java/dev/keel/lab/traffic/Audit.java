@@ -36,16 +36,16 @@ final class Audit {
     this.station = station;
     List<Bookmark> sample =
         station.dice.some(Math.min(3, stage.bookmarks().size()), stage.bookmarks());
-    this.unfinished = sample.size() + stage.lasting.size();
+    this.unfinished = sample.size() + stage.inUse.size();
     station.loop.execute(
         () -> {
           sample.forEach(this::resume);
-          stage.lasting.forEach(this::readAll);
+          stage.inUse.forEach(this::readAll);
         });
   }
 
   boolean isDone() {
-    return audited == stage.lasting.size();
+    return audited == stage.inUse.size();
   }
 
   private void resume(Bookmark bookmark) {

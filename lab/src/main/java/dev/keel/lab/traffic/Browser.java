@@ -1,7 +1,6 @@
 package dev.keel.lab.traffic;
 
 import dev.keel.lab.history.Event;
-import dev.keel.lab.recording.Place;
 import dev.keel.lab.recording.Received;
 import dev.keel.lab.recording.RecordedReader;
 import dev.keel.lab.traffic.Bookmarks.Bookmark;
@@ -38,9 +37,11 @@ final class Browser {
       return;
     }
     Bookmark start =
-        stage.bookmarks().isEmpty() || dice.oneIn(2)
-            ? new Bookmark(dice.any(stage.inUse), dice.oneIn(3) ? Place.EARLIEST : Place.LATEST)
-            : dice.any(stage.bookmarks());
+        stage.ofRecreatedTopic != null && dice.oneIn(8)
+            ? stage.ofRecreatedTopic
+            : stage.bookmarks().isEmpty() || dice.oneIn(2)
+                ? new Bookmark(dice.any(stage.inUse), habits.anyStart(station))
+                : dice.any(stage.bookmarks());
     station.then(
         RecordedReader.open(station.recorder, station.keel, start.topic(), start.place()),
         reader -> {

@@ -1,6 +1,7 @@
 package dev.keel.lab.traffic;
 
 import dev.keel.lab.history.Event;
+import dev.keel.lab.recording.Place;
 import dev.keel.lab.recording.Received;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
@@ -25,6 +26,18 @@ record Habits(Stage stage, Dice dice) {
   /** Whether a member that has fetched ahead commits, or releases, with an older cursor. */
   boolean commitsBehind(Received received) {
     return !stage.calm && dice.oneIn(received.revoking() ? 2 : 10);
+  }
+
+  /** A time is that of some record, or just after it, or near the present on either side. */
+  Place anyStart(Station station) {
+    long now = station.loop.wallMillis();
+    return switch (dice.from(1, 6)) {
+      case 1 -> Place.EARLIEST;
+      case 2, 3 -> Place.LATEST;
+      case 4 -> Place.at(now + dice.from(-3_000, 1_000));
+      default ->
+          Place.at(station.recorder.anyTimestamp(dice.random()).orElse(now) + dice.from(0, 1));
+    };
   }
 
   boolean quits() {

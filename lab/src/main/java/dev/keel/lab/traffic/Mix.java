@@ -12,7 +12,7 @@ import java.util.SequencedMap;
  * @param burstGap the mean time between one feed's bursts
  * @param choreGap the mean time between the operator's splits, merges and descriptions
  * @param pollsInAStay how long a member stays, on average, before it leaves and joins again
- * @param deletes whether further topics come and go
+ * @param deletes whether one more topic, and one more group, are deleted and made again
  */
 public record Mix(
     SequencedMap<String, TopicSettings> topics,
@@ -21,4 +21,8 @@ public record Mix(
     Duration burstGap,
     Duration choreGap,
     int pollsInAStay,
-    boolean deletes) {}
+    boolean deletes) {
+  public String recreatedTopic() {
+    return topics.firstEntry().getKey() + "-recreated";
+  }
+}

@@ -4,11 +4,8 @@ import dev.keel.client.admin.Admin;
 import dev.keel.lab.history.Operation;
 import dev.keel.lab.traffic.Bookmarks.Bookmark;
 import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.Result;
-import dev.keel.protocol.topic.TopicSettings;
 
-/** Splits and merges, notes where groups have committed, and makes topics only to delete them. */
+/** Splits and merges, and notes where groups have committed. */
 final class Operator {
   private static final String NAME = "operator";
   private static final int MOST_RANGES = 6;
@@ -17,7 +14,6 @@ final class Operator {
   private final Station station;
   private final Dice dice;
   private final Admin admin;
-  private boolean hasTopicToDelete;
 
   Operator(Stage stage, Station station) {
     this.stage = stage;
@@ -35,15 +31,7 @@ final class Operator {
     } else {
       reshape();
     }
-    if (stage.mix.deletes() && !hasTopicToDelete) {
-      hasTopicToDelete = true;
-      createPassingTopic("passing-" + station.recorder.now());
-    }
     station.loop.schedule(dice.gap(stage.mix.choreGap()), this::run);
-  }
-
-  boolean isIdle() {
-    return !hasTopicToDelete;
   }
 
   void reshape() {
@@ -69,32 +57,5 @@ final class Operator {
         station.recorder.describe(NAME, admin, team.group),
         place -> stage.mark(stage.glimpsed, new Bookmark(dice.any(stage.lasting), place), dice),
         () -> {});
-  }
-
-  private void createPassingTopic(String topic) {
-    TopicSettings settings = stage.mix.topics().firstEntry().getValue();
-    station.then(
-        station.recorder.retain(topic, settings, () -> admin.createTopic(topic, settings)),
-        created -> {
-          stage.inUse.retainAll(stage.lasting);
-          stage.inUse.add(topic);
-          station.loop.schedule(dice.millis(100, 8_000), () -> delete(topic));
-        },
-        () -> createPassingTopic(topic));
-  }
-
-  private void delete(String topic) {
-    station.then(
-        station.recorder.record(
-            NAME,
-            () -> admin.deleteTopic(topic),
-            (call, done) -> new Operation.Delete(call, topic)),
-        result -> {
-          if (result instanceof Result.Ok || Habits.hasFailed(result, ErrorCode.NO_SUCH_TOPIC)) {
-            hasTopicToDelete = false;
-          } else {
-            station.rest(() -> delete(topic));
-          }
-        });
   }
 }

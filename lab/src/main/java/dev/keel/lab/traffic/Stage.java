@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What all the clients of a run have in common. */
 final class Stage {
@@ -14,7 +15,7 @@ final class Stage {
   final Mix mix;
   final List<String> lasting;
 
-  /** The lasting topics, and those that are on their way to deletion or have just met it. */
+  /** The lasting topics, and the one that is deleted and made again. */
   final List<String> inUse;
 
   final List<Team> teams;
@@ -24,6 +25,9 @@ final class Stage {
 
   /** Cursors that groups were seen to have committed. */
   final Bookmarks glimpsed = new Bookmarks();
+
+  /** The last cursor that a reader saved in the topic that is deleted and made again. */
+  @Nullable Bookmark ofRecreatedTopic;
 
   /** One last record for each key of each lasting topic, sent when all else is over. */
   final List<Event> lastWords = new ArrayList<>();
@@ -49,7 +53,9 @@ final class Stage {
   }
 
   void mark(Bookmarks kind, Bookmark bookmark, Dice dice) {
-    if (!calm && lasting.contains(bookmark.topic())) {
+    if (!lasting.contains(bookmark.topic())) {
+      ofRecreatedTopic = bookmark;
+    } else if (!calm) {
       kind.mark(bookmark, dice);
     }
   }

@@ -34,12 +34,16 @@ public final class Traffic {
   private final Stage stage;
   private final Station office;
   private final Operator operator;
+  private final RecreatedTopic recreatedTopic;
+  private final RecreatedGroup recreatedGroup;
 
   /** The {@code office} is where the operator and the auditor work. No fault may end it. */
   public Traffic(Mix mix, Station office) {
     this.stage = new Stage(mix);
     this.office = office;
     this.operator = new Operator(stage, office);
+    this.recreatedTopic = new RecreatedTopic(stage, office);
+    this.recreatedGroup = new RecreatedGroup(stage, office);
   }
 
   public BooleanSupplier createTopics() {
@@ -52,6 +56,10 @@ public final class Traffic {
   /** Sets the operator to work. */
   public void begin() {
     office.loop.execute(operator::run);
+    if (stage.mix.deletes()) {
+      office.loop.execute(recreatedTopic::run);
+      office.loop.execute(recreatedGroup::run);
+    }
   }
 
   /** Sets a station to work, at any time from now on. */
@@ -68,7 +76,7 @@ public final class Traffic {
   public BooleanSupplier calm() {
     stage.calm = true;
     BooleanSupplier retained = forEachTopic(this::keepAll);
-    return () -> retained.getAsBoolean() && operator.isIdle();
+    return () -> retained.getAsBoolean() && recreatedTopic.isIdle() && recreatedGroup.isIdle();
   }
 
   /** Sends a record of each key of each lasting topic, at any time. */

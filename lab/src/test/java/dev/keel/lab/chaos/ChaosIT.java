@@ -43,6 +43,8 @@ class ChaosIT {
                 "stale_generation_refused",
                 "new_coordinator",
                 "handover",
+                "reader_from_time",
+                "fetch_in_recreated_group",
                 "resume_across_reshape",
                 "committed_cursor_seen"))
         .allSatisfy(

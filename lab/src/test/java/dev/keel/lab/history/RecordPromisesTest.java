@@ -45,8 +45,8 @@ class RecordPromisesTest {
   @CsvSource({"a1, one, false", "a2, two, false", "a1, two, true", "a2, one, true"})
   void findsAnIdThatChangesOrIsShared(String record, String id, boolean wrong) {
     story.publish("a1 a2");
-    story.add(new Identify(story.ok("reader"), Story.events("a1").getFirst(), "one"));
-    story.add(new Identify(story.ok("reader"), Story.events(record).getFirst(), id));
+    story.add(new Identify(story.ok("reader"), Story.events("a1").getFirst(), "one", 0));
+    story.add(new Identify(story.ok("reader"), Story.events(record).getFirst(), id, 0));
     assertThat(story.broken("a1 a2")).isEqualTo(wrong ? List.of(Promise.ONE_ID) : List.of());
   }
 

@@ -39,6 +39,13 @@ class SimulationTest {
                 HardCase.FETCH_OVERTAKEN,
                 HardCase.PERMIT_OVERTAKEN,
                 HardCase.REDELIVERY,
+                HardCase.READER_FROM_TIME,
+                HardCase.READER_FROM_LATEST,
+                HardCase.GROUP_FROM_TIME,
+                HardCase.GROUP_FROM_LATEST,
+                HardCase.READ_OF_RECREATED_TOPIC,
+                HardCase.GROUP_ACROSS_RECREATED_TOPIC,
+                HardCase.FETCH_IN_RECREATED_GROUP,
                 HardCase.RESUME_ACROSS_RESHAPE));
   }
 

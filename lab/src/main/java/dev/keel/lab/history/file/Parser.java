@@ -13,6 +13,7 @@ import dev.keel.lab.history.Operation.Audit;
 import dev.keel.lab.history.Operation.Carry;
 import dev.keel.lab.history.Operation.Commit;
 import dev.keel.lab.history.Operation.Delete;
+import dev.keel.lab.history.Operation.DeleteGroup;
 import dev.keel.lab.history.Operation.Fault;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Finish;
@@ -59,13 +60,20 @@ final class Parser {
     Call call = call(line);
     return switch (line.text("op")) {
       case "produce" -> new Produce(call, event(json.path("record")));
-      case "identify" -> new Identify(call, event(json.path("record")), line.text("id"));
+      case "identify" ->
+          new Identify(call, event(json.path("record")), line.text("id"), line.number("timestamp"));
       case "open" -> new Open(call, line.text("topic"), beginning(line));
       case "read" -> new Read(call, events(line));
       case "skip" -> new Skip(call);
       case "finish" -> new Finish(call);
       case "audit" -> new Audit(call, events(line));
-      case "join" -> new Join(call, group(line), line.list("topics", JsonNode::asText));
+      case "join" ->
+          new Join(
+              call,
+              group(line),
+              line.list("topics", JsonNode::asText),
+              line.has("from") ? beginning(line) : new Beginning.Earliest());
+      case "deletegroup" -> new DeleteGroup(call, group(line));
       case "ask" -> new Ask(call, group(line), line.has("term") ? standing(line) : null);
       case "fetch" -> new Fetch(call, group(line), carried(line), generation(line), events(line));
       case "linger" -> new Linger(call, group(line), token(line), events(line));
@@ -111,10 +119,11 @@ final class Parser {
     return switch (line.text("from")) {
       case "earliest" -> new Beginning.Earliest();
       case "latest" -> new Beginning.Latest();
+      case "time" -> new Beginning.Time(line.number("timestamp"));
       case "saved" -> new Beginning.Saved(cursor(line));
       case "committed" ->
           new Beginning.Committed(call(line.object("query")), group(line), generation(line));
-      default -> throw Line.wrong("from", "earliest, latest, saved or committed");
+      default -> throw Line.wrong("from", "earliest, latest, time, saved or committed");
     };
   }
 

@@ -63,7 +63,12 @@ final class Printer {
   private void putDetails(Operation operation) {
     switch (operation) {
       case Produce produce -> add(produce.event(), line.putArray("record"));
-      case Identify told -> add(told.event(), line.put("id", told.id()).putArray("record"));
+      case Identify told ->
+          add(
+              told.event(),
+              line.put("id", told.id())
+                  .put("timestamp", told.timestampMillis())
+                  .putArray("record"));
       case Open open -> {
         line.put("topic", open.topic());
         put(open.beginning());
@@ -82,7 +87,10 @@ final class Printer {
         put(commit.cursor());
       }
       case Carry carry -> put(carry.cursor());
-      case Join join -> join.topics().forEach(line.putArray("topics")::add);
+      case Join join -> {
+        join.topics().forEach(line.putArray("topics")::add);
+        put(join.start());
+      }
       case Ask ask -> put(ask.answer());
       case Reshape reshape -> line.put("topic", reshape.topic());
       case Retain retain ->
@@ -123,6 +131,8 @@ final class Printer {
     line.put("from", word(beginning.getClass().getSimpleName()));
     if (beginning instanceof Beginning.Saved saved) {
       put(saved.cursor());
+    } else if (beginning instanceof Beginning.Time(long millis)) {
+      line.put("timestamp", millis);
     } else if (beginning instanceof Beginning.Committed committed) {
       line.put("group", committed.group()).put("generation", committed.generation().value());
       new Printer(line.putObject("query")).put(committed.query());

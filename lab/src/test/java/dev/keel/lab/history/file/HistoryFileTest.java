@@ -74,7 +74,7 @@ class HistoryFileTest {
     List<Operation> operations =
         List.of(
             new Produce(LOST, EVENT),
-            new Identify(OK, EVENT, "id"),
+            new Identify(OK, EVENT, "id", 9),
             new Open(OK, "arrivals", new Beginning.Earliest()),
             new Open(OK, "arrivals", new Beginning.Latest()),
             new Open(OK, "arrivals", new Beginning.Saved(MARK)),
@@ -84,6 +84,7 @@ class HistoryFileTest {
             new Finish(OK),
             new Audit(OK, List.of()),
             new Join(OK, "billing", List.of("arrivals", "departures")),
+            new Join(OK, "billing", List.of("arrivals"), new Beginning.Time(9)),
             new Ask(LOST, "billing", null),
             new Ask(OK, "billing", new Standing(TOKEN, "b1", List.of(member))),
             new Fetch(OK, "billing", TOKEN, TOKEN.generation(), List.of(EVENT)),
@@ -93,6 +94,7 @@ class HistoryFileTest {
             new Commit(OK, "billing", null, MARK),
             new Operation.Carry(OK, MARK),
             new Leave(OK, "billing"),
+            new Operation.DeleteGroup(OK, "billing"),
             new Reshape(OK, "arrivals"),
             new Retain(OK, "arrivals", 1000, 4096),
             new Delete(OK, "arrivals"),
