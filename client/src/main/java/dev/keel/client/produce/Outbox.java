@@ -34,6 +34,11 @@ final class Outbox {
           ErrorCode.UNAVAILABLE,
           "No broker took the record in time: check that a majority of them is up.");
 
+  private static final Failure TOPIC_DELETED =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "The topic was deleted, perhaps with this record in it, and has been made again.");
+
   /** A look-up may outlive the records that began it, so that later ones find their lane open. */
   private static final Duration SHORTEST_LOOK_UP = Duration.ofSeconds(1);
 
@@ -190,6 +195,7 @@ final class Outbox {
     found.legs().forEach(this::openLane);
     List<Outgoing> laneless = new ArrayList<>();
     List<Outgoing> oversized = new ArrayList<>();
+    List<Outgoing> ofDeletedTopic = new ArrayList<>();
     while (!unrouted.isEmpty()) {
       Outgoing record = unrouted.remove();
       Lane lane = laneOf(record);
@@ -197,12 +203,15 @@ final class Outbox {
         oversized.add(record);
       } else if (lane == null) {
         laneless.add(record);
+      } else if (record.mayBeInNamesakeOf(lane.segment().topic())) {
+        ofDeletedTopic.add(record);
       } else {
         lane.add(record);
       }
     }
     unrouted.addAll(laneless);
     oversized.forEach(record -> owner.fail(record, tooLarge()));
+    ofDeletedTopic.forEach(record -> owner.fail(record, TOPIC_DELETED));
     locating = false;
     if (!unrouted.isEmpty()) {
       tryAgain(TIMED_OUT);

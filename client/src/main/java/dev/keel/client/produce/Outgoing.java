@@ -5,8 +5,10 @@ import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A record on its way. */
 final class Outgoing {
@@ -29,6 +31,9 @@ final class Outgoing {
   /** The number of the first segment at which an attempt ended without a refusal. */
   long triedSince = Produce.NEVER_TRIED;
 
+  /** The topic of that segment. */
+  private @Nullable TopicId triedIn;
+
   /** Whether its sender has been told what became of it. */
   boolean settled;
 
@@ -40,6 +45,15 @@ final class Outgoing {
 
   void mayBeIn(SegmentId segment) {
     triedSince = Math.min(triedSince, segment.number());
+    triedIn = segment.topic();
+  }
+
+  /**
+   * Whether it may be stored in a deleted topic of the same name. The new topic could not know it
+   * for a duplicate, so a group that had it from the old one would bill it twice.
+   */
+  boolean mayBeInNamesakeOf(TopicId topic) {
+    return triedIn != null && !triedIn.equals(topic);
   }
 
   Outcome outcomeOfFailure() {

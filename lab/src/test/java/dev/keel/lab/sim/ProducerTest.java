@@ -52,6 +52,22 @@ class ProducerTest {
   }
 
   @Test
+  void aRecordThatMayBeInADeletedTopicIsNotSentAgainToItsNamesake() {
+    var producer = underWay(ProducerOptions.DEFAULT);
+    deafen();
+    var sent = producer.send("arrivals", "a", "a1");
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(stored()).contains("a1");
+    cluster.await(cluster.admin().deleteTopic("arrivals"));
+    cluster.createTopic("arrivals");
+    cluster.world().heal();
+
+    assertThat(cluster.awaitFailure(sent).isRefusal()).isFalse();
+    cluster.await(producer.send("arrivals", "a", "a2"));
+    assertThat(stored()).containsExactly("a2");
+  }
+
+  @Test
   void keysKeepTheirOrderThroughSplitsMergesAndBrokenConnections() {
     var feeds = new Feeds(cluster, "arrivals", 2, 16).at(2000);
     for (int round = 0; round < 5; round++) {
