@@ -120,6 +120,9 @@
 
 | What was wrong | Why it was missed | The mend | The test |
 |---|---|---|---|
+| A producer whose acknowledgment was lost resent the record by its topic's name. If the topic had been deleted and made again meanwhile, the record was stored in both, under two ids, so it could be billed twice. | No random run used a deleted name again. Once they did, 4 of seeds 0 to 1,499 showed it. | A record remembers the topic in which it may be stored, and fails as an unknown `CONFLICT` instead of going to another. The first mend said `NO_SUCH_TOPIC`, which the checker rightly called a wrong answer. | `ProducerTest.aRecordThatMayBeInADeletedTopicIsNotSentAgainToItsNamesake` |
+| The lab's fixed ports could lie in the system's ephemeral range, so a dial took the port of a broker that was down. | Linux's default range lies above them. | One `PortBlock` for fleets and tests reads the range, and keeps out of it. | `PortBlockTest` |
+| Four safety rules could be removed with no test failing: a regained key resumes from the committed cursor; a repeated commit has its quorum round; a commit without a round waits for the revocation; one topic's revocation does not answer for another's. | Each needs one kind of message held at one moment, and no test had been run against their removal. | Only tests were missing. Each story fails without its rule. | `ConsumerTest.keysThatWentAndCameBackBetweenTwoSyncsResumeFromTheCommittedCursor`, `GroupsTest.norDoesOneWhoseClockStoodStillAcceptARepeatedCommit`, `PermitTest.aCommitThatNeedsNoRoundStillWaitsForTheRevocation`, `PermitTest.aQuickTopicDoesNotAnswerForASlowOneOfTheSameVnode` |
 | An overloaded store refused appends, so its room went to whichever retry came first. A producer that had backed off waited 2.4 s with one broker paused. | `simulate` found it, but the failing seed was left out of `FailedSeedsTest`, and no story had several producers compete for room. | [One queue, admitted whole](overload.md#the-race-for-room) | `OverloadedStoreTest`, `AdmissionTest`, seed 40086244 |
 | A broker that stuttered or was paused in a minority took records and made assignments after the promised 5 s. | The checker gave a paused broker 5 s from its waking, the documents excused a stuttering one, and `HeadcountTest`'s stutter was too regular to fail. | [A proof of majority that expires by the clock](counting-the-reachable.md) | `MajoritySamplerTest`, `MinorityTest.aWriterThatWakesInAMinorityRefusesAtOnce`, `MinorityPromisesTest.aBrokerThatStallsIsGivenNoLonger` |
 | The README gave only the best case against Kafka, and a comparison of capacities was called met on runs that did not show it. | The runs' output was not kept, so nobody could hold the prose against it. | Ranges, what is unequal, and [raw results](results/README.md) or a mark that there is none | none |
