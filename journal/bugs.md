@@ -138,3 +138,4 @@
 | A group's `coordinator`, and likewise a range's writer and followers and a vnode's replicas, could be a disk's id. The client looked the disk up in its cached roster, and `nameOf` fell back on the id. | The history recorded the coordinator's disk, not the name that the caller was given. | The coordinator names itself. `nameOf` has no fallback: a topic's description gets a newer roster, and leaves out a disk that has left it. | `BrokerNamesTest`; the checker demands that a coordinator be a serving broker (`CoordinatorPromisesTest`) |
 | One range with two lost replicas stopped, for good, every group that had ever read its topic. Neither the topic nor the group could be deleted, and the range could not be brought back. | It was written down as the price of permits, and never tried. The simulator lost one disk at a time, and demanded progress only once every fault had ended. It now ends by losing two replicas of a range (`MajorityLoss`). | [A permit covers only what both followers have](offline-ranges.md), so one fence revokes it. `topic revive`, or a deletion, ends the segment from its surviving copy. | `OfflineRangeTest`, `PermitTest.aWriterThatKeepsOneFollower…` |
 | Such a range also held up its topic's other keys: a client's one look-up waited on it, a merge stopped its buddy, and a group's lag could not be measured. | The same. | Look-ups and lag leave an offline range out, and its merge is cancelled. | `OfflineRangeTest` |
+| A truncated journal passed for a torn one. With the record's other copy away, the damaged broker helped to seal an acknowledged record out. | `simulate` and `chaos` damaged a journal only after quiet seconds with every peer up, so a peer's mark always caught it. | A [flush watermark](flush-watermark.md) outside the journal. `simulate` damages journals at any moment, and with the peers away. | `FlushWatermarkTest`, `LostJournalTailTest` |

@@ -15,8 +15,7 @@ memory until it is in a sorted file (see `sorted-files.md`).
 
 - **Torn or damaged?** Units are numbered, and each says how many had been flushed when it was
   written. A bad unit is a torn tail unless a later one, or the start of a later file, says that it
-  was flushed. An empty unit follows a second after the last write, so that an idle broker's last
-  vote has a witness too.
+  was flushed. The [flush watermark](flush-watermark.md) says the same of the last group.
 - **Nothing comes back.** A power cut can keep a whole unit behind a torn one. If recovery wrote on
   from the tear, a new unit of the same length would make the old one valid again. So each run of
   the process begins a new file, and recovery changes no byte of a journal file that it has read.
@@ -72,6 +71,5 @@ case by hand, and that fails without the rule.
 
 ## What it cannot see
 
-Damage to the very last group before a crash, or a journal cut short or missing its last file, looks
-like a torn tail. Only a peer that remembers how far this journal had got can tell the difference
-(see `witnesses-of-a-disk.md`).
+The journal alone cannot tell a lost tail from a torn one. That takes the [flush watermark](flush-watermark.md), or
+[a peer](witnesses-of-a-disk.md) that remembers how far this journal had got.

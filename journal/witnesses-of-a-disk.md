@@ -1,6 +1,6 @@
 # Witnesses of a disk
 
-**Problem.** A restored copy, or a journal that has lost its end, looks sound to itself. If it votes or reports a length under its old
+**Problem.** A restored copy, [flush watermark](flush-watermark.md) and all, looks sound to itself. If it votes or reports a length under its old
 identity, an acknowledged record can be sealed away. Only a peer can know better. No rival was built; what follows was reasoned, and
 then held to the stories in `OldDiskTest` and `StartingTest`.
 

@@ -75,6 +75,16 @@ public final class Drive {
     inode(file).amputate(size);
   }
 
+  /** Puts zeros over a file from {@code offset} to its end. */
+  public void zeroTail(String file, long offset) {
+    inode(file).zeroFrom(offset);
+  }
+
+  /** The offset just past the last byte that is not zero. */
+  public long filledBytesOf(String file) {
+    return inode(file).filledLength();
+  }
+
   /** Like {@link #flipSomeBit}, but the file loses all from that place on. */
   public Optional<String> truncateSomeFile(Predicate<String> eligible) {
     Optional<String> file = someFile(eligible);

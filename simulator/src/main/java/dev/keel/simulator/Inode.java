@@ -64,8 +64,12 @@ final class Inode {
   /** Shortens the file behind its owner's back. */
   void amputate(long newSize) {
     size = Math.min(size, newSize);
-    for (int index = Sectors.indexOf(size); index < sectors.count(); index++) {
-      sectors.set(index, sectors.clipped(index, size));
+    zeroFrom(size);
+  }
+
+  void zeroFrom(long offset) {
+    for (int index = Sectors.indexOf(offset); index < sectors.count(); index++) {
+      sectors.set(index, sectors.clipped(index, offset));
     }
   }
 

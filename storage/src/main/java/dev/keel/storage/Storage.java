@@ -5,6 +5,7 @@ import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.Tape;
 import dev.keel.storage.journal.FileStart;
+import dev.keel.storage.journal.FlushWatermark;
 import dev.keel.storage.journal.Journal;
 import dev.keel.storage.journal.Recorder;
 import dev.keel.storage.journal.Replay;
@@ -63,11 +64,14 @@ public record Storage(Ledgers ledgers, SegmentStore segments, MetadataRoom metad
         new Backlog(disk, settings, keepFrom, sorter, scrubber, metadata, requests::ask);
 
     Recovery recovery = new Recovery(checkpoint.sortedUnits(), holdings, recorder, backlog);
-    FileStart next = Replay.run(disk, keepFrom, checkpoint.sortedUnits(), recovery::replay);
+    long flushedUnits = Math.max(checkpoint.sortedUnits(), FlushWatermark.read(disk));
+    FileStart next = Replay.run(disk, keepFrom, flushedUnits, recovery::replay);
     recovered.accept(next.unit());
     checkpoint.deleteStrays(disk);
 
-    Journal journal = new Journal(disk, journalLoop, settings.journal(), spares, next, backlog);
+    var watermark = new FlushWatermark(disk, journalLoop, host.newLoop("watermark"), next.unit());
+    Journal journal =
+        new Journal(disk, journalLoop, settings.journal(), spares, next, watermark, backlog);
     JournalledSegments segments =
         new JournalledSegments(holdings, new Turns(data, journal, next.unit(), recorder::cut));
     alarms.onSortedFile(data, segments::setAside);

@@ -11,6 +11,8 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
+import dev.keel.storage.journal.FlushWatermark;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -54,9 +56,12 @@ class JournalTest {
     rig.flush();
     // These two arrive while the journal is busy making its first file, and so share a flush.
     Batch torn = rig.append(SEGMENT, 100);
+    rig.world.runFor(Duration.ofNanos(200_000));
     rig.ledgers().append(LEDGER, Bytes.utf8("behind the tear"));
     rig.flush();
     rig.machine.cutPower();
+    // A group that is torn never reaches the watermark.
+    rig.lose(FlushWatermark.FILE);
     rig.flipBitOf(torn.records(), FileKind.JOURNAL);
 
     rig.start();

@@ -39,10 +39,12 @@ class OverloadTest {
     assertThat(overloadSlowDisks(seed, settings).refusals()).contains("OVERLOADED");
   }
 
-  @Test
-  void soDoDisksWhoseSorterKeepsUp() {
+  /** Each sort is twice as large and is flushed in one step, so the sorter has time to spare. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void soDoDisksWhoseSorterKeepsUp(long seed) {
     Outcome outcome =
-        overloadSlowDisks(1, sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes()));
+        overloadSlowDisks(seed, sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() * 4, 2));
 
     assertThat(outcome.refusals()).isEmpty();
     assertThat(outcome.stored()).isGreaterThan(5_000);
@@ -70,13 +72,17 @@ class OverloadTest {
 
   /** A sixteenth of the usual, so that it is soon overloaded. */
   private static StorageSettings sixteenth(int largeBatchBytes, int stepBytes) {
+    return sixteenth(largeBatchBytes, stepBytes, 1);
+  }
+
+  private static StorageSettings sixteenth(int largeBatchBytes, int stepBytes, long sortScale) {
     return new StorageSettings(
         new JournalSettings(1 << 20, 8, 1 << 20),
         sorted(USUAL.sorted().smallFileBytes(), largeBatchBytes, stepBytes),
-        2 << 20,
+        sortScale * (2 << 20),
         Duration.ofSeconds(10),
         2 << 20,
-        8 << 20,
+        sortScale * (8 << 20),
         64 << 10,
         USUAL.scrubBytesPerSecond(),
         2);

@@ -68,20 +68,21 @@ public final class ChunkWriter {
     file.flush();
   }
 
-  private ByteBuffer room(int bytes) {
-    if (buffer.remaining() < bytes) {
-      drain();
-    }
-    return buffer;
-  }
-
-  private void drain() {
+  /** Writes what is buffered to the file, with no fsync. */
+  public void drain() {
     sum();
     int length = buffer.position();
     file.write(written, buffer.flip());
     written += length;
     buffer.clear();
     summed = 0;
+  }
+
+  private ByteBuffer room(int bytes) {
+    if (buffer.remaining() < bytes) {
+      drain();
+    }
+    return buffer;
   }
 
   private void sum() {

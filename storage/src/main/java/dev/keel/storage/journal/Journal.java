@@ -19,15 +19,13 @@ import org.jspecify.annotations.Nullable;
  * Group commit. Whatever units arrive during one flush are written together and share the next.
  *
  * <p>A group is written only once the one before it is flushed, and each unit says how many were
- * flushed before it. That is how {@link Replay} tells damage from a torn tail. A file is written by
- * one run of the process only, so what a recovery has dropped can never be completed or come back.
+ * flushed before it. By that and the {@link FlushWatermark}, {@link Replay} tells damage from a
+ * torn tail. A file is written by one run of the process only, so what a recovery has dropped can
+ * never be completed or come back.
  *
  * <p>A group that finds no room waits, and is written again in the same place with the same bytes.
  */
 public final class Journal {
-  /** How soon an empty unit follows the last group, to witness that it was flushed. */
-  private static final Duration WITNESS_DELAY = Duration.ofSeconds(1);
-
   private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(250);
 
   /** Watches what is flushed, on the journal's loop. */
@@ -50,6 +48,7 @@ public final class Journal {
   private final Loop loop;
   private final JournalSettings settings;
   private final Spares spares;
+  private final FlushWatermark watermark;
   private final Observer observer;
   private final Deferred commit;
   private final ByteBuffer buffer;
@@ -60,7 +59,6 @@ public final class Journal {
   private long nextFile;
   private long flushedUnits;
   private boolean spareOrdered;
-  private boolean witnessDue;
   private boolean awaitingRoom;
 
   /** Carries on from where a replay ended. */
@@ -70,11 +68,13 @@ public final class Journal {
       JournalSettings settings,
       Spares spares,
       FileStart next,
+      FlushWatermark watermark,
       Observer observer) {
     this.disk = disk;
     this.loop = loop;
     this.settings = settings;
     this.spares = spares;
+    this.watermark = watermark;
     this.observer = observer;
     this.commit = new Deferred(loop, this::commit);
     this.buffer = ByteBuffer.allocateDirect(settings.bufferBytes());
@@ -135,7 +135,6 @@ public final class Journal {
     group.forEach(observer::onFlushed);
     waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
     waiting.clear();
-    arrangeWitness(group);
     observer.afterCommit(this);
     rollIfFull(requireNonNull(current));
   }
@@ -146,24 +145,13 @@ public final class Journal {
       group.add(new Unit(start, flushedUnits + group.size(), submission.entries()));
     }
     file.write(group, buffer);
+    watermark.advanceTo(flushedUnits + group.size());
     return group;
   }
 
   private void awaitRoom() {
     awaitingRoom = true;
     loop.schedule(WAIT_FOR_ROOM, this::commit);
-  }
-
-  private void arrangeWitness(List<Unit> group) {
-    if (!witnessDue && group.stream().anyMatch(unit -> !unit.entries().isEmpty())) {
-      witnessDue = true;
-      loop.schedule(
-          WITNESS_DELAY,
-          () -> {
-            witnessDue = false;
-            enqueueEmptyUnit();
-          });
-    }
   }
 
   /** Until the spare is ready, the full file grows, unless it is awaited. */

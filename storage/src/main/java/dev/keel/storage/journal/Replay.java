@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 /**
  * Reads the journal back. Each file counts up to its first unit that is not whole. That is a torn
  * tail, unless something shows that the unit had been flushed: a later unit in the file that says
- * so, or a later file that begins beyond it. Then it is damage.
+ * so, a later file that begins beyond it, the checkpoint, or the {@link FlushWatermark}. Then it is
+ * damage.
  */
 public final class Replay {
   /** A whole unit, as it lies in its file. */

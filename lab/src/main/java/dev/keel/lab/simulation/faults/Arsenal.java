@@ -61,6 +61,7 @@ final class Arsenal {
       case ROLLED_BACK_DISK -> disks.rollBack(victim);
       case FLIPPED_BIT -> disks.flipBit(victim);
       case TRUNCATED_FILE -> disks.truncate(victim);
+      case LOST_JOURNAL_TAIL -> plots.loseJournalTail();
       case LOST_BROKER -> disks.destroy(victim);
       case NEW_BROKER -> disks.addBroker();
       case PAUSE -> machines.pause(machine);

@@ -124,6 +124,37 @@ final class DiskFaults {
     damage(victim, "truncate", Drive::truncateSomeFile);
   }
 
+  boolean mayLoseJournalTail(SimBroker victim) {
+    return casualty.isRepaired() && victim.machine().isRunning();
+  }
+
+  /** Kills the broker, truncates or zeroes the end of its journal, and starts it again at once. */
+  void loseJournalTail(SimBroker victim) {
+    casualty.begin(victim);
+    Machine machine = victim.machine();
+    Drive drive = machine.drive();
+    machine.kill();
+    FileKind.JOURNAL.numbers(machine.disk()).reversed().stream()
+        .map(FileKind.JOURNAL::fileName)
+        .filter(file -> drive.filledBytesOf(file) > FileKind.HEADER_BYTES)
+        .findFirst()
+        .ifPresent(file -> loseTail(victim, file));
+    outages.start(victim);
+    casualty.awaitRepair();
+  }
+
+  private void loseTail(SimBroker victim, String file) {
+    Drive drive = victim.machine().drive();
+    long filled = drive.filledBytesOf(file);
+    long kept = filled - dice.scale(1, (int) filled - FileKind.HEADER_BYTES);
+    arena.chronicle().note("lose all after byte " + kept + " of " + file + " of " + victim);
+    if (dice.oneIn(2)) {
+      drive.truncate(file, kept);
+    } else {
+      drive.zeroTail(file, kept);
+    }
+  }
+
   private void damage(
       SimBroker victim, String what, BiFunction<Drive, Predicate<String>, Optional<String>> how) {
     casualty.begin(victim);
@@ -138,16 +169,14 @@ final class DiskFaults {
     switch (dice.from(1, 3)) {
       case 1 -> deed.accept(FileKind.SORTED::owns);
       case 2 -> deed.accept(isJournal.negate());
-      default ->
-          truce.callFor(
-              Duration.ZERO,
-              () -> {
-                deed.accept(isJournal);
-                if (dice.oneIn(2)) {
-                  machine.kill();
-                  outages.start(victim);
-                }
-              });
+      default -> {
+        // A machine that is down may have lost its flush watermark to a power cut.
+        deed.accept(machine.isRunning() ? isJournal : FileKind.SORTED::owns);
+        if (machine.isRunning() && dice.oneIn(2)) {
+          machine.kill();
+          outages.start(victim);
+        }
+      }
     }
   }
 }

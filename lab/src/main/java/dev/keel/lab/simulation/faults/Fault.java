@@ -18,6 +18,8 @@ public enum Fault {
   ROLLED_BACK_DISK,
   FLIPPED_BIT,
   TRUNCATED_FILE,
+  /** One of the only two copies of a record is cut from its journal, while the other is away. */
+  LOST_JOURNAL_TAIL,
   LOST_BROKER,
   NEW_BROKER,
   PAUSE,
@@ -61,6 +63,7 @@ public enum Fault {
           ROLLED_BACK_DISK,
           FLIPPED_BIT,
           TRUNCATED_FILE,
+          LOST_JOURNAL_TAIL,
           LOST_BROKER ->
           true;
       default -> false;

@@ -51,6 +51,46 @@ record Plots(Arena arena, Outages outages, NetworkFaults network, DiskFaults dis
     arena.sites().burst();
   }
 
+  /**
+   * Lets a writer and one follower alone acknowledge records. One of the two then loses the end of
+   * its journal, and starts again beside brokers that never had those records or its last mark.
+   */
+  void loseJournalTail() {
+    arena.ambush(
+        seen -> seen.asks(DataRequest.Replicate.class),
+        LONGEST,
+        seen -> acknowledgeOnPair(seen.sent().from(), seen.sent().to()));
+    arena.sites().burst();
+  }
+
+  private void acknowledgeOnPair(String writer, String follower) {
+    List<SimBroker> pair =
+        Stream.of(writer, follower).flatMap(name -> arena.brokerNamed(name).stream()).toList();
+    if (pair.size() < 2 || truce.isCalled() || arena.episodes().areOver()) {
+      return;
+    }
+    List<SimBroker> others =
+        arena.brokers().stream().filter(broker -> !pair.contains(broker)).toList();
+    Episodes.Episode slow = slowDown(others);
+    List<SimBroker> victimFirst = arena.dice().some(2, pair);
+    Runnable strike =
+        () -> loseTailOfOne(slow, victimFirst.getFirst(), victimFirst.getLast(), others);
+    arena.ambush(
+        seen -> seen.answers(DataRequest.Produce.class) && seen.sent().from().equals(writer),
+        LONGEST,
+        seen -> arena.world().after(arena.dice().millis(1, 50), strike));
+  }
+
+  private void loseTailOfOne(
+      Episodes.Episode slow, SimBroker victim, SimBroker partner, List<SimBroker> others) {
+    if (slow.isInForce() && disks.mayLoseJournalTail(victim)) {
+      slow.end();
+      others.forEach(broker -> outages.cutPower(broker, arena.dice().millis(5, 300)));
+      outages.cutPower(partner, arena.dice().millis(3_000, 6_000));
+      disks.loseJournalTail(victim);
+    }
+  }
+
   /** The two could go on acknowledging records, were it not for the rule of the minority. */
   void maroonReplicas() {
     arena.ambush(

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * A spell with no faults. Keel catches an old disk only if a peer that it can reach saw the newer
- * one, so that is the only time at which the end of a journal may be harmed.
+ * one, so that is the only time at which a whole disk may be rolled back.
  */
 final class Truce {
   /** Long enough for every broker to start, and for its peers to hear and save its mark. */

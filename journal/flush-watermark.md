@@ -1,0 +1,44 @@
+# The flush watermark
+
+**Problem.** A journal that was truncated, or whose tail was zeroed, looked like one that a power cut had torn. Only a peer's mark could tell
+them apart, and the peer that has the mark is the one with the record's other copy. With that peer away, the damaged broker and a lagging
+one sealed an acknowledged record out. `simulate` harmed journals only while every peer was up, so it was found from outside.
+
+## Options
+
+"Group *n* was acknowledged and then lost" and "group *n* was torn" leave the same journal. To tell them apart, either something must be
+written after the group's fsync, or the group must be written twice. [`FlushCosts.java`](flush-watermark/FlushCosts.java) times the system
+calls of each option for a group of 8 KiB, outside the broker: three rounds of 1,500 groups after one to warm up, on ext4 on a virtual disk that other work
+was sharing ([raw](flush-watermark/costs.csv)).
+
+| For each group | Median, µs | CPU, µs | After the process dies | After a power cut |
+|---|---|---|---|---|
+| nothing | 83 to 101 | 40 to 53 | no cover | no cover |
+| **write the watermark to the page cache, and fsync it in the background** | 87 to 92 | 33 to 40 | every acknowledgment | up to its last fsync |
+| write and fsync the watermark | 170 to 195 | 66 to 73 | every acknowledgment | every acknowledgment |
+| doublewrite to a second file, on a second thread | 184 to 210 | 126 to 146 | the same | the same |
+| doublewrite to the head of the journal file, under one fsync | 128 to 154 | 53 to 66 | the same, but for a missing file | the same, but for a missing file |
+
+The second was built. Its cost is within the noise, where each option that also covers a power cut adds 40% to 120% to every flush.
+No whole broker was benchmarked with any of them. A wrong guess: a parallel fsync was expected to hide its latency, and was slower than a serial one.
+
+The background fsync is followed by a pause of nine times its length, from 50 ms to 1 s, so that it takes little of a slow disk. The
+watermark replaces the empty unit that used to follow a second after the last write.
+
+## What it cannot catch
+
+- **A power cut together with damage to only the last writes before it**: those since the watermark's last fsync, which is 50 ms and two
+  fsyncs on a healthy disk, and up to 1 s and two fsyncs after a slow one. To close this, call `flush` in `FlushWatermark.advanceTo`, at the price of the table's third row.
+- **Damage to the watermark as well**, or a restored copy of both. A watermark with a wrong checksum may be a torn write, so it accuses nothing.
+
+Both are left to the [peers' marks](witnesses-of-a-disk.md).
+
+## A test that was replaced
+
+`OverloadTest.soDoDisksWhoseSorterKeepsUp` failed with the watermark. With the watermark's fsync switched off it still failed on four of six seeds: its sorter
+did not keep up, and its one seed was lucky. It now has settings in which the sorter does, the same assertions, and two seeds.
+
+## How it is tested
+
+`FlushWatermarkTest`, `LostJournalTailTest`, and the fault `LOST_JOURNAL_TAIL` of `simulate`. With the watermark ignored at the start, 10 of seeds 1 to 500
+failed when this was written, and with it none. `simulate` also fails any run in which a sound disk is set aside, which is how a false accusation after a power cut would show.
