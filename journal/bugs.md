@@ -139,3 +139,4 @@
 | One range with two lost replicas stopped, for good, every group that had ever read its topic. Neither the topic nor the group could be deleted, and the range could not be brought back. | It was written down as the price of permits, and never tried. The simulator lost one disk at a time, and demanded progress only once every fault had ended. It now ends by losing two replicas of a range (`MajorityLoss`). | [A permit covers only what both followers have](offline-ranges.md), so one fence revokes it. `topic revive`, or a deletion, ends the segment from its surviving copy. | `OfflineRangeTest`, `PermitTest.aWriterThatKeepsOneFollower…` |
 | Such a range also held up its topic's other keys: a client's one look-up waited on it, a merge stopped its buddy, and a group's lag could not be measured. | The same. | Look-ups and lag leave an offline range out, and its merge is cancelled. | `OfflineRangeTest` |
 | A truncated journal passed for a torn one. With the record's other copy away, the damaged broker helped to seal an acknowledged record out. | `simulate` and `chaos` damaged a journal only after quiet seconds with every peer up, so a peer's mark always caught it. | A [flush watermark](flush-watermark.md) outside the journal. `simulate` damages journals at any moment, and with the peers away. | `FlushWatermarkTest`, `LostJournalTailTest` |
+| After a rollback that was caught late, acknowledged records beyond a sealed end were never reported, and were deleted if the segment had been sealed empty. | The test of a late witness checked only that the disk was disowned, and `simulate` rolls a disk back only while its witnesses are up. | The vnode keeps and reports [orphaned tails](orphaned-tails.md), and `keel orphans` exports or discards them. | `OrphanedTailTest`, `OrphanCommandsIT` |

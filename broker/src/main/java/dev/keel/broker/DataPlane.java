@@ -13,6 +13,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.DataRequest;
@@ -60,6 +61,7 @@ final class DataPlane implements Service {
 
   private final Loop loop;
   private final MajorityProof proof;
+  private final Identity identity;
   private final Service control;
   private final SegmentStore store;
   private final Router router;
@@ -87,6 +89,7 @@ final class DataPlane implements Service {
         new Links(loop, network, Plane.CONTROL, identity.disk(), marks, this::addressOf);
     this.loop = loop;
     this.proof = proof;
+    this.identity = identity;
     this.control = control;
     this.store = store;
     this.router = new Router(loop, leaders, new Retries(loop));
@@ -179,7 +182,16 @@ final class DataPlane implements Service {
       case Discard discard -> copies.discard(discard, discard.replyTo(done));
       case Copy copy -> copies.copy(copy, copy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
+      case DataRequest.CheckMarks check -> checkMarks(check, check.replyTo(done));
       case Seek seek -> copies.seek(seek, seek.replyTo(done));
+    }
+  }
+
+  private void checkMarks(DataRequest.CheckMarks request, Callback<Done> done) {
+    if (request.marks().stream().anyMatch(identity::isBehind)) {
+      done.refuse(ErrorCode.CONFLICT, "This disk has lost writes that it had flushed.");
+    } else {
+      done.ok(Done.DONE);
     }
   }
 

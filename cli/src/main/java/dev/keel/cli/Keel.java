@@ -6,6 +6,7 @@ import dev.keel.cli.admin.TopicCommands;
 import dev.keel.cli.broker.BrokerCommand;
 import dev.keel.cli.dev.DevCommand;
 import dev.keel.cli.records.ConsumeCommand;
+import dev.keel.cli.records.OrphanCommands;
 import dev.keel.cli.records.ProduceCommand;
 import dev.keel.cli.terminal.Errors;
 import dev.keel.cli.terminal.Interrupt;
@@ -35,7 +36,8 @@ import picocli.CommandLine.ScopeType;
       TopicCommands.class,
       ProduceCommand.class,
       ConsumeCommand.class,
-      GroupCommands.class
+      GroupCommands.class,
+      OrphanCommands.class
     })
 public final class Keel {
   @Option(names = Server.FLAG, paramLabel = "ADDRS", description = Server.HELP)

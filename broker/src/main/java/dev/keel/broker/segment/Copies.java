@@ -7,6 +7,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.wire.DataRequest.Chore.CopyEnd;
 import dev.keel.protocol.wire.DataRequest.Copy;
 import dev.keel.protocol.wire.DataRequest.Discard;
 import dev.keel.protocol.wire.DataRequest.Fill;
@@ -96,18 +97,23 @@ public final class Copies {
         done.after(full -> flushThen(done)));
   }
 
-  public void settle(Settle request, Callback<Done> done) {
+  /** Records beyond the sealed end may have been acknowledged, so only the vnode gives them up. */
+  public void settle(Settle request, Callback<CopyEnd> done) {
+    if (request.end() == request.start() && store.end(request.id()) == 0) {
+      discard(new Discard(request.id(), 0), done);
+      return;
+    }
     fence(request.id());
     backfill.fill(
         new Filler.Want(request.id(), request.start(), request.end(), request.replicas()),
         done.after(
             full -> {
               store.settle(request.id());
-              flushThen(done);
+              reportEnd(request.id(), done);
             }));
   }
 
-  public void discard(Discard request, Callback<Done> done) {
+  public void discard(Discard request, Callback<CopyEnd> done) {
     writers.abandon(request.id());
     store.delete(request.id());
     // This looks at every segment here, which a failover's thousands of rolls must not each do.
@@ -116,7 +122,7 @@ public final class Copies {
       writers.abandonBelow(lowestKept);
       store.deleteBelow(lowestKept);
     }
-    flushThen(done);
+    reportEnd(request.id(), done);
   }
 
   public void copy(Copy request, Callback<Copy.Batches> done) {
@@ -143,6 +149,11 @@ public final class Copies {
 
   private static Filler.Want want(Segment segment, long end, List<DiskId> sources) {
     return new Filler.Want(segment.id(), segment.start(), end, sources);
+  }
+
+  private void reportEnd(SegmentId segment, Callback<CopyEnd> done) {
+    CopyEnd end = new CopyEnd(store.end(segment));
+    store.afterFlush(() -> done.ok(end));
   }
 
   private void flushThen(Callback<Done> done) {

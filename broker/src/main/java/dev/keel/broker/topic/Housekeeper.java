@@ -103,9 +103,11 @@ final class Housekeeper {
             replica,
             chore,
             finished.after(
-                done ->
+                end ->
                     context
                         .leadership()
-                        .propose(new TopicCommand.FinishChore(replica, chore), finished)));
+                        .propose(
+                            new TopicCommand.FinishChore(replica, chore, end.position()),
+                            finished)));
   }
 }

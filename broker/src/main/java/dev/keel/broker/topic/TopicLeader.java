@@ -20,6 +20,7 @@ import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Load;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest;
@@ -29,9 +30,11 @@ import dev.keel.protocol.wire.TopicRequest.CountDeletions;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
+import dev.keel.protocol.wire.TopicRequest.DiscardOrphans;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.TopicRequest.Merge;
+import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.protocol.wire.TopicRequest.Revive;
 import dev.keel.protocol.wire.TopicRequest.Roll;
@@ -72,6 +75,7 @@ public final class TopicLeader {
   private final Forgetter forgetter;
   private final Mender mender;
   private final Substitutes substitutes;
+  private final OrphanAudit orphans;
   private final Timer rounds;
 
   public TopicLeader(TopicContext context) {
@@ -108,6 +112,7 @@ public final class TopicLeader {
               housekeeper.wake();
               rebuilder.noteSealed(segment);
             });
+    this.orphans = new OrphanAudit(context);
     this.rounds = context.loop().every(ROUND, this::runRound);
     sealer.resume();
   }
@@ -156,6 +161,11 @@ public final class TopicLeader {
         .toList();
   }
 
+  /** The orphaned tails that may have been acknowledged. */
+  public List<OrphanedTail> suspectOrphans() {
+    return orphans.suspects();
+  }
+
   public Census census() {
     return Census.take(context.topics(), new Standings(context));
   }
@@ -178,6 +188,8 @@ public final class TopicLeader {
               topic -> reviver.revive(topic, revive.ranges(), revive.replyTo(done)));
       case Roll roll -> roll(roll, roll.replyTo(done));
       case Substitute substitute -> substitutes.name(substitute, substitute.replyTo(done));
+      case ReadOrphans read -> orphans.read(read, read.replyTo(done));
+      case DiscardOrphans discard -> orphans.drop(List.of(discard.tail()), discard.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
       case Resolve resolve ->
           with(
@@ -338,6 +350,7 @@ public final class TopicLeader {
       mover.runRound(standings);
       rebuilder.runRound(standings);
       forgetter.runRound(standings);
+      orphans.runRound();
     }
   }
 

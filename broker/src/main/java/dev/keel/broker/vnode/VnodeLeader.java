@@ -12,7 +12,6 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.wire.GroupRequest;
@@ -27,6 +26,7 @@ import dev.keel.protocol.wire.VnodeRequest.Listing;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.protocol.wire.VnodeRequest.ReportLoad;
 import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
+import dev.keel.protocol.wire.VnodeStatus;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -143,7 +143,8 @@ final class VnodeLeader {
         census.missed(),
         context.view().get().map().epoch(),
         whole,
-        topicLeader.offlineTopics());
+        topicLeader.offlineTopics(),
+        topicLeader.suspectOrphans());
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {

@@ -8,11 +8,11 @@ import dev.keel.cli.terminal.Unit;
 import dev.keel.client.admin.ClusterStatus;
 import dev.keel.client.admin.GroupStatus;
 import dev.keel.gateway.json.ClusterJson;
+import dev.keel.gateway.json.OrphanedTailJson;
 import dev.keel.gateway.json.RevivalJson;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
@@ -23,6 +23,7 @@ import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.VnodeStatus;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -54,7 +55,19 @@ final class Reports {
             ? ""
             : "\nThese topics have a range that has lost most of its replicas, so see keel topic describe: "
                 + commas(status.offlineTopics().stream());
-    return facts + "\n" + brokers + offline;
+    return facts + "\n" + brokers + offline + orphans(ClusterJson.of(status).orphanedTails());
+  }
+
+  private static String orphans(List<OrphanedTailJson> tails) {
+    if (tails.isEmpty()) {
+      return "";
+    }
+    Table table = new Table().row("ORPHANED TAIL", "RECORDS", "KEPT BY");
+    tails.forEach(
+        tail ->
+            table.row(tail.name(), tail.records(), Objects.toString(tail.broker(), "(lost disk)")));
+    return "\nThese records may have been acknowledged, but no reader gets them: see keel orphans --help.\n"
+        + table;
   }
 
   static String topic(TopicDescription topic, ClusterView view) {

@@ -2,6 +2,7 @@ package dev.keel.client.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.client.read.ReadRecord;
 import dev.keel.client.session.Session;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
@@ -21,6 +22,7 @@ import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
@@ -167,6 +169,31 @@ public final class Admin {
   public CompletableFuture<Revival> reviveTopic(String topic) {
     return describeTopic(topic)
         .thenCompose(found -> call(new Revive(found.name(), found.id(), found.offline())));
+  }
+
+  /**
+   * Reads one or more records of an orphaned tail. Their positions have been used again, so their
+   * ids may also be those of other records.
+   *
+   * @param from {@link OrphanedTail#from}, plus the number of its records that have been read
+   */
+  public CompletableFuture<List<ReadRecord>> readOrphans(OrphanedTail tail, long from) {
+    requireNonNull(tail);
+    return session.submit(
+        done ->
+            session.call(
+                new TopicRequest.ReadOrphans(tail, from),
+                done.after(
+                    read ->
+                        done.ok(
+                            ReadRecord.unpack(
+                                tail.topic(), tail.segment().topic(), read.batches())))));
+  }
+
+  /** Gives up an orphaned tail for good. */
+  public CompletableFuture<Done> discardOrphans(OrphanedTail tail) {
+    requireNonNull(tail);
+    return session.submit(done -> session.call(new TopicRequest.DiscardOrphans(tail), done));
   }
 
   public CompletableFuture<List<String>> listTopics() {

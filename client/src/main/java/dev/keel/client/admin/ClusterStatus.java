@@ -4,7 +4,8 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cluster.VnodeStatus;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.wire.VnodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,11 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
    */
   public List<String> offlineTopics() {
     return vnodes.stream().flatMap(vnode -> vnode.offlineTopics().stream()).sorted().toList();
+  }
+
+  /** Records beyond sealed ends that may have been acknowledged, in the vnodes that answered. */
+  public List<OrphanedTail> orphanedTails() {
+    return vnodes.stream().flatMap(vnode -> vnode.orphanedTails().stream()).toList();
   }
 
   private boolean isWhole(VnodeStatus vnode) {

@@ -10,7 +10,8 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Presence;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cluster.VnodeStatus;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.wire.VnodeStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serving whether every vnode has a leader
  * @param underReplicated see {@link ClusterStatus#underReplicated}
+ * @param orphanedRecords how many the {@code orphanedTails} hold in all
  */
 public record ClusterJson(
     String id,
@@ -29,6 +31,8 @@ public record ClusterJson(
     int maxRecordBytes,
     int underReplicated,
     List<String> offlineTopics,
+    long orphanedRecords,
+    List<OrphanedTailJson> orphanedTails,
     List<BrokerJson> brokers,
     List<VnodeJson> vnodes) {
 
@@ -89,6 +93,10 @@ public record ClusterJson(
         map.maxRecordBytes(),
         status.underReplicated(),
         status.offlineTopics(),
+        status.orphanedTails().stream().mapToLong(OrphanedTail::records).sum(),
+        status.orphanedTails().stream()
+            .map(tail -> OrphanedTailJson.of(tail, status.view()))
+            .toList(),
         map.roster().stream().map(broker -> BrokerJson.of(broker, status)).toList(),
         map.ring().vnodes().stream()
             .map(vnode -> VnodeJson.of(vnode, answered.get(vnode.id()), status.view()))

@@ -7,7 +7,6 @@ import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerId;
@@ -106,7 +105,7 @@ class BackfillTest {
     }
   }
 
-  private Duration timeOf(DataRequest<Done> request, List<SimBroker> fillers) {
+  private Duration timeOf(DataRequest<?> request, List<SimBroker> fillers) {
     Duration began = cluster.world().now();
     fillers.stream().map(filler -> probe.send(filler, request)).toList().forEach(cluster::await);
     return cluster.world().now().minus(began);

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.admin.ClusterStatus;
 import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.Copy;
+import dev.keel.protocol.wire.VnodeStatus;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;

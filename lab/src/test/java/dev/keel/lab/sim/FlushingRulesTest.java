@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.Fill;
@@ -96,7 +95,7 @@ class FlushingRulesTest {
     broker.machine().drive().setUsualFlush(SLOW_FLUSH, SLOW_FLUSH.plusMillis(1));
   }
 
-  private void assertWaitsForTheFlush(CompletableFuture<Done> answer) {
+  private void assertWaitsForTheFlush(CompletableFuture<?> answer) {
     cluster.runFor(SLOW_FLUSH.dividedBy(2));
     assertThat(answer).isNotDone();
     cluster.await(answer);

@@ -2,6 +2,7 @@ package dev.keel.protocol.wire;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Mark;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Batch;
@@ -105,18 +106,29 @@ public sealed interface DataRequest<R> extends Request<R> {
       implements DataRequest<Done>, BetweenBrokers {}
 
   /** Work that a vnode keeps on record until a replica has done it. */
-  sealed interface Chore extends DataRequest<Done>, BetweenBrokers {
+  sealed interface Chore extends DataRequest<Chore.CopyEnd>, BetweenBrokers {
     SegmentId id();
+
+    /** The position after the last record that the replica then has of the segment, or 0. */
+    record CopyEnd(long position) {}
   }
 
-  /** A {@link Fill} up to the committed end, after which the replica can forget the producers. */
+  /**
+   * A {@link Fill} up to the committed end, after which the replica can forget the producers. A
+   * copy that is longer is kept as it is, and one with no records is deleted.
+   */
   record Settle(SegmentId id, long start, long end, List<DiskId> replicas)
-      implements DataRequest<Done>, Chore {}
+      implements DataRequest<Chore.CopyEnd>, Chore {}
 
   /**
    * Deletes a copy, and those of all the topic's segments with a number below {@code lowestKept}.
    */
-  record Discard(SegmentId id, long lowestKept) implements DataRequest<Done>, Chore {}
+  record Discard(SegmentId id, long lowestKept) implements DataRequest<Chore.CopyEnd>, Chore {}
+
+  /**
+   * Succeeds only if the broker's journal holds all that these marks of its disk say it flushed.
+   */
+  record CheckMarks(List<Mark> marks) implements DataRequest<Done>, BetweenBrokers {}
 
   /** Reads whole batches of a replica's copy. Unless it is urgent, it may wait for its turn. */
   record Copy(SegmentId segment, long from, long until, int maxBytes, boolean urgent)

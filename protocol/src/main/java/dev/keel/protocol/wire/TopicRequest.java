@@ -15,6 +15,7 @@ import dev.keel.protocol.topic.Layout;
 import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.Origin;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
@@ -101,6 +102,23 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   /** Fails with {@code INVALID_CURSOR} if a position lies beyond the acknowledged records. */
   record CheckAcknowledged(TopicName topic, TopicId id, Steps positions)
       implements TopicRequest<Done> {}
+
+  /** Reads some of an orphaned tail, in whole batches. */
+  record ReadOrphans(OrphanedTail tail, long from)
+      implements TopicRequest<DataRequest.Copy.Batches> {
+    @Override
+    public TopicName topic() {
+      return tail.topic();
+    }
+  }
+
+  /** Succeeds too if the tail is gone already. */
+  record DiscardOrphans(OrphanedTail tail) implements TopicRequest<Done> {
+    @Override
+    public TopicName topic() {
+      return tail.topic();
+    }
+  }
 
   /** A coordinator asks for the layout, and says how many of a group share it, and if they lag. */
   record Survey(TopicName topic, int members, boolean lagging)

@@ -3,7 +3,6 @@ package dev.keel.protocol.wire;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cluster.VnodeStatus;
 import dev.keel.protocol.group.Claim;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Done;

@@ -39,13 +39,16 @@ public final class Chores {
     segment.replicas().forEach(replica -> add(replica, chore));
   }
 
-  void finish(DiskId replica, DataRequest.Chore chore) {
-    owed.computeIfPresent(
-        replica,
-        (unused, chores) -> {
-          chores.remove(chore.id(), chore);
-          return chores.isEmpty() ? null : chores;
-        });
+  /** Says whether the chore was still owed. */
+  boolean finish(DiskId replica, DataRequest.Chore chore) {
+    Map<SegmentId, DataRequest.Chore> chores = owed.get(replica);
+    if (chores == null || !chores.remove(chore.id(), chore)) {
+      return false;
+    }
+    if (chores.isEmpty()) {
+      owed.remove(replica);
+    }
+    return true;
   }
 
   void forget(DiskId replica) {

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest;
@@ -25,6 +26,8 @@ public sealed interface SavedTopics {
   record Active(TopicName topic, Range range) implements SavedTopics {}
 
   record Sealed(TopicName topic, SealedSegment segment) implements SavedTopics {}
+
+  record Orphaned(OrphanedTail tail) implements SavedTopics {}
 
   record Owed(DiskId replica, DataRequest.Chore chore) implements SavedTopics {}
 }

@@ -5,6 +5,7 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest;
@@ -60,7 +61,12 @@ public sealed interface TopicCommand {
   /** Strikes a disk from every sealed segment, and drops its chores. */
   record Forget(DiskId disk) implements TopicCommand {}
 
-  record FinishChore(DiskId replica, DataRequest.Chore chore) implements TopicCommand {}
+  /** A {@code copyEnd} beyond the sealed end puts an orphaned tail on record. */
+  record FinishChore(DiskId replica, DataRequest.Chore chore, long copyEnd)
+      implements TopicCommand {}
+
+  /** Lets the holders delete these tails along with their segments. */
+  record DropOrphans(List<OrphanedTail> tails) implements TopicCommand {}
 
   /** Has a replica fill its copies of these sealed segments again, if it still keeps them. */
   record Unsettle(DiskId replica, List<SegmentId> segments) implements TopicCommand {}

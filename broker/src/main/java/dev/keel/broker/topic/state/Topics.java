@@ -13,9 +13,11 @@ import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.Discard;
+import dev.keel.protocol.wire.DataRequest.Settle;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -36,6 +38,7 @@ public final class Topics {
   private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
   private final Map<TopicId, Topic> byId = new HashMap<>();
   private final Chores chores = new Chores();
+  private final OrphanedTails orphans = new OrphanedTails();
   private long revision;
 
   /** Shared by the topics, so that one made again has a higher version than its namesake had. */
@@ -51,11 +54,12 @@ public final class Topics {
     return all().stream().flatMap(topic -> topic.ranges().stream());
   }
 
-  /** Every disk that keeps a segment or owes a chore. */
+  /** Every disk that keeps a segment or an orphaned tail, or owes a chore. */
   public Stream<DiskId> disks() {
     return Stream.concat(
             all().stream().flatMap(Topic::segments).flatMap(segment -> segment.replicas().stream()),
-            chores.debtors().stream())
+            Stream.concat(
+                chores.debtors().stream(), orphans.all().stream().map(OrphanedTail::holder)))
         .distinct();
   }
 
@@ -75,6 +79,10 @@ public final class Topics {
 
   public Chores chores() {
     return chores;
+  }
+
+  public OrphanedTails orphans() {
+    return orphans;
   }
 
   public Result<Topic> find(TopicName name) {
@@ -121,8 +129,9 @@ public final class Topics {
       }
       case TopicCommand.Forget forget -> forget(forget.disk());
       case TopicCommand.Unsettle unsettle -> unsettle(unsettle.replica(), unsettle.segments());
-      case TopicCommand.FinishChore finish -> {
-        chores.finish(finish.replica(), finish.chore());
+      case TopicCommand.FinishChore finish -> finishChore(finish);
+      case TopicCommand.DropOrphans drop -> {
+        drop.tails().forEach(this::dropOrphans);
         yield APPLIED;
       }
     };
@@ -214,6 +223,7 @@ public final class Topics {
       byName.remove(topic.name());
       byId.remove(topic.id());
       deletions++;
+      orphans.of(topic.id()).forEach(this::dropOrphans);
       chores.discardTopic(topic.id(), topic.segments());
       return APPLIED;
     }
@@ -276,7 +286,10 @@ public final class Topics {
     return APPLIED;
   }
 
-  /** A segment that ended empty leaves no trace, once its replicas have been told. */
+  /**
+   * A segment that ended empty leaves no trace, once its replicas are found to have no records of
+   * it.
+   */
   private void keep(Topic topic, Range range, Tally tally) {
     if (tally.end() > range.segment().start()) {
       var kept =
@@ -289,7 +302,46 @@ public final class Topics {
       topic.history().put(kept);
       chores.addForReplicas(kept, kept.settle());
     } else {
-      chores.addForReplicas(range, new Discard(range.id(), 0));
+      long start = range.segment().start();
+      chores.addForReplicas(
+          range, new Settle(range.id(), start, start, range.placement().replicas()));
+    }
+  }
+
+  private Result<Done> finishChore(TopicCommand.FinishChore finish) {
+    if (chores.finish(finish.replica(), finish.chore())
+        && finish.chore() instanceof Settle settle
+        && finish.copyEnd() > settle.end()) {
+      noteOrphans(settle, finish.replica(), finish.copyEnd());
+    }
+    return APPLIED;
+  }
+
+  /** A dismissed follower has no committed record that the last placement lacked. */
+  private void noteOrphans(Settle settle, DiskId holder, long copyEnd) {
+    SegmentId id = settle.id();
+    SealedSegment sealed = sealed(id);
+    List<DiskId> placed =
+        sealed == null ? settle.replicas() : sealed.segment().placement().replicas();
+    if (placed.contains(holder)) {
+      TopicName topic = requireNonNull(find(id.topic())).name();
+      List<DiskId> peers = placed.stream().filter(disk -> !disk.equals(holder)).toList();
+      orphans.add(new OrphanedTail(topic, id, settle.end(), copyEnd, holder, peers));
+    } else {
+      discardUnlessSealed(holder, id);
+    }
+  }
+
+  private void dropOrphans(OrphanedTail tail) {
+    if (orphans.remove(tail)) {
+      discardUnlessSealed(tail.holder(), tail.segment());
+    }
+  }
+
+  /** The tail of a segment that is still in its topic's history goes when that segment does. */
+  private void discardUnlessSealed(DiskId holder, SegmentId id) {
+    if (sealed(id) == null) {
+      chores.add(holder, new Discard(id, 0));
     }
   }
 
@@ -321,6 +373,7 @@ public final class Topics {
           .filter(segment -> segment.replicas().contains(disk))
           .forEach(segment -> topic.history().put(segment.without(disk)));
     }
+    orphans.all().stream().filter(tail -> tail.holder().equals(disk)).forEach(orphans::remove);
     chores.forget(disk);
     return APPLIED;
   }
@@ -337,8 +390,17 @@ public final class Topics {
     List<SealedSegment> gone =
         expire.segments().stream().map(topic::expire).filter(Objects::nonNull).toList();
     long lowestKept =
-        topic.segments().mapToLong(segment -> segment.id().number()).min().orElseThrow();
-    gone.forEach(old -> chores.addForReplicas(old, new Discard(old.id(), lowestKept)));
+        Stream.concat(
+                topic.segments().map(Replicated::id),
+                orphans.of(topic.id()).map(OrphanedTail::segment))
+            .mapToLong(SegmentId::number)
+            .min()
+            .orElseThrow();
+    for (SealedSegment old : gone) {
+      old.replicas().stream()
+          .filter(replica -> !orphans.isHeldBy(replica, old.id()))
+          .forEach(replica -> chores.add(replica, new Discard(old.id(), lowestKept)));
+    }
     return APPLIED;
   }
 
@@ -368,6 +430,7 @@ public final class Topics {
     out.accept(new SavedTopics.Clock(layoutVersion, deletions));
     byName.values().forEach(topic -> topic.save(out));
     chores.save(out);
+    orphans.all().forEach(tail -> out.accept(new SavedTopics.Orphaned(tail)));
   }
 
   /** Takes, in their order, the items that {@link #save} gave. */
@@ -382,6 +445,7 @@ public final class Topics {
           requireNonNull(byName.get(active.topic())).put(active.range());
       case SavedTopics.Sealed sealed ->
           requireNonNull(byName.get(sealed.topic())).history().put(sealed.segment());
+      case SavedTopics.Orphaned orphaned -> orphans.add(orphaned.tail());
       case SavedTopics.Owed owed -> chores.add(owed.replica(), owed.chore());
     }
   }

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cluster.Boot;
@@ -68,6 +69,19 @@ class TopicStateTest {
     assertOvertaken(new TopicCommand.Expire(ARRIVALS, BRIEF, first));
 
     assertThat(topic.history().all()).hasSize(1);
+  }
+
+  @Test
+  void anOrphanedTailIsInTheSnapshot() {
+    rollFirstAt(5);
+    apply(
+        new TopicCommand.FinishChore(
+            PLACEMENT.writer(), requireNonNull(topics.sealed(first.getFirst())).settle(), 7));
+    Topics restored = new Topics();
+
+    topics.save(restored::restore);
+
+    assertThat(restored.orphans().all()).hasSize(1).isEqualTo(topics.orphans().all());
   }
 
   private Topic create() {

@@ -1,5 +1,8 @@
-package dev.keel.protocol.cluster;
+package dev.keel.protocol.wire;
 
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.topic.OrphanedTail;
 import java.util.List;
 
 /**
@@ -10,6 +13,7 @@ import java.util.List;
  * @param epoch of the map by which it judged those two
  * @param whole whether every voter has answered since the question came, and is caught up
  * @param offlineTopics those with a range that has lost a majority of its replicas
+ * @param orphanedTails those that may have been acknowledged
  */
 public record VnodeStatus(
     LeaderHint leader,
@@ -19,4 +23,5 @@ public record VnodeStatus(
     List<DiskId> missed,
     long epoch,
     boolean whole,
-    List<String> offlineTopics) {}
+    List<String> offlineTopics,
+    List<OrphanedTail> orphanedTails) {}
