@@ -140,3 +140,7 @@
 | Such a range also held up its topic's other keys: a client's one look-up waited on it, a merge stopped its buddy, and a group's lag could not be measured. | The same. | Look-ups and lag leave an offline range out, and its merge is cancelled. | `OfflineRangeTest` |
 | A truncated journal passed for a torn one. With the record's other copy away, the damaged broker helped to seal an acknowledged record out. | `simulate` and `chaos` damaged a journal only after quiet seconds with every peer up, so a peer's mark always caught it. | A [flush watermark](flush-watermark.md) outside the journal. `simulate` damages journals at any moment, and with the peers away. | `FlushWatermarkTest`, `LostJournalTailTest` |
 | After a rollback that was caught late, acknowledged records beyond a sealed end were never reported, and were deleted if the segment had been sealed empty. | The test of a late witness checked only that the disk was disowned, and `simulate` rolls a disk back only while its witnesses are up. | The vnode keeps and reports [orphaned tails](orphaned-tails.md), and `keel orphans` exports or discards them. | `OrphanedTailTest`, `OrphanCommandsIT` |
+| One wrong clock, a leader's or a writer's, deleted records that were seconds old. | The checker excused any early deletion during any clock fault. | [A majority of the vnode's clocks](clocks-and-the-floor.md) dates a segment and finds it old. The checker excuses only two brokers' clocks wrong at once. | `WrongClockTest`, `RetentionPromisesTest` |
+| A timestamp from the future was inherited for good, which ended retention and spoilt starting from a time. A seal by such a clock also stopped producers from aging. | Nothing checked timestamps, or that anything is ever deleted. | Writers correct their clocks by their followers', and inherit no timestamp far ahead. `simulate` checks each key's last timestamp. | `WrongClockTest`, `ProducerTableTest` |
+| A committed cursor was called expired though it had missed nothing: the floor rose over keys with no record in the deleted segment. | The checker accepted `CURSOR_EXPIRED` if any record of the topic was gone. | The floor lies after each slice's last deleted record. The checker wants a deleted record that the cursor had not passed. | `CursorExpiryTest`, `RetentionPromisesTest` |
+| A resent change of settings, creation, split, merge or HTTP `PUT` undid a later call that had reversed it. | The stories lost an answer but never reversed the call before its resend, and the checker does not judge settings or layouts. | Each request quotes a version that only rises. | `ResentAdminCallsTest` |

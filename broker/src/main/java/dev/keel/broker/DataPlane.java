@@ -7,6 +7,7 @@ import dev.keel.broker.identity.Identity;
 import dev.keel.broker.segment.Copies;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
+import dev.keel.broker.segment.LastRecordScan;
 import dev.keel.broker.segment.Writers;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -173,7 +174,7 @@ final class DataPlane implements Service {
               () -> writers.produce(produce, produce.replyTo(done)));
       case DataRequest.Pulse pulse -> lookout.take(caller, pulse, pulse.replyTo(done));
       case Replicate replicate -> copies.replicate(replicate, replicate.replyTo(done));
-      case Open open -> open.replyTo(done).complete(writers.open(open, map.maxRecordBytes()));
+      case Open open -> writers.open(open, map.maxRecordBytes(), open.replyTo(done));
       case Dismiss dismiss -> writers.dismiss(dismiss, dismiss.replyTo(done));
       case Stop stop -> writers.stop(stop.segment(), stop.replyTo(done));
       case Fence fence -> copies.fence(fence.segment(), fence.replyTo(done));
@@ -184,6 +185,9 @@ final class DataPlane implements Service {
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
       case DataRequest.CheckMarks check -> checkMarks(check, check.replyTo(done));
       case Seek seek -> copies.seek(seek, seek.replyTo(done));
+      case DataRequest.FindLastRecords find -> LastRecordScan.run(store, find, find.replyTo(done));
+      case DataRequest.ReadClock read ->
+          read.replyTo(done).ok(new DataRequest.ReadClock.Time(loop.wallMillis()));
     }
   }
 

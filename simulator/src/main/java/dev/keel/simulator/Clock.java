@@ -9,7 +9,7 @@ import java.time.Duration;
  * rate but never backward. The time of day runs with it, and may also be set anywhere.
  */
 public final class Clock {
-  private static final long FIRST_WALL_MILLIS = 1_800_000_000_000L;
+  static final long FIRST_WALL_MILLIS = 1_800_000_000_000L;
 
   private final Timeline timeline;
   private double rate = 1;

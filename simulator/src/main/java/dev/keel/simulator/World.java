@@ -37,6 +37,11 @@ public final class World {
     return Duration.ofNanos(timeline.nowNanos());
   }
 
+  /** The true time of day, which a clock shows unless it has a fault. */
+  public long wallMillis() {
+    return Clock.FIRST_WALL_MILLIS + now().toMillis();
+  }
+
   /** Randomness for the test's own choices. */
   public RandomGenerator random() {
     return random;

@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.broker.clock.TimestampClock;
 import dev.keel.protocol.Invariant;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
@@ -95,12 +96,15 @@ final class Writer implements Tail {
 
   Result<Progress> reopen(TopicSettings current) {
     settings = current;
-    return stopping
-        ? Result.failed(GONE)
-        : Result.ok(new Progress(committed, end == segment.start() ? 0 : lastTimestampMillis));
+    return stopping ? Result.failed(GONE) : Result.ok(new Progress(committed));
   }
 
   void produce(Produce request, Callback<Done> done) {
+    owner.clock().pollIfDue(segment.placement());
+    long nowMillis = owner.clock().nowMillis();
+    if (!stopping && lastTimestampMillis > nowMillis + TimestampClock.MAX_LEAD_MILLIS) {
+      dropFutureTimestamp(nowMillis);
+    }
     if (stopping) {
       done.fail(GONE);
       return;
@@ -113,7 +117,7 @@ final class Writer implements Tail {
         done.after(
             fresh -> {
               if (fresh.count() > 0) {
-                append(request.producer(), fresh);
+                append(request.producer(), fresh, nowMillis);
               }
               // A duplicate waits too, so that it is acknowledged only once its original is.
               awaitCommit(fresh.records().length(), done);
@@ -230,8 +234,17 @@ final class Writer implements Tail {
     }
   }
 
-  private void append(ProducerId producer, Intake.Fresh fresh) {
-    lastTimestampMillis = Math.max(lastTimestampMillis, context.loop().wallMillis());
+  /** Timestamps never fall within a segment, since a seek bisects them. Only a new one can. */
+  private void dropFutureTimestamp(long nowMillis) {
+    if (end == segment.start()) {
+      lastTimestampMillis = nowMillis;
+    } else {
+      abandon();
+    }
+  }
+
+  private void append(ProducerId producer, Intake.Fresh fresh, long nowMillis) {
+    lastTimestampMillis = Math.max(lastTimestampMillis, nowMillis);
     firstTimestampMillis = end == segment.start() ? lastTimestampMillis : firstTimestampMillis;
     Batch batch =
         new Batch(

@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.broker.clock.TimestampClock;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
@@ -30,6 +31,7 @@ public final class Writers implements Links.Listener {
   private final Admission admission;
   private final Pace dismissals;
   private final AnnouncementTimer announcementTimer;
+  private final TimestampClock clock;
   private long uncommittedBytes;
 
   public Writers(DataContext context) {
@@ -38,11 +40,17 @@ public final class Writers implements Links.Listener {
     this.admission = new Admission(context.loop(), context.store()::isOverloaded);
     this.dismissals = new Pace(context.loop());
     this.announcementTimer = new AnnouncementTimer(context.loop());
+    this.clock = new TimestampClock(context.loop(), context.self(), context.peers());
     context.peers().listen(this);
   }
 
   /** Takes up a segment, unless another boot was to write it or this one has stopped writing it. */
-  public Result<Progress> open(Open request, int maxRecordBytes) {
+  public void open(Open request, int maxRecordBytes, Callback<Progress> done) {
+    clock.afterFirstPoll(
+        request.segment().placement(), () -> done.complete(open(request, maxRecordBytes)));
+  }
+
+  private Result<Progress> open(Open request, int maxRecordBytes) {
     Segment segment = request.segment();
     Writer writer = writing.get(segment.id());
     if (writer == null) {
@@ -146,6 +154,10 @@ public final class Writers implements Links.Listener {
 
   AnnouncementTimer announcementTimer() {
     return announcementTimer;
+  }
+
+  TimestampClock clock() {
+    return clock;
   }
 
   Admission admission() {

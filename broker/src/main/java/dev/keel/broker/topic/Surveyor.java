@@ -145,8 +145,8 @@ final class Surveyor {
   }
 
   /**
-   * A key's stamps never fall, so whole segments can be passed over, and only one has to be
-   * searched.
+   * A key's stamps fall only after a wrong one, which the segment's date caps. So whole segments
+   * can be passed over, and only one has to be searched.
    */
   private void firstStampedFrom(Topic topic, long time, Callback<Steps> done) {
     acknowledged(

@@ -6,6 +6,7 @@ import dev.keel.broker.topic.state.Topics;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Done;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.Links;
@@ -19,6 +20,8 @@ import java.util.function.Supplier;
  */
 public record TopicContext(
     Loop loop,
+    DiskId self,
+    VnodeId vnode,
     Leadership<TopicCommand, Done> leadership,
     Topics topics,
     Links replicas,

@@ -77,6 +77,8 @@ final class VnodeLeader {
         new TopicLeader(
             new TopicContext(
                 context.loop(),
+                context.self(),
+                vnode,
                 new Part<>(leadership, VnodeCommand.ForTopics::new),
                 topics,
                 context.replicas(),

@@ -10,6 +10,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -57,7 +58,11 @@ final class AnswerPromises {
       case INVALID_CURSOR -> !mayHaveLostItsTopic(failed);
       case CURSOR_EXPIRED -> {
         findings.reach(HardCase.CURSOR_EXPIRED);
-        yield !anyTopic(failed, retention::mayHaveExpired);
+        Set<Sent> behind = trails.surelyBehind(failed);
+        yield !anyTopic(
+            failed,
+            (topic, time) ->
+                retention.mayHaveExpired(topic, time, record -> !behind.contains(record)));
       }
       case STALE_TERM -> wasCurrent(failed, sightings::terms, token -> token.term().value());
       case STALE_GENERATION ->

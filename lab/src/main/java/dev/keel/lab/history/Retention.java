@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,12 +53,17 @@ final class Retention {
     }
   }
 
-  /** Whether retention may have taken a record of the topic, by a time. */
-  boolean mayHaveExpired(String topic, long time) {
+  /** Whether retention may have taken, by a time, a record of the topic that is still wanted. */
+  boolean mayHaveExpired(String topic, long time, Predicate<Sent> wanted) {
     return limits.containsKey(topic)
         && logs.ofTopic(topic).stream()
             .flatMap(log -> log.sent().stream())
-            .anyMatch(record -> record.isDeleted() && mayHaveExpired(record, time));
+            .anyMatch(
+                record ->
+                    record.isDeleted()
+                        && !record.isRefused()
+                        && wanted.test(record)
+                        && mayHaveExpired(record, time));
   }
 
   boolean mayHaveExpired(Sent record, long time) {
@@ -87,7 +93,7 @@ final class Retention {
   private boolean isOldEnough(Sent record, Retain limit, long time) {
     return limit.millis() > 0
         && (time - record.offeredNanos() >= Duration.ofMillis(limit.millis()).toNanos()
-            || weather.did(Harm.CLOCK, record.offeredNanos(), time));
+            || weather.hadTwoWrongClocks(record.offeredNanos(), time));
   }
 
   /** A limit on size alone leaves at least that much for the audit to find. */

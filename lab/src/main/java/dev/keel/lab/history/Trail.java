@@ -60,6 +60,10 @@ final class Trail {
     return receipts.keySet();
   }
 
+  Stream<Receipt> all() {
+    return receipts.values().stream().flatMap(List::stream);
+  }
+
   List<Receipt> of(Key key) {
     return receipts.getOrDefault(key, List.of());
   }

@@ -16,6 +16,7 @@ import dev.keel.protocol.group.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,11 +38,15 @@ final class Trails {
   private final Map<Group, Set<String>> members = new LinkedHashMap<>();
   private final Map<Group, Set<String>> subscriptions = new HashMap<>();
   private final Map<String, Skips> skips = new HashMap<>();
+  private final Map<String, Long> joins = new HashMap<>();
 
   Trails(History history, Logs logs) {
     answers = new CommitAnswers(history);
     groupDeletions = history.groupDeletions();
     history.ok(Open.class).forEach(open -> opens.put(open.call().client(), open));
+    history
+        .ok(Join.class)
+        .forEach(join -> joins.putIfAbsent(join.call().client(), join.call().invoked()));
     history.all(InGroup.class).forEach(this::enrol);
     history
         .tried(Skip.class)
@@ -98,6 +103,47 @@ final class Trails {
       }
     }
     return List.of();
+  }
+
+  /**
+   * Records that the cursor of a reader or a group had passed when an operation began. For a group
+   * they are those that an ok commit covered.
+   */
+  Set<Sent> surelyBehind(Operation operation) {
+    Set<Sent> behind = new HashSet<>();
+    String client = operation.call().client();
+    long time = operation.call().invoked();
+    if (operation instanceof Fetch fetch) {
+      // A member that joined earlier may not have learnt of other members' later commits.
+      addCommitted(groupOf(fetch), joins.getOrDefault(client, Long.MIN_VALUE), behind);
+    }
+    Open open = openOf(client);
+    if (open != null) {
+      of(client)
+          .all()
+          .filter(had -> had.polledNanos() < time)
+          .forEach(had -> behind.add(had.fate()));
+    }
+    for (; open != null; open = parentOf(open)) {
+      if (open.beginning() instanceof Beginning.Saved(Mark cursor)
+          && openOf(cursor.client()) != null) {
+        of(cursor.client())
+            .all()
+            .filter(had -> had.ordinal() < cursor.received())
+            .forEach(had -> behind.add(had.fate()));
+      } else if (open.beginning() instanceof Beginning.Committed committed) {
+        long asked = committed.query().invoked();
+        addCommitted(groupAt(committed.group(), asked), asked, behind);
+      }
+    }
+    return behind;
+  }
+
+  private void addCommitted(Group group, long time, Set<Sent> behind) {
+    membersOf(group).stream()
+        .flatMap(member -> of(member).all())
+        .filter(had -> had.cover().succeededNanos() < time)
+        .forEach(had -> behind.add(had.fate()));
   }
 
   /** The first of a reader's forebears, or itself. */

@@ -71,6 +71,23 @@ final class Weather {
     return faults(from, to).anyMatch(fault -> fault.harm() == harm);
   }
 
+  /** Whether two brokers' clocks were wrong at once, which is a majority of some replicas. */
+  boolean hadTwoWrongClocks(long from, long to) {
+    List<Fault> wrong = faults(from, to).filter(fault -> fault.harm() == Harm.CLOCK).toList();
+    return wrong.stream()
+        .anyMatch(
+            one ->
+                wrong.stream()
+                        .filter(
+                            other ->
+                                other.call().overlaps(one.call().invoked(), one.call().invoked()))
+                        .flatMap(other -> other.victims().stream())
+                        .filter(this::isBroker)
+                        .distinct()
+                        .count()
+                    > 1);
+  }
+
   /** Whether a call was under way at the end of a pause that included a time, or soon after it. */
   boolean isWaking(long time, Call call) {
     long slack = deadlines.failover().toNanos();

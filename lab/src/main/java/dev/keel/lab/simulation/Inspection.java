@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.ErrorCode;
@@ -35,10 +36,19 @@ import java.util.Map;
 final class Inspection {
   private static final int COPIES = 3;
   private static final int READ_BYTES = 1 << 20;
+
+  /** More than a clock that runs fast gains in a run. */
+  private static final long MAX_LEAD_MILLIS = Duration.ofHours(1).toMillis();
+
   private static final int ATTEMPTS = 20;
   private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(500);
 
-  private record Stretch(SegmentId segment, long start, long end, List<DiskId> replicas) {}
+  private record Stretch(
+      SegmentId segment, KeyRange keys, long start, long end, List<DiskId> replicas) {
+    boolean precedes(Stretch other) {
+      return end < other.end && (keys.contains(other.keys) || other.keys.contains(keys));
+    }
+  }
 
   private final SimCluster cluster;
   private final Session session;
@@ -56,7 +66,9 @@ final class Inspection {
     for (int attempt = 1; ; attempt++) {
       try {
         ClusterView view = cluster.await(session.submit(session::freshView));
-        stretchesOf(new TopicName(topic)).forEach(stretch -> compare(stretch, view));
+        List<Stretch> stretches = stretchesOf(new TopicName(topic));
+        stretches.forEach(stretch -> compare(stretch, view));
+        checkLastTimestamps(stretches, view);
         return;
       } catch (KeelException e) {
         if (attempt == ATTEMPTS) {
@@ -74,7 +86,8 @@ final class Inspection {
       long end = ends.at(active.keys().from());
       stretches.put(
           active.id(),
-          new Stretch(active.id(), active.start(), end, active.placement().replicas()));
+          new Stretch(
+              active.id(), active.keys(), active.start(), end, active.placement().replicas()));
     }
     Steps from = ask(new TopicRequest.Resolve(topic, Start.EARLIEST)).positions();
     while (!from.isEmpty()) {
@@ -83,7 +96,8 @@ final class Inspection {
           from = new KeySet(from).minus(leg.keys()).select(from);
         } else {
           stretches.put(
-              leg.segment(), new Stretch(leg.segment(), leg.start(), leg.end(), leg.sources()));
+              leg.segment(),
+              new Stretch(leg.segment(), leg.range(), leg.start(), leg.end(), leg.sources()));
           from = from.max(leg.keys().at(leg.end()));
         }
       }
@@ -92,18 +106,37 @@ final class Inspection {
   }
 
   private void compare(Stretch stretch, ClusterView view) {
-    List<Address> holders =
-        stretch.replicas().stream()
-            .filter(view.map()::isServing)
-            .flatMap(disk -> view.addressOf(disk).stream())
-            .distinct()
-            .toList();
+    List<Address> holders = holdersOf(stretch, view);
     if (stretch.start() < stretch.end() && holders.size() < COPIES) {
       throw KeelException.refused(ErrorCode.UNAVAILABLE, stretch + " lies only at " + holders);
     }
     if (holders.stream().map(holder -> read(stretch, holder)).distinct().count() > 1) {
       throw new AssertionError("The copies of " + stretch + " differ.");
     }
+  }
+
+  /** Each key's last record was written after the faults, so it must not carry their time. */
+  private void checkLastTimestamps(List<Stretch> stretches, ClusterView view) {
+    List<Stretch> written =
+        stretches.stream().filter(stretch -> stretch.start() < stretch.end()).toList();
+    for (Stretch stretch : written) {
+      if (written.stream().noneMatch(stretch::precedes)) {
+        long leadMillis =
+            read(stretch, holdersOf(stretch, view).getFirst()).getLast().timestampMillis()
+                - cluster.world().wallMillis();
+        if (leadMillis > MAX_LEAD_MILLIS) {
+          throw new AssertionError(stretch + " ends " + leadMillis + " ms in the future.");
+        }
+      }
+    }
+  }
+
+  private static List<Address> holdersOf(Stretch stretch, ClusterView view) {
+    return stretch.replicas().stream()
+        .filter(view.map()::isServing)
+        .flatMap(disk -> view.addressOf(disk).stream())
+        .distinct()
+        .toList();
   }
 
   private List<Batch> read(Stretch stretch, Address holder) {

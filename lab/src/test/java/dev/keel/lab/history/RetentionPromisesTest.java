@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.history.Operation.Delete;
 import dev.keel.lab.history.Operation.Retain;
 import dev.keel.lab.history.Operation.Skip;
+import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.result.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +151,39 @@ class RetentionPromisesTest {
     story.readOn(story.refused("reader", ErrorCode.CURSOR_EXPIRED), "");
     story.pass(11);
     assertThat(story.broken(kept)).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a1, false", "a1 b1, true"})
+  void findsACommittedCursorCalledExpiredThoughItHadPassedAllThatHad(String billed, boolean wrong) {
+    story.publish("a1 b1");
+    story.commit(story.poll("ann", 1, billed));
+    story.pass(11);
+    story.read(
+        "reader",
+        new Beginning.Committed(story.ok("operator"), Story.GROUP, new Generation(1)),
+        "");
+    story.readOn(story.refused("reader", ErrorCode.CURSOR_EXPIRED), "");
+    assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a1, false", "a1 b1, true"})
+  void andLikewiseASavedOne(String read, boolean wrong) {
+    story.publish("a1 b1");
+    Mark cursor = story.read("first", new Beginning.Earliest(), read);
+    story.pass(11);
+    story.read("second", new Beginning.Saved(cursor), "");
+    story.readOn(story.refused("second", ErrorCode.CURSOR_EXPIRED), "");
+    assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b1, true", "b1 client, true", "b1 b2, false"})
+  void oneWrongClockDoesNotExcuseARecordGoneTooSoon(String wrongClocks, boolean lost) {
+    story.add(new Operation.Serving(story.ok("tester"), Story.words("b1 b2 b3")));
+    story.during(Harm.CLOCK, wrongClocks, () -> story.publish("a1 a2"));
+    assertThat(story.broken("a2")).isEqualTo(lost ? List.of(Promise.NO_LOSS) : List.of());
   }
 
   @Test

@@ -20,7 +20,8 @@ import java.util.Map;
  * the whole of {@link #MEMORY}, and new names are refused while there is no room.
  *
  * @param forgottenThrough the number of the latest segment with a record of a forgotten producer
- * @param asOfMillis the time up to which silences are counted
+ * @param asOfMillis the time of the last seal. It may fall, so that one clock far ahead does not
+ *     stop the counting of silences for good
  */
 public record ProducerTable(
     Map<ProducerId, ProducerTable.Entry> entries, long forgottenThrough, long asOfMillis) {
@@ -63,7 +64,7 @@ public record ProducerTable(
             (producer, last) ->
                 next.merge(
                     producer, new Entry(Steps.over(keys, last), segment.number(), 0), Entry::plus));
-    return new ProducerTable(next, forgottenThrough, Math.max(asOfMillis, nowMillis));
+    return new ProducerTable(next, forgottenThrough, nowMillis);
   }
 
   public Steps lastSequenceOf(ProducerId producer) {

@@ -4,6 +4,7 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Mark;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
@@ -140,6 +141,21 @@ public sealed interface DataRequest<R> extends Request<R> {
   record Seek(SegmentId segment, long timestampMillis, long end)
       implements DataRequest<Seek.Found>, BetweenBrokers {
     public record Found(long position) {}
+  }
+
+  /** Asks for the broker's own time of day. */
+  record ReadClock() implements DataRequest<ReadClock.Time>, BetweenBrokers {
+    public record Time(long wallMillis) {}
+  }
+
+  /**
+   * Scans the batches from {@code from} up to {@code until}, for the last record between each two
+   * neighbouring {@code boundaries} of key hashes.
+   */
+  record FindLastRecords(SegmentId segment, long from, long until, List<Long> boundaries)
+      implements DataRequest<FindLastRecords.Found>, BetweenBrokers {
+    /** The position after that record, or absent where there is none. */
+    public record Found(Steps ends) {}
   }
 
   /**

@@ -38,6 +38,23 @@ class ProducerTableTest {
   }
 
   @Test
+  void oneSealByAClockFarAheadDoesNotStopProducersFromAging() {
+    Tally tally = new Tally(1, 1, 1, Map.of(new ProducerId(1), 7L));
+    ProducerTable table =
+        ProducerTable.EMPTY.after(segment(1), KeyRange.ALL, tally, Duration.ofDays(365).toMillis());
+
+    for (int hours = 0; hours <= 25; hours++) {
+      table =
+          table
+              .after(
+                  segment(hours + 2), KeyRange.ALL, Tally.EMPTY, Duration.ofHours(hours).toMillis())
+              .inheritedBy(KeyRange.ALL);
+    }
+
+    assertThat(table.entries()).isEmpty();
+  }
+
+  @Test
   void rangesWhoseNamesWouldNotFitInOneAreNotMerged() {
     List<KeyRange> halves = KeyRange.ALL.halves();
     ProducerTable left = withNames(halves.get(0), 0, 30_000);

@@ -6,8 +6,10 @@ import dev.keel.protocol.segment.SegmentId;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +36,18 @@ public final class History {
   }
 
   private final Map<SegmentId, SealedSegment> inOrder = new LinkedHashMap<>();
+  private final Set<SegmentId> undated = new LinkedHashSet<>();
   private @Nullable Node root;
   private long bytes;
 
   /** In the order of their sealing, so each comes after all those that it follows. */
   public Collection<SealedSegment> all() {
     return Collections.unmodifiableCollection(inOrder.values());
+  }
+
+  /** Those that have no date yet, oldest first. */
+  public Collection<SegmentId> undated() {
+    return Collections.unmodifiableCollection(undated);
   }
 
   public long bytes() {
@@ -55,6 +63,11 @@ public final class History {
     if (inOrder.put(sealed.id(), sealed) == null) {
       bytes += sealed.bytes();
     }
+    if (sealed.sealedByMillis() == SealedSegment.UNDATED) {
+      undated.add(sealed.id());
+    } else {
+      undated.remove(sealed.id());
+    }
     root = change(root, KeyRange.ALL, sealed, byEnd -> byEnd.put(sealed.end(), sealed));
   }
 
@@ -62,6 +75,7 @@ public final class History {
     SealedSegment sealed = inOrder.remove(id);
     if (sealed != null) {
       bytes -= sealed.bytes();
+      undated.remove(id);
       root = change(root, KeyRange.ALL, sealed, byEnd -> byEnd.remove(sealed.end()));
     }
     return sealed;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param layoutVersion that of the first layout with this range; a roll keeps it
  * @param producers what was stored before that segment
- * @param notBeforeMillis the latest stamp before it, so that a key's timestamps never fall
+ * @param notBeforeMillis the latest stamp before it, so that a key's timestamps do not fall. A
+ *     writer ignores one that is far in the future
  * @param dismissed its former followers, which may hold a part of it, and never follow it again
  * @param sealing set once a leader has begun to seal it; every later leader must finish that
  * @param reviving set once an operator has allowed the seal to end without a majority

@@ -7,6 +7,7 @@ import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest;
+import java.util.List;
 
 /** One item in a snapshot of a vnode's topics. Ranges and segments follow their topic's head. */
 public sealed interface SavedTopics {
@@ -20,6 +21,7 @@ public sealed interface SavedTopics {
       long layoutVersion,
       long nextNumber,
       Steps floor,
+      List<Long> boundaries,
       long splits)
       implements SavedTopics {}
 

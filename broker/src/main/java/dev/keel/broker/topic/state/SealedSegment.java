@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.broker.clock.TimestampClock;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
@@ -10,12 +11,24 @@ import java.util.stream.Stream;
 /**
  * A segment whose end is agreed, and which holds at least one record.
  *
+ * @param lastTimestampMillis that of its last record, but once it is dated no further ahead of the
+ *     date than a right clock could be
+ * @param sealedByMillis its date: a time by which a majority of the vnode's clocks agree that it
+ *     was sealed, or {@link #UNDATED}. Retention counts from there, and not from a writer's
+ *     timestamps
  * @param replicas those that it was written to, and any that were added since. A lost disk stays
  *     among them, as it may yet come back with the last copy.
  */
 public record SealedSegment(
-    Segment segment, long end, long bytes, long lastTimestampMillis, List<DiskId> replicas)
+    Segment segment,
+    long end,
+    long bytes,
+    long lastTimestampMillis,
+    long sealedByMillis,
+    List<DiskId> replicas)
     implements Replicated {
+  static final long UNDATED = Long.MAX_VALUE;
+
   @Override
   public SegmentId id() {
     return segment.id();
@@ -24,6 +37,11 @@ public record SealedSegment(
   /** The chore that makes a replica's copy whole. */
   public Settle settle() {
     return new Settle(id(), segment.start(), end, replicas);
+  }
+
+  SealedSegment datedAt(long millis) {
+    long credible = Math.min(lastTimestampMillis, millis + TimestampClock.MAX_LEAD_MILLIS);
+    return new SealedSegment(segment, end, bytes, credible, millis, replicas);
   }
 
   SealedSegment with(DiskId added) {
@@ -35,6 +53,7 @@ public record SealedSegment(
   }
 
   private SealedSegment on(Stream<DiskId> disks) {
-    return new SealedSegment(segment, end, bytes, lastTimestampMillis, disks.toList());
+    return new SealedSegment(
+        segment, end, bytes, lastTimestampMillis, sealedByMillis, disks.toList());
   }
 }

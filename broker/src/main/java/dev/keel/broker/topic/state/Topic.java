@@ -27,19 +27,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One topic: its ranges, which always tile the key space, and the history behind them. */
 public final class Topic {
+  private static final int MAX_BOUNDARIES = 4 * TopicSettings.MAX_RANGES;
+
   private final TopicName name;
   private final TopicId id;
   private final NavigableMap<Long, Range> ranges = new TreeMap<>();
   private final History history = new History();
+  private final NavigableSet<Long> boundaries;
   private TopicSettings settings;
   private long settingsVersion;
   private long layoutVersion;
@@ -55,6 +60,7 @@ public final class Topic {
     this.layoutVersion = head.layoutVersion();
     this.nextNumber = head.nextNumber();
     this.floor = head.floor();
+    this.boundaries = new TreeSet<>(head.boundaries());
     this.splits = head.splits();
   }
 
@@ -74,9 +80,17 @@ public final class Topic {
     return settingsVersion;
   }
 
-  /** For each key, the position below which retention has deleted records. */
+  /** For each slice between two {@link #boundaries}, the position after its last deleted record. */
   public Steps floor() {
     return floor;
+  }
+
+  /**
+   * The key hashes at which any range has ever begun, so those at which a cursor may step. Only the
+   * first {@link #MAX_BOUNDARIES} are kept.
+   */
+  public NavigableSet<Long> boundaries() {
+    return Collections.unmodifiableNavigableSet(boundaries);
   }
 
   public History history() {
@@ -189,6 +203,9 @@ public final class Topic {
     ending.clear();
     for (int i = 0; i < plan.successors().size(); i++) {
       KeyRange keys = plan.successors().get(i);
+      if (boundaries.size() < MAX_BOUNDARIES) {
+        boundaries.add(keys.from());
+      }
       Segment segment =
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
       put(
@@ -208,12 +225,10 @@ public final class Topic {
     layoutVersion = version;
   }
 
-  @Nullable SealedSegment expire(SegmentId segment) {
-    SealedSegment gone = history.remove(segment);
-    if (gone != null) {
-      floor = floor.max(Steps.over(gone.segment().keys(), gone.end()));
-    }
-    return gone;
+  /** Returns the segments that were still there. */
+  List<SealedSegment> expire(List<SegmentId> segments, Steps raised) {
+    floor = floor.max(raised);
+    return segments.stream().map(history::remove).filter(Objects::nonNull).toList();
   }
 
   /** Every segment that the topic still has. */
@@ -224,7 +239,15 @@ public final class Topic {
   void save(Consumer<SavedTopics> out) {
     out.accept(
         new SavedTopics.Head(
-            name, id, settings, settingsVersion, layoutVersion, nextNumber, floor, splits));
+            name,
+            id,
+            settings,
+            settingsVersion,
+            layoutVersion,
+            nextNumber,
+            floor,
+            List.copyOf(boundaries),
+            splits));
     ranges.values().forEach(range -> out.accept(new SavedTopics.Active(name, range)));
     history.all().forEach(segment -> out.accept(new SavedTopics.Sealed(name, segment)));
   }

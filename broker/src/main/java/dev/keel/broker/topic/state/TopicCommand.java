@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.Tally;
@@ -47,10 +48,15 @@ public sealed interface TopicCommand {
   /** Puts another disk in the place of a follower that an active segment's writer has dismissed. */
   record Substitute(SegmentId segment, DiskId out, DiskId in) implements TopicCommand {}
 
+  /** Records that these segments were sealed by a time that a majority of the clocks agree on. */
+  record DateSegments(List<SegmentId> segments, long sealedByMillis) implements TopicCommand {}
+
   /**
-   * Drops sealed segments and raises the topic's floor over them, if it still has these settings.
+   * Drops sealed segments and raises the topic's floor over their records, if it still has these
+   * settings, and the number of {@code boundaries} for which that floor was found.
    */
-  record Expire(TopicName topic, TopicSettings settings, List<SegmentId> segments)
+  record Expire(
+      TopicId topic, TopicSettings settings, List<SegmentId> segments, Steps floor, int boundaries)
       implements TopicCommand {}
 
   /** Has disks fetch and keep copies of those sealed segments that still exist. */

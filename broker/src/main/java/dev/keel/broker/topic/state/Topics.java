@@ -122,7 +122,8 @@ public final class Topics {
       case TopicCommand.CancelMerge cancel ->
           find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
       case TopicCommand.Substitute substitute -> substitute(substitute);
-      case TopicCommand.Expire expire -> find(expire.topic()).then(topic -> expire(topic, expire));
+      case TopicCommand.DateSegments date -> date(date);
+      case TopicCommand.Expire expire -> expire(expire);
       case TopicCommand.AddReplicas add -> {
         add.additions().forEach(addition -> addReplica(addition.segment(), addition.disk()));
         yield APPLIED;
@@ -163,6 +164,7 @@ public final class Topics {
                 ++layoutVersion,
                 1,
                 Steps.ZERO,
+                List.of(),
                 0));
     topic.open(
         new Plan(KeyRange.ALL, KeyRange.cut(create.placements().size())),
@@ -238,8 +240,9 @@ public final class Topics {
       // Lost replicas may have shown readers positions beyond a revived segment's end.
       long end = range.reviving() ? range.segment().positionLimit() : tally.end();
       start = Math.max(start, Math.max(range.segment().start(), end));
+      boolean empty = tally.end() <= range.segment().start();
       notBeforeMillis =
-          Math.max(notBeforeMillis, Math.max(range.notBeforeMillis(), tally.lastTimestampMillis()));
+          Math.max(notBeforeMillis, empty ? range.notBeforeMillis() : tally.lastTimestampMillis());
       producers =
           producers.plus(
               range.producers().after(range.id(), range.keys(), tally, finish.nowMillis()));
@@ -298,6 +301,7 @@ public final class Topics {
               tally.end(),
               tally.bytes(),
               tally.lastTimestampMillis(),
+              SealedSegment.UNDATED,
               range.replicas());
       topic.history().put(kept);
       chores.addForReplicas(kept, kept.settle());
@@ -383,12 +387,24 @@ public final class Topics {
     byId.put(topic.id(), topic);
   }
 
-  private Result<Done> expire(Topic topic, TopicCommand.Expire expire) {
-    if (!topic.settings().equals(expire.settings())) {
+  private Result<Done> date(TopicCommand.DateSegments date) {
+    for (SegmentId id : date.segments()) {
+      SealedSegment segment = sealed(id);
+      if (segment != null && segment.sealedByMillis() == SealedSegment.UNDATED) {
+        requireNonNull(find(id.topic())).history().put(segment.datedAt(date.sealedByMillis()));
+      }
+    }
+    return APPLIED;
+  }
+
+  private Result<Done> expire(TopicCommand.Expire expire) {
+    Topic topic = find(expire.topic());
+    if (topic == null
+        || !topic.settings().equals(expire.settings())
+        || topic.boundaries().size() != expire.boundaries()) {
       return OVERTAKEN;
     }
-    List<SealedSegment> gone =
-        expire.segments().stream().map(topic::expire).filter(Objects::nonNull).toList();
+    List<SealedSegment> gone = topic.expire(expire.segments(), expire.floor());
     long lowestKept =
         Stream.concat(
                 topic.segments().map(Replicated::id),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
@@ -66,7 +67,7 @@ class TopicStateTest {
     rollFirstAt(5);
     apply(new TopicCommand.Alter(ARRIVALS, ID, 0, TopicSettings.DEFAULT));
 
-    assertOvertaken(new TopicCommand.Expire(ARRIVALS, BRIEF, first));
+    assertOvertaken(new TopicCommand.Expire(ID, BRIEF, first, Steps.flat(5), 1));
 
     assertThat(topic.history().all()).hasSize(1);
   }
@@ -82,6 +83,35 @@ class TopicStateTest {
     topics.save(restored::restore);
 
     assertThat(restored.orphans().all()).hasSize(1).isEqualTo(topics.orphans().all());
+  }
+
+  @Test
+  void aFloorIsNotUsedOnceTheKeysAreSlicedMoreFinely() {
+    rollFirstAt(5);
+    Plan split = Plan.split(KeyRange.ALL);
+    List<SegmentId> second = List.of(active().id());
+    apply(begin(second, split));
+    apply(
+        new TopicCommand.FinishSeal(
+            ARRIVALS, second, List.of(Tally.EMPTY), split, List.of(PLACEMENT, PLACEMENT), 0));
+
+    assertOvertaken(new TopicCommand.Expire(ID, BRIEF, first, Steps.flat(5), 1));
+
+    assertThat(topic.floor()).isEqualTo(Steps.ZERO);
+  }
+
+  @Test
+  void aRangeInheritsItsLastTimestampAndNotItsHighest() {
+    for (long stamp : List.of(9000L, 2000L)) {
+      List<SegmentId> ending = List.of(active().id());
+      Tally tally = new Tally(active().segment().start() + 1, 100, stamp, Map.of());
+      apply(begin(ending, ROLL));
+      apply(
+          new TopicCommand.FinishSeal(
+              ARRIVALS, ending, List.of(tally), ROLL, List.of(PLACEMENT), 0));
+    }
+
+    assertThat(active().notBeforeMillis()).isEqualTo(2000);
   }
 
   private Topic create() {
