@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Identity(
     DiskId disk, BrokerId broker, Boot boot, @Nullable ClusterMap map, List<Mark> past) {
-  static final SmallFile<Identity> FILE = new SmallFile<>("identity", 1, Codec.of(Identity.class));
+  static final SmallFile<Identity> FILE = new SmallFile<>("identity", 2, Codec.of(Identity.class));
 
   private static final int MOST_PAST_RUNS = 256;
 

@@ -6,6 +6,7 @@ import dev.keel.broker.raft.Operation.Commands;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.codec.Tag;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,14 @@ sealed interface LedgerRecord {
   Codec<LedgerRecord> CODEC = Codec.of(LedgerRecord.class);
 
   /** Always the first record. */
+  @Tag(1)
   record Opened(Tenure owner) implements LedgerRecord {}
 
+  @Tag(2)
   record Ballot(int term, @Nullable Tenure votedFor) implements LedgerRecord {}
 
   /** One piece of the snapshot that was taken at {@code index}. */
+  @Tag(3)
   record Piece(long index, int term, int number, int count, Members members, Bytes state)
       implements LedgerRecord {
     static Piece of(SnapshotChunk chunk) {
@@ -47,6 +51,7 @@ sealed interface LedgerRecord {
     }
   }
 
+  @Tag(4)
   record Entry(long index, int term, Operation operation) implements LedgerRecord {
     public Entry {
       check(
@@ -71,5 +76,6 @@ sealed interface LedgerRecord {
   }
 
   /** The entries from {@code firstIndex} on never committed, and are gone. */
+  @Tag(5)
   record Truncated(long firstIndex) implements LedgerRecord {}
 }

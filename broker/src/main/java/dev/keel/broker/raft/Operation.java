@@ -4,6 +4,7 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Move;
 import dev.keel.protocol.cluster.Tenure;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.codec.Tag;
 import io.microraft.MembershipChangeMode;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;
@@ -30,6 +31,7 @@ sealed interface Operation {
    *
    * @param term that of the {@link Leadership} which proposed them
    */
+  @Tag(1)
   record Commands(Term term, List<Bytes> encoded) implements Operation {
     /** The entry with which each term begins. */
     static final Commands NONE = new Commands(Term.NONE, List.of());
@@ -50,6 +52,7 @@ sealed interface Operation {
   }
 
   /** Tells this and every later leader which move to carry out. */
+  @Tag(2)
   record Aim(Move move) implements Operation {
     @Override
     public Object forLog() {
@@ -58,6 +61,7 @@ sealed interface Operation {
   }
 
   /** Adds, promotes or removes one replica. MicroRaft applies it itself. */
+  @Tag(3)
   record Change(Members after, Tenure subject) implements Operation {
     @Override
     public Object forLog() {

@@ -8,6 +8,7 @@ import dev.keel.broker.topic.state.Topics;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
 import java.nio.ByteBuffer;
@@ -22,8 +23,10 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
   /** One item of a snapshot. */
   sealed interface Item {
+    @Tag(1)
     record OfTopics(SavedTopics item) implements Item {}
 
+    @Tag(2)
     record OfGroups(SavedGroups item) implements Item {}
   }
 

@@ -116,7 +116,8 @@ class DataDirectoryTest {
 
   @Test
   void anIdentityOfAnotherVersionRefusesTheStartAndIsLeftAlone() {
-    new SmallFile<>("identity", 2, Codec.of(Identity.class)).replace(disk, start(0));
+    new SmallFile<>("identity", Identity.FILE.version() + 1, Codec.of(Identity.class))
+        .replace(disk, start(0));
 
     assertThatThrownBy(() -> start(0)).isInstanceOf(UnknownFormatException.class);
     assertThat(disk.list()).containsExactly("identity");

@@ -1,5 +1,6 @@
 package dev.keel.protocol.cluster;
 
+import dev.keel.protocol.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 public record Move(long epoch, @Nullable DiskId in, @Nullable DiskId out, boolean calledOff) {
   /** Once a move is not under way, it stays as it is. */
   public enum Stage {
+    @Tag(0)
     UNDER_WAY,
+    @Tag(1)
     MADE,
+    @Tag(2)
     UNDONE
   }
 

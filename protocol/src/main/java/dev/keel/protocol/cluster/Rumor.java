@@ -1,5 +1,6 @@
 package dev.keel.protocol.cluster;
 
+import dev.keel.protocol.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,11 @@ public record Rumor(
 
   /** Within one incarnation, a later constant overrules an earlier one. */
   public enum Health {
+    @Tag(0)
     ALIVE,
+    @Tag(1)
     SUSPECT,
+    @Tag(2)
     DEAD
   }
 

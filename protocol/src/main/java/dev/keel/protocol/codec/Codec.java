@@ -9,11 +9,11 @@ import dev.keel.protocol.Bytes;
  * Map, SequencedMap, record or sealed interface, and may be {@code @Nullable}. A record whose only
  * component is named {@code value} is, as a component or element, written as that value.
  *
- * <p>Components are numbered by position, constants by ordinal, and the variants of a sealed
- * interface by a hash of their simple names. So a component or a constant may be added at the end,
- * and a variant anywhere, but none may be removed, and no variant renamed. An old reader skips a
- * new component. A new reader takes a missing one as null if it may be, and otherwise as zero,
- * false or empty; a missing record has no such default, so add one as {@code @Nullable}.
+ * <p>Components are numbered by position, and constants and the variants of a sealed interface by
+ * their {@link Tag}. So anything may be renamed, and a component may be added at the end. An old
+ * reader skips a new component. A new reader takes a missing one as null if it may be, and
+ * otherwise as zero, false or empty; a missing record has no such default, so add one as
+ * {@code @Nullable}.
  */
 public final class Codec<T> {
   private static final ClassValue<Codec<?>> CODECS =

@@ -1,28 +1,50 @@
 package dev.keel.protocol.codec;
 
-import java.util.List;
-import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
 
-/** An enum, as its ordinal. */
-record EnumShape(List<?> constants) implements Shape {
+import java.lang.reflect.Field;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** An enum, as its constant's {@link Tag}. */
+final class EnumShape implements Shape {
+  private final SortedMap<Long, Enum<?>> byTag = new TreeMap<>();
+  private final Map<Object, Long> tags = new HashMap<>();
+
+  EnumShape(Class<?> type) {
+    for (Object each : type.getEnumConstants()) {
+      Enum<?> constant = (Enum<?>) each;
+      long tag = Shapes.tagOf(fieldOf(constant), 0);
+      tags.put(constant, tag);
+      if (byTag.put(tag, constant) != null) {
+        throw new IllegalArgumentException(
+            "Two constants of %s have tag %d.".formatted(type.getName(), tag));
+      }
+    }
+  }
+
   @Override
-  @SuppressWarnings("EnumOrdinal") // The order of an encoded enum is part of the format.
   public void write(Output out, int field, Object value) {
-    out.number(field, ((Enum<?>) value).ordinal());
+    out.number(field, requireNonNull(tags.get(value)));
   }
 
   @Override
   public Object read(Input in) {
-    long ordinal = in.number();
-    if (ordinal < 0 || ordinal >= constants.size()) {
-      throw new MalformedException("There is no constant number " + ordinal + ".");
+    long tag = in.number();
+    Object constant = byTag.get(tag);
+    if (constant == null) {
+      throw new MalformedException("There is no constant number " + tag + ".");
     }
-    return constants.get((int) ordinal);
+    return constant;
   }
 
   @Override
-  public Object zero() {
-    return constants.getFirst();
+  public @Nullable Object zero() {
+    return byTag.get(0L);
   }
 
   @Override
@@ -32,8 +54,16 @@ record EnumShape(List<?> constants) implements Shape {
 
   @Override
   public String describe(Schema schema) {
-    return constants.stream()
-        .map(constant -> ((Enum<?>) constant).name())
+    return byTag.entrySet().stream()
+        .map(entry -> entry.getKey() + " " + entry.getValue().name())
         .collect(Collectors.joining(", ", "enum(", ")"));
+  }
+
+  private static Field fieldOf(Enum<?> constant) {
+    try {
+      return constant.getDeclaringClass().getField(constant.name());
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("Every constant of an enum is a field.", e);
+    }
   }
 }

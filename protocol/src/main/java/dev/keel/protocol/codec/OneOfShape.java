@@ -7,12 +7,11 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A sealed interface, as a message with one field, whose number says which record it holds. */
+/**
+ * A sealed interface, as a message with one field, whose number is the {@link Tag} of the record in
+ * it.
+ */
 final class OneOfShape implements MessageShape {
-  // Above the numbers that Protocol Buffers reserves, and low enough for a tag of four bytes.
-  private static final int FIRST_FIELD = 20_000;
-  private static final int FIELDS = (1 << 25) - FIRST_FIELD;
-
   private record Variant(Class<?> type, int field, MessageShape shape) {}
 
   private final String name;
@@ -37,14 +36,13 @@ final class OneOfShape implements MessageShape {
         addLeavesOf(permitted, byField);
       }
     } else if (!byType.containsKey(type)) {
-      // The language fixes String.hashCode, so the number is the same in every release.
-      int field = FIRST_FIELD + Math.floorMod(type.getSimpleName().hashCode(), FIELDS);
+      int field = Shapes.tagOf(type, 1);
       Variant variant = new Variant(type, field, Shapes.message(type));
       byType.put(type, variant);
       Variant rival = byField.put(field, variant);
       if (rival != null) {
         throw new IllegalArgumentException(
-            "%s and %s have the same number in %s: rename the newer."
+            "%s and %s have the same tag in %s: change that of the newer."
                 .formatted(rival.type().getName(), type.getName(), name));
       }
     }

@@ -1,6 +1,7 @@
 package dev.keel.protocol.codec;
 
 import dev.keel.protocol.Bytes;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -61,13 +62,22 @@ final class Shapes {
     };
   }
 
+  static int tagOf(AnnotatedElement variantOrConstant, int lowest) {
+    Tag tag = variantOrConstant.getAnnotation(Tag.class);
+    if (tag == null || tag.value() < lowest) {
+      throw new IllegalArgumentException(
+          "%s needs a @Tag of at least %d.".formatted(variantOrConstant, lowest));
+    }
+    return tag.value();
+  }
+
   private static Shape ofPlain(Class<?> type) {
     Shape scalar = SCALARS.get(type);
     if (scalar != null) {
       return scalar;
     }
     if (type.isEnum()) {
-      return new EnumShape(List.of(type.getEnumConstants()));
+      return new EnumShape(type);
     }
     if (type.isRecord() && isWrapper(type.getRecordComponents())) {
       return WRAPPERS.get(type);

@@ -2,6 +2,7 @@ package dev.keel.protocol.cursor;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
 import java.time.Instant;
@@ -13,15 +14,19 @@ public sealed interface Start {
   Start LATEST = new Latest();
 
   /** At the oldest record that is kept. */
+  @Tag(1)
   record Earliest() implements Start {}
 
   /** After every record acknowledged so far. */
+  @Tag(2)
   record Latest() implements Start {}
 
   /** At the first record that a broker stamped at or after a time. */
+  @Tag(3)
   record At(long timestampMillis) implements Start {}
 
   /** Exactly where a cursor points. */
+  @Tag(4)
   record From(Cursor cursor) implements Start {
     public From {
       requireNonNull(cursor);

@@ -1,5 +1,6 @@
 package dev.keel.protocol.group;
 
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 
@@ -9,9 +10,12 @@ import dev.keel.protocol.result.Failure;
  * records.
  */
 public enum Coverage {
+  @Tag(0)
   COMMITTED,
+  @Tag(1)
   UNCOMMITTED,
   /** The group is past the positions or gone, and cannot tell whose commit took it there. */
+  @Tag(2)
   UNCERTAIN;
 
   /**

@@ -8,33 +8,42 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Gossip;
 import dev.keel.protocol.cluster.Mark;
+import dev.keel.protocol.codec.Tag;
 import java.util.List;
 
 /** Requests about the cluster itself. */
 public sealed interface ClusterRequest<R> extends Request<R> {
   /** Founds a cluster of the brokers that have found each other, if there are enough of them. */
+  @Tag(501)
   record Init(int expectedBrokers, int vnodes, int maxRecordBytes)
       implements ClusterRequest<ClusterView> {}
 
   /** Asks any broker for its picture of the cluster. */
+  @Tag(502)
   record View() implements ClusterRequest<ClusterView> {}
 
   /** Asks the root's leader to put a broker on the roster, or to note its new address. */
+  @Tag(503)
   record Register(Broker broker) implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 
   /** Passes an {@link Init} on to the broker with the lowest disk id, which decides it. */
+  @Tag(504)
   record DecideInit(Init init) implements ClusterRequest<ClusterView>, BetweenBrokers {}
 
   /** The {@link Exchange} that comes before a founding. A broker that has a cluster refuses it. */
+  @Tag(505)
   record Canvass(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
 
   /** Asks for a sign of life, and trades recent news. */
+  @Tag(506)
   record Ping(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
 
   /** Trades all that two brokers believe. */
+  @Tag(507)
   record Exchange(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
 
   /** Asks a broker to ping a third, which has not answered the caller. */
+  @Tag(508)
   record Probe(Broker target) implements ClusterRequest<Probed>, BetweenBrokers {}
 
   record Probed(boolean reached) {}
@@ -43,11 +52,13 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    * Asks how far a disk's journal was seen to get. A broker answers even before it is cleared
    * itself.
    */
+  @Tag(509)
   record Recall(ClusterId cluster, DiskId disk)
       implements ClusterRequest<Recall.Seen>, BetweenBrokers {
     public record Seen(BrokerId witness, List<Mark> marks) {}
   }
 
   /** Asks for the map of a broker whose gossip showed a later epoch. */
+  @Tag(510)
   record PullMap() implements ClusterRequest<ClusterMap>, BetweenBrokers {}
 }

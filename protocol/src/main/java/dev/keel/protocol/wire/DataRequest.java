@@ -3,6 +3,7 @@ package dev.keel.protocol.wire;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Mark;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.result.Done;
@@ -31,6 +32,7 @@ public sealed interface DataRequest<R> extends Request<R> {
    */
   @SuppressWarnings(
       "ArrayRecordComponent") // Never compared, and boxing would cost on every record.
+  @Tag(101)
   record Produce(
       SegmentId segment,
       ProducerId producer,
@@ -58,6 +60,7 @@ public sealed interface DataRequest<R> extends Request<R> {
    * @param tickets for each of those brokers, its last {@link Request.Heartbeat}'s ticket if that
    *     still holds, or none
    */
+  @Tag(102)
   record Pulse(Map<DiskId, Long> tickets) implements DataRequest<Pulse.Echo> {
     /** For so long after its answer the lookout tells of any that is {@link Notice.Late}. */
     public static final Duration VOUCHER = Duration.ofSeconds(4);
@@ -66,6 +69,7 @@ public sealed interface DataRequest<R> extends Request<R> {
   }
 
   /** All that one writing broker has for one follower. It is answered once that is flushed. */
+  @Tag(103)
   record Replicate(List<Append> appends)
       implements DataRequest<Replicate.Shortfalls>, BetweenBrokers {
     public record Append(SegmentId segment, long start, List<Batch> batches) {}
@@ -80,6 +84,7 @@ public sealed interface DataRequest<R> extends Request<R> {
   }
 
   /** Has the writer take up its segment, if it has not, and say how far it is. */
+  @Tag(104)
   record Open(
       TopicName topic,
       TopicSettings settings,
@@ -89,20 +94,24 @@ public sealed interface DataRequest<R> extends Request<R> {
       implements DataRequest<Progress>, BetweenBrokers {}
 
   /** Has the writer stop for good, and answer once a majority holds all that it took. */
+  @Tag(105)
   record Stop(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
 
   /**
    * Has the writer do without a follower for good, and ask its vnode for another. It refuses if the
    * segment had better be rolled.
    */
+  @Tag(106)
   record Dismiss(SegmentId segment, DiskId follower) implements DataRequest<Done>, BetweenBrokers {}
 
   /** Has a replica flush a fence, and then say what it holds, unless that is damaged. */
+  @Tag(107)
   record Fence(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
 
   /**
    * Fences too, and has a replica copy from another until it holds the records up to {@code end}.
    */
+  @Tag(108)
   record Fill(Segment segment, long end, DiskId source)
       implements DataRequest<Done>, BetweenBrokers {}
 
@@ -118,32 +127,38 @@ public sealed interface DataRequest<R> extends Request<R> {
    * A {@link Fill} up to the committed end, after which the replica can forget the producers. A
    * copy that is longer is kept as it is, and one with no records is deleted.
    */
+  @Tag(109)
   record Settle(SegmentId id, long start, long end, List<DiskId> replicas)
       implements DataRequest<Chore.CopyEnd>, Chore {}
 
   /**
    * Deletes a copy, and those of all the topic's segments with a number below {@code lowestKept}.
    */
+  @Tag(110)
   record Discard(SegmentId id, long lowestKept) implements DataRequest<Chore.CopyEnd>, Chore {}
 
   /**
    * Succeeds only if the broker's journal holds all that these marks of its disk say it flushed.
    */
+  @Tag(111)
   record CheckMarks(List<Mark> marks) implements DataRequest<Done>, BetweenBrokers {}
 
   /** Reads whole batches of a replica's copy. Unless it is urgent, it may wait for its turn. */
+  @Tag(112)
   record Copy(SegmentId segment, long from, long until, int maxBytes, boolean urgent)
       implements DataRequest<Copy.Batches>, BetweenBrokers {
     public record Batches(List<Batch> batches) {}
   }
 
   /** Finds the first record stamped at or after a time, in a copy that must reach {@code end}. */
+  @Tag(113)
   record Seek(SegmentId segment, long timestampMillis, long end)
       implements DataRequest<Seek.Found>, BetweenBrokers {
     public record Found(long position) {}
   }
 
   /** Asks for the broker's own time of day. */
+  @Tag(114)
   record ReadClock() implements DataRequest<ReadClock.Time>, BetweenBrokers {
     public record Time(long wallMillis) {}
   }
@@ -152,6 +167,7 @@ public sealed interface DataRequest<R> extends Request<R> {
    * Scans the batches from {@code from} up to {@code until}, for the last record between each two
    * neighbouring {@code boundaries} of key hashes.
    */
+  @Tag(115)
   record FindLastRecords(SegmentId segment, long from, long until, List<Long> boundaries)
       implements DataRequest<FindLastRecords.Found>, BetweenBrokers {
     /** The position after that record, or absent where there is none. */
@@ -161,5 +177,6 @@ public sealed interface DataRequest<R> extends Request<R> {
   /**
    * Has a writer ask the coordinator again, before it sends these groups' members anything more.
    */
+  @Tag(116)
   record DropPermits(List<GroupName> groups) implements DataRequest<Done>, BetweenBrokers {}
 }

@@ -4,6 +4,7 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Mark;
 import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -30,37 +31,50 @@ public sealed interface Frame
    * @param from the caller's disk, if it is a broker
    * @param to the disk that it wants; any other closes the connection
    */
+  @Tag(1)
   record Hello(@Nullable DiskId from, @Nullable DiskId to) implements Frame {}
 
+  @Tag(2)
   record Welcome() implements Frame {}
 
+  @Tag(3)
   record Call(long id, Request<?> request) implements Frame {}
 
   /** A call's reply, in the encoding of its request's reply type. */
+  @Tag(4)
   record Answer(long id, Bytes reply) implements Frame {}
 
   /** A call's failure. */
+  @Tag(5)
   record Refusal(long id, Failure failure) implements Frame {}
 
   /** Asks for a sign of life, and is echoed as one. */
+  @Tag(6)
   record Ping() implements Frame {}
 
   /** Says how often a client wants {@link Alive} from now on, to spare it from pinging. */
+  @Tag(7)
   record Vigil(Pace pace) implements Frame {
     public enum Pace {
+      @Tag(0)
       NEVER,
       /** Another broker vouches for this one, so only the path between them is in doubt. */
+      @Tag(1)
       SELDOM,
+      @Tag(2)
       OFTEN
     }
   }
 
   /** A sign of life that was not asked for just now, and so does not show that the sender hears. */
+  @Tag(8)
   record Alive() implements Frame {}
 
   /** A sign of life for a caller whose ping is held up behind a frame that is slow to arrive. */
+  @Tag(9)
   record Hearing() implements Frame {}
 
   /** From one broker to another, in either direction: how far the sender's journal is flushed. */
+  @Tag(10)
   record Flushed(Mark mark) implements Frame, BetweenBrokers {}
 }

@@ -2,6 +2,7 @@ package dev.keel.protocol.wire;
 
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
@@ -27,6 +28,7 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
   }
 
   /** Joins, making the group if need be. {@code start} counts only for topics new to the group. */
+  @Tag(301)
   record Join(GroupName group, long nonce, List<TopicName> topics, Start start)
       implements GroupRequest<Assignment> {
     public static final int MAX_TOPICS = 1000;
@@ -45,24 +47,31 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
    *
    * @param recheck asks the coordinator to look first whether the topics have been made again
    */
+  @Tag(302)
   record Sync(GroupName group, MemberId member, boolean recheck)
       implements GroupRequest<Assignment> {}
 
   /** Says that a member is well behind in a topic, so that idle members may be put to work. */
+  @Tag(303)
   record ReportLag(GroupName group, TopicName topic) implements GroupRequest<Done> {}
 
   /** Commits a cursor and then, with {@code release}, gives up the keys that are being revoked. */
+  @Tag(304)
   record Commit(GroupName group, MemberId member, Token token, Cursor cursor, boolean release)
       implements GroupRequest<Done> {}
 
+  @Tag(305)
   record Leave(GroupName group, MemberId member) implements GroupRequest<Done> {}
 
+  @Tag(306)
   record DescribeGroup(GroupName group) implements GroupRequest<GroupDescription> {}
 
   /** Deletes a group that has had no member since {@code generation}; or finds it gone already. */
+  @Tag(307)
   record DeleteGroup(GroupName group, Generation generation) implements GroupRequest<Done> {}
 
   /** Asks whether the cursor's member had committed its positions before losing those keys. */
+  @Tag(308)
   record CheckCoverage(GroupName group, Cursor cursor)
       implements GroupRequest<CheckCoverage.Answer> {
     public record Answer(Coverage coverage) {}

@@ -4,6 +4,7 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.Steps;
@@ -18,18 +19,22 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Notice extends Frame {
   /** From one Raft replica to another. */
+  @Tag(21)
   record Raft(VnodeId group, Bytes message) implements Notice, BetweenBrokers {}
 
   /**
    * From a broker to its clients and peers: another has stopped answering it, or is said to be
    * down.
    */
+  @Tag(22)
   record Missing(DiskId broker) implements Notice {}
 
   /** From a lookout to its clients: it no longer vouches for a broker, which is slow to answer. */
+  @Tag(23)
   record Late(DiskId broker) implements Notice {}
 
   /** From a follower to a writer that may not have heard of the fence. */
+  @Tag(24)
   record Fenced(SegmentId segment) implements Notice, BetweenBrokers {}
 
   /**
@@ -37,6 +42,7 @@ public sealed interface Notice extends Frame {
    *
    * @param successor who is likely to coordinate next, if the sender has stepped down
    */
+  @Tag(25)
   record Nudge(Seat seat, @Nullable LeaderHint successor) implements Notice {}
 
   /**
@@ -47,14 +53,17 @@ public sealed interface Notice extends Frame {
    * @param pass set if the reader is a member of a group
    * @param windowBytes how much may be sent before the next {@link Grant}
    */
+  @Tag(26)
   record Subscribe(
       long stream, SegmentId segment, Steps from, long until, @Nullable Pass pass, int windowBytes)
       implements Notice {
     public record Pass(Seat seat, Token token) {}
   }
 
+  @Tag(27)
   record Grant(long stream, int bytes) implements Notice {}
 
+  @Tag(28)
   record Cancel(long stream) implements Notice {}
 
   /**
@@ -62,6 +71,7 @@ public sealed interface Notice extends Frame {
    *
    * @param caughtUp whether that reaches the last acknowledged record of an active segment
    */
+  @Tag(29)
   record Deliver(long stream, List<Run> runs, long next, boolean caughtUp) implements Notice {
     private static final int OVERHEAD_BYTES = 64;
 
@@ -76,5 +86,6 @@ public sealed interface Notice extends Frame {
   }
 
   /** The stream is over: without a failure, because the segment has no more to give. */
+  @Tag(30)
   record End(long stream, @Nullable Failure failure) implements Notice {}
 }

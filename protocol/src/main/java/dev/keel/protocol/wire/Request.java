@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Seat;
 import dev.keel.protocol.result.Callback;
@@ -32,6 +33,7 @@ public sealed interface Request<R>
    *
    * @param alike the other vnodes that the caller takes the doubted leader to lead
    */
+  @Tag(1)
   record FindLeader(VnodeId vnode, Term doubted, List<VnodeId> alike)
       implements Request<FindLeader.Found> {
     /** {@code others} is what the broker has heard of those vnodes. */
@@ -41,11 +43,14 @@ public sealed interface Request<R>
   /**
    * From the root's leader to that of a vnode, or to itself. It is sent until the move has ended.
    */
+  @Tag(2)
   record Order(VnodeId group, Move move) implements Request<Move.Report>, BetweenBrokers {}
 
+  @Tag(3)
   record InspectRoot() implements Request<RootStatus> {}
 
   /** Has a replica make one attempt at a leader that it can reach and the caller cannot. */
+  @Tag(4)
   record Relay<R>(DiskId to, Request<R> request) implements Request<R>, BetweenBrokers {
     @Override
     public Codec<R> replyCodec() {
@@ -58,6 +63,7 @@ public sealed interface Request<R>
    *
    * @param ticket a random number by which a {@link DataRequest.Pulse} may soon say the same again
    */
+  @Tag(5)
   record Heartbeat(List<Beat> beats, long ticket) implements Request<Heartbeat.Behind> {
     public static final long NO_TICKET = 0;
 
@@ -73,6 +79,7 @@ public sealed interface Request<R>
    * From a lookout to a coordinator: takes the heartbeats of these tickets as sent again. Each then
    * has the next number.
    */
+  @Tag(6)
   record Renew(List<Long> tickets) implements Request<Renew.Spent>, BetweenBrokers {
     /** The tickets that are unknown or too old, or stand for a member that is now behind. */
     public record Spent(List<Long> tickets) {}

@@ -3,6 +3,7 @@ package dev.keel.protocol.wire;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.Steps;
@@ -34,6 +35,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   }
 
   /** Asks how many topics the vnode of this name has deleted, which a creation must quote. */
+  @Tag(201)
   record CountDeletions(TopicName topic) implements TopicRequest<CountDeletions.Count> {
     public record Count(long deletions) {}
   }
@@ -42,22 +44,27 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * Succeeds too if the topic exists with these very settings. Otherwise it fails with {@code
    * CONFLICT} once the vnode has made more {@code deletions}, so a resend cannot undo one of them.
    */
+  @Tag(202)
   record CreateTopic(TopicName topic, TopicSettings settings, long deletions)
       implements TopicRequest<TopicDescription> {}
 
   /** Fails with {@code CONFLICT} unless the topic's settings are still of this version. */
+  @Tag(203)
   record AlterTopic(TopicName topic, TopicId id, long settingsVersion, TopicSettings settings)
       implements TopicRequest<TopicDescription> {}
 
   /** Succeeds too if the topic of this identity is gone already. */
+  @Tag(204)
   record DeleteTopic(TopicName topic, TopicId id) implements TopicRequest<Done> {}
 
+  @Tag(205)
   record DescribeTopic(TopicName topic) implements TopicRequest<TopicDescription> {}
 
   /**
    * Halves a range, and answers once {@code range} is no longer in one piece. Fails with {@code
    * CONFLICT} if it would end a range that was made after {@code layoutVersion}.
    */
+  @Tag(206)
   record Split(TopicName topic, TopicId id, long layoutVersion, KeyRange range)
       implements TopicRequest<TopicDescription> {}
 
@@ -65,16 +72,19 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * Joins the two halves of {@code range}, and answers once it is in one piece. Fails with {@code
    * CONFLICT} if it would end a range that was made after {@code layoutVersion}.
    */
+  @Tag(207)
   record Merge(TopicName topic, TopicId id, long layoutVersion, KeyRange range)
       implements TopicRequest<TopicDescription> {}
 
   /** A writer asks for its segment to be sealed and followed by a new one. */
+  @Tag(208)
   record Roll(TopicName topic, SegmentId segment) implements TopicRequest<Done>, BetweenBrokers {}
 
   /**
    * A writer has dismissed a follower, and asks for another. It is told the segment's placement,
    * once that names the dismissed one no more.
    */
+  @Tag(209)
   record Substitute(TopicName topic, SegmentId segment, DiskId dismissed)
       implements TopicRequest<Placement>, BetweenBrokers {}
 
@@ -84,6 +94,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * @param id the topic that the positions belong to; a producer takes whichever has the name
    * @param suspects active segments whose writers have just failed the caller
    */
+  @Tag(210)
   record Locate(TopicName topic, @Nullable TopicId id, Steps from, List<SegmentId> suspects)
       implements TopicRequest<Locate.Legs> {
     /**
@@ -95,15 +106,19 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
     public record Legs(List<Leg> legs, Map<SegmentId, List<Leg>> onward) {}
   }
 
+  @Tag(211)
   record Resolve(TopicName topic, Start start) implements TopicRequest<Origin> {}
 
+  @Tag(212)
   record MeasureLag(TopicName topic, TopicId id, Steps from) implements TopicRequest<Lag> {}
 
   /** Fails with {@code INVALID_CURSOR} if a position lies beyond the acknowledged records. */
+  @Tag(213)
   record CheckAcknowledged(TopicName topic, TopicId id, Steps positions)
       implements TopicRequest<Done> {}
 
   /** Reads some of an orphaned tail, in whole batches. */
+  @Tag(214)
   record ReadOrphans(OrphanedTail tail, long from)
       implements TopicRequest<DataRequest.Copy.Batches> {
     @Override
@@ -113,6 +128,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   }
 
   /** Succeeds too if the tail is gone already. */
+  @Tag(215)
   record DiscardOrphans(OrphanedTail tail) implements TopicRequest<Done> {
     @Override
     public TopicName topic() {
@@ -121,6 +137,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   }
 
   /** A coordinator asks for the layout, and says how many of a group share it, and if they lag. */
+  @Tag(216)
   record Survey(TopicName topic, int members, boolean lagging)
       implements TopicRequest<Layout>, BetweenBrokers {}
 
@@ -128,6 +145,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * Ends these segments where their surviving copies end. It is refused if there is none to end, or
    * if one is active and not offline.
    */
+  @Tag(217)
   record Revive(TopicName topic, TopicId id, List<OfflineRange> ranges)
       implements TopicRequest<Revival> {}
 }

@@ -3,6 +3,7 @@ package dev.keel.protocol.wire;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.Claim;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Done;
@@ -35,15 +36,19 @@ public sealed interface VnodeRequest<R> extends Request<R>
     }
   }
 
+  @Tag(401)
   record ListTopics(VnodeId vnode) implements Whole<Listing> {}
 
+  @Tag(402)
   record ListGroups(VnodeId vnode) implements Whole<Listing> {}
 
   record Listing(List<String> names) {}
 
+  @Tag(403)
   record Inspect(VnodeId vnode) implements Whole<VnodeStatus> {}
 
   /** Asks the coordinator about the batches that a broker has ready for members. */
+  @Tag(404)
   record Confirm(VnodeId vnode, List<Claim> claims)
       implements Whole<Confirm.Verdicts>, BetweenBrokers {
     /** Claims by their index. All that are not refused stand, and earn a permit unless listed. */
@@ -51,6 +56,7 @@ public sealed interface VnodeRequest<R> extends Request<R>
   }
 
   /** Has it seen to that no writer can deliver anything new by a permit that these have now. */
+  @Tag(405)
   record RevokePermits(VnodeId vnode, List<Readers> readers)
       implements Whole<RevokePermits.Ended>, BetweenBrokers {
     /** A group, in one of the vnode's topics. */
@@ -61,9 +67,11 @@ public sealed interface VnodeRequest<R> extends Request<R>
   }
 
   /** Tells of the segments that are not quiet. */
+  @Tag(406)
   record ReportLoad(VnodeId vnode, List<Load> loads) implements Whole<Done>, BetweenBrokers {}
 
   /** Tells of a replica's damaged copies, some of which may be of this vnode's segments. */
+  @Tag(407)
   record ReportDamage(VnodeId vnode, DiskId replica, List<SegmentId> segments)
       implements Whole<ReportDamage.Wanted>, BetweenBrokers {
     /** Those that the vnode will have mended. */

@@ -37,12 +37,17 @@ class CodecTest {
 
   record Unencodable(double ratio) {}
 
-  // "Aa" and "BB" have the same String.hashCode.
   sealed interface Colliding {}
 
-  record Aa() implements Colliding {}
+  @Tag(1)
+  record First() implements Colliding {}
 
-  record BB() implements Colliding {}
+  @Tag(1)
+  record Second() implements Colliding {}
+
+  sealed interface Untagged {}
+
+  record Only() implements Untagged {}
 
   @Provide
   Arbitrary<Everything> everything() {
@@ -157,7 +162,8 @@ class CodecTest {
 
   @Test
   void typesWithNoEncodingAreRefused() {
-    assertThatThrownBy(() -> Codec.of(Colliding.class)).hasMessageContaining("same number");
+    assertThatThrownBy(() -> Codec.of(Colliding.class)).hasMessageContaining("same tag");
+    assertThatThrownBy(() -> Codec.of(Untagged.class)).hasMessageContaining("needs a @Tag");
     assertThatThrownBy(() -> Codec.of(Unencodable.class).schema())
         .hasMessage("double has no encoding.");
   }
@@ -168,9 +174,9 @@ class CodecTest {
         .isEqualTo(
             """
             oneof Call
-              100623 Put
-              2507698 Ping
-              15028837 Forward
+              1 Put
+              2 Ping
+              300 Forward
             record Put
               1 value: string
             record Ping

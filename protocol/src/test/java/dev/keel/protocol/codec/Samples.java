@@ -24,10 +24,13 @@ final class Samples {
 
   sealed interface Write<R> extends Call<R> {}
 
+  @Tag(2)
   record Ping() implements Read<String>, Write<String> {}
 
+  @Tag(1)
   record Put(String value) implements Write<Long> {}
 
+  @Tag(300)
   record Forward<R>(Call<R> call) implements Call<R> {}
 
   record Scalars(boolean flag, int small, long large, String text, Bytes bytes, ErrorCode code) {}

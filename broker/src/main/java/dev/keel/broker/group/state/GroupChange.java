@@ -1,5 +1,6 @@
 package dev.keel.broker.group.state;
 
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.topic.Layout;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A change to a group's members or topics. Many share one {@link GroupCommand.Rebalance}. */
 public sealed interface GroupChange {
   /** {@code subscriptions} may leave out those that an earlier join of the rebalance carries. */
+  @Tag(1)
   record Admit(long nonce, List<TopicName> topics, List<Subscription> subscriptions)
       implements GroupChange {
     public static Admit of(long nonce, List<Subscription> all) {
@@ -21,7 +23,9 @@ public sealed interface GroupChange {
   }
 
   /** For a member that has left or timed out. */
+  @Tag(2)
   record Remove(MemberId member) implements GroupChange {}
 
+  @Tag(3)
   record Relayout(Layout layout) implements GroupChange {}
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.group.state;
 
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
@@ -13,12 +14,16 @@ public sealed interface GroupCommand {
    * Makes one generation of the changes, and of the releases that have been committed since the
    * last. A change that no longer applies is left out.
    */
+  @Tag(1)
   record Rebalance(GroupName group, List<GroupChange> changes) implements GroupCommand {}
 
+  @Tag(2)
   record Advance(GroupName group, MemberId member, Token token, Cursor cursor, boolean release)
       implements GroupCommand {}
 
+  @Tag(3)
   record NoteSilence(SilenceNote note) implements GroupCommand {}
 
+  @Tag(4)
   record Dissolve(GroupName group, Generation generation) implements GroupCommand {}
 }

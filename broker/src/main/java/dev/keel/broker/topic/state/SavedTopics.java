@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -11,8 +12,10 @@ import java.util.List;
 
 /** One item in a snapshot of a vnode's topics. Ranges and segments follow their topic's head. */
 public sealed interface SavedTopics {
+  @Tag(1)
   record Clock(long layoutVersion, long deletions) implements SavedTopics {}
 
+  @Tag(2)
   record Head(
       TopicName name,
       TopicId id,
@@ -25,11 +28,15 @@ public sealed interface SavedTopics {
       long splits)
       implements SavedTopics {}
 
+  @Tag(3)
   record Active(TopicName topic, Range range) implements SavedTopics {}
 
+  @Tag(4)
   record Sealed(TopicName topic, SealedSegment segment) implements SavedTopics {}
 
+  @Tag(5)
   record Orphaned(OrphanedTail tail) implements SavedTopics {}
 
+  @Tag(6)
   record Owed(DiskId replica, DataRequest.Chore chore) implements SavedTopics {}
 }

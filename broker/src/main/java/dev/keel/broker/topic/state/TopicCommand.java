@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.keys.Steps;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
@@ -18,6 +19,7 @@ import java.util.List;
  */
 public sealed interface TopicCommand {
   /** Makes a topic with one range for each placement, unless the count of deletions has risen. */
+  @Tag(1)
   record Create(
       TopicName topic,
       TopicId id,
@@ -26,16 +28,19 @@ public sealed interface TopicCommand {
       long deletions)
       implements TopicCommand {}
 
+  @Tag(2)
   record Alter(TopicName topic, TopicId id, long settingsVersion, TopicSettings settings)
       implements TopicCommand {}
 
   /** Records that these segments, the active ones within the plan's keys, are being sealed. */
+  @Tag(3)
   record BeginSeal(TopicName topic, List<SegmentId> segments, Plan plan) implements TopicCommand {}
 
   /**
    * Fixes their ends and makes their successors, one for each placement. The first of these wins. A
    * deletion has no ends.
    */
+  @Tag(4)
   record FinishSeal(
       TopicName topic,
       List<SegmentId> segments,
@@ -46,41 +51,51 @@ public sealed interface TopicCommand {
       implements TopicCommand {}
 
   /** Puts another disk in the place of a follower that an active segment's writer has dismissed. */
+  @Tag(5)
   record Substitute(SegmentId segment, DiskId out, DiskId in) implements TopicCommand {}
 
   /** Records that these segments were sealed by a time that a majority of the clocks agree on. */
+  @Tag(6)
   record DateSegments(List<SegmentId> segments, long sealedByMillis) implements TopicCommand {}
 
   /**
    * Drops sealed segments and raises the topic's floor over their records, if it still has these
    * settings, and the number of {@code boundaries} for which that floor was found.
    */
+  @Tag(7)
   record Expire(
       TopicId topic, TopicSettings settings, List<SegmentId> segments, Steps floor, int boundaries)
       implements TopicCommand {}
 
   /** Has disks fetch and keep copies of those sealed segments that still exist. */
+  @Tag(8)
   record AddReplicas(List<Addition> additions) implements TopicCommand {
     public record Addition(SegmentId segment, DiskId disk) {}
   }
 
   /** Strikes a disk from every sealed segment, and drops its chores. */
+  @Tag(9)
   record Forget(DiskId disk) implements TopicCommand {}
 
   /** A {@code copyEnd} beyond the sealed end puts an orphaned tail on record. */
+  @Tag(10)
   record FinishChore(DiskId replica, DataRequest.Chore chore, long copyEnd)
       implements TopicCommand {}
 
   /** Lets the holders delete these tails along with their segments. */
+  @Tag(11)
   record DropOrphans(List<OrphanedTail> tails) implements TopicCommand {}
 
   /** Has a replica fill its copies of these sealed segments again, if it still keeps them. */
+  @Tag(12)
   record Unsettle(DiskId replica, List<SegmentId> segments) implements TopicCommand {}
 
   /** Lets the seal of a segment, which must have begun, end without a majority of its replicas. */
+  @Tag(13)
   record AllowRevival(TopicName topic, SegmentId segment) implements TopicCommand {}
 
   /** Turns the merge of these segments, which is under way, into a roll of each. */
+  @Tag(14)
   record CancelMerge(TopicName topic, List<SegmentId> segments, Plan plan)
       implements TopicCommand {}
 }
