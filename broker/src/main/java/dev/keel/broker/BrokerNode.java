@@ -2,16 +2,16 @@ package dev.keel.broker;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.broker.cluster.MajorityProof;
 import dev.keel.broker.cluster.Membership;
-import dev.keel.broker.health.DataReport;
-import dev.keel.broker.health.Vitals;
 import dev.keel.broker.identity.DataDirectory;
-import dev.keel.broker.identity.DisownedException;
-import dev.keel.broker.identity.Identity;
-import dev.keel.broker.identity.Witness;
+import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.broker.identity.WatermarkTracker;
+import dev.keel.broker.liveness.MajorityProof;
+import dev.keel.broker.liveness.health.DataLoopStatus;
+import dev.keel.broker.liveness.health.HealthMonitor;
+import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.cluster.Condition;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Host;
@@ -48,32 +48,33 @@ public final class BrokerNode {
     }
   }
 
-  private final Supervisor supervisor;
+  private final ProcessSupervisor supervisor;
   private final DataDirectory directory;
   private final Loop controlLoop;
   private final Loop dataLoop;
   private final OnLoop<ControlPlane> control;
   private final OnLoop<DataPlane> data;
-  private final Vitals vitals;
+  private final HealthMonitor healthMonitor;
   private volatile boolean inMinority;
 
-  private BrokerNode(Host host, ReservedDisk disk, BrokerSettings settings, Supervisor supervisor) {
+  private BrokerNode(
+      Host host, ReservedDisk disk, BrokerSettings settings, ProcessSupervisor supervisor) {
     this.supervisor = supervisor;
     controlLoop = host.newLoop("control");
     dataLoop = host.newLoop("data");
     Loop diskLoop = host.newLoop("identity");
     directory = DataDirectory.claim(disk, settings.id(), controlLoop.random());
     Storage storage = recover(host, disk, settings, diskLoop.random());
-    disk.reserveFor(storage.metadataRoom());
-    Identity identity = directory.identity();
-    vitals = new Vitals(host.newLoop("vitals"), identity.disk(), this::declare);
-    var witness =
-        new Witness(
+    disk.reserveFor(storage.metadataHeadroom());
+    DiskIdentity identity = directory.identity();
+    healthMonitor = new HealthMonitor(host.newLoop("vitals"), identity.disk(), this::declare);
+    var watermarkTracker =
+        new WatermarkTracker(
             identity,
             disk,
             diskLoop,
-            new Witness.Talker(controlLoop, storage.ledgers()::journalUnits),
-            new Witness.Talker(dataLoop, storage.segments()::journalUnits));
+            new WatermarkTracker.Talker(controlLoop, storage.raftLogs()::journalUnits),
+            new WatermarkTracker.Talker(dataLoop, storage.segments()::journalUnits));
     var addresses =
         new Membership.Addresses(settings.advertised(), settings.http(), settings.seeds());
     var proof = new MajorityProof();
@@ -84,21 +85,21 @@ public final class BrokerNode {
                   new Membership(
                       controlLoop,
                       host.network(),
-                      new Membership.Home(identity, disk, diskLoop, witness),
+                      new Membership.Home(identity, disk, diskLoop, watermarkTracker),
                       addresses,
                       proof,
                       wrong -> supervisor.stop(wrong.message()),
                       this::disown);
               membership.onChange(this::showDataPlane);
-              membership.onChange(vitals::note);
+              membership.onChange(healthMonitor::note);
               return new ControlPlane(
                   controlLoop,
                   host.network(),
                   identity.disk(),
                   settings.id(),
-                  witness.controlMarks(),
+                  watermarkTracker.controlWatermarks(),
                   membership,
-                  storage.ledgers(),
+                  storage.raftLogs(),
                   settings.lostAfter());
             });
     data =
@@ -108,21 +109,22 @@ public final class BrokerNode {
                     dataLoop,
                     host.network(),
                     identity,
-                    witness.dataMarks(),
+                    watermarkTracker.dataWatermarks(),
                     storage.segments(),
                     proof,
-                    new Crossing(dataLoop, controlLoop, control::get)::pass));
+                    new ControlRequestForwarder(dataLoop, controlLoop, control::get)::pass));
   }
 
   /**
    * Recovers the disk and begins to listen. The broker then runs for as long as its host does.
    *
-   * @throws DisownedException if the disk is damaged; end the host, and start again on another
+   * @throws DiskQuarantinedException if the disk is damaged; end the host, and start again on
+   *     another
    * @throws DiskFullException if there is no room to start; do the same after {@link
    *     #WAIT_FOR_ROOM}
    */
   public static BrokerNode start(
-      Host host, Disk disk, BrokerSettings settings, Supervisor supervisor) {
+      Host host, Disk disk, BrokerSettings settings, ProcessSupervisor supervisor) {
     ReservedDisk reserved =
         new ReservedDisk(disk, host.newLoop("reserve"), settings.storage().headroomBytes());
     BrokerNode node = new BrokerNode(host, reserved, settings, supervisor);
@@ -135,7 +137,7 @@ public final class BrokerNode {
             settings.listen(),
             Map.of(Plane.CONTROL, control, Plane.DATA, data, Plane.CLIENTS, data));
     node.controlLoop.execute(node.control::get);
-    node.dataLoop.execute(() -> node.dataLoop.inStep(DataReport.PERIOD, node::reportOnData));
+    node.dataLoop.execute(() -> node.dataLoop.inStep(DataLoopStatus.PERIOD, node::reportOnData));
     return node;
   }
 
@@ -146,15 +148,15 @@ public final class BrokerNode {
    * @param mayStop hears when ending the process would stall nobody, or when waiting is no use
    */
   public void handOver(Runnable mayStop) {
-    vitals.handOver(mayStop);
+    healthMonitor.handOver(mayStop);
   }
 
-  private void declare(Condition condition) {
+  private void declare(BrokerCondition condition) {
     controlLoop.execute(() -> control.get().declare(condition));
   }
 
   private void reportOnData() {
-    vitals.note(data.get().report());
+    healthMonitor.note(data.get().report());
   }
 
   /** Whether this broker can reach fewer than half of its cluster. Any thread may ask. */
@@ -176,7 +178,7 @@ public final class BrokerNode {
         throw damage;
       }
       directory.disown(requireNonNull(damage.getMessage()));
-      throw new DisownedException(damage);
+      throw new DiskQuarantinedException(damage);
     }
   }
 

@@ -2,18 +2,18 @@ package dev.keel.broker;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.broker.cluster.MajorityProof;
 import dev.keel.broker.cluster.Membership;
-import dev.keel.broker.group.Pacer;
+import dev.keel.broker.group.CommitLinger;
+import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.vnode.ControlContext;
-import dev.keel.broker.vnode.Vnodes;
+import dev.keel.broker.vnode.VnodeHost;
+import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
@@ -26,28 +26,28 @@ import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.protocol.wire.Request.InspectRoot;
-import dev.keel.protocol.wire.Request.Order;
+import dev.keel.protocol.wire.Request.MoveReplica;
 import dev.keel.protocol.wire.Request.Relay;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Caller;
-import dev.keel.runtime.rpc.Links;
-import dev.keel.runtime.rpc.Marks;
-import dev.keel.runtime.rpc.Retries;
-import dev.keel.runtime.rpc.Router;
-import dev.keel.runtime.rpc.Server;
-import dev.keel.runtime.rpc.Service;
-import dev.keel.runtime.rpc.Turnstile;
-import dev.keel.storage.Ledgers;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.FairQueue;
+import dev.keel.runtime.rpc.RetryBudget;
+import dev.keel.runtime.rpc.RpcHandler;
+import dev.keel.runtime.rpc.RpcServer;
+import dev.keel.runtime.rpc.ServerConnection;
+import dev.keel.runtime.rpc.VnodeRouter;
+import dev.keel.runtime.rpc.WatermarkExchange;
+import dev.keel.storage.RaftLogStore;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The control loop: gossip, Raft, and the vnodes that this broker leads. */
-final class ControlPlane implements Service {
+final class ControlPlane implements RpcHandler {
   private static final int REQUESTS_A_TURN = 256;
   private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(2);
 
@@ -55,12 +55,12 @@ final class ControlPlane implements Service {
   private final Membership membership;
   private final Grapevine grapevine;
   private final RaftHost raft;
-  private final Router router;
+  private final VnodeRouter router;
   private final RootReplica root;
-  private final Vnodes vnodes;
-  private final Turnstile forTopics;
-  private final Turnstile forGroups;
-  private final Server server;
+  private final VnodeHost vnodes;
+  private final FairQueue forTopics;
+  private final FairQueue forGroups;
+  private final RpcServer server;
   private @Nullable ClusterView view;
 
   ControlPlane(
@@ -68,40 +68,48 @@ final class ControlPlane implements Service {
       Network network,
       DiskId self,
       BrokerId brokerName,
-      Marks marks,
+      WatermarkExchange watermarks,
       Membership membership,
-      Ledgers ledgers,
+      RaftLogStore raftLogs,
       Duration lostAfter) {
-    Links peers = membership.links();
-    Links replicas =
-        new Links(loop, network, Plane.DATA, self, marks, disk -> view().addressOf(disk));
-    Retries retries = new Retries(loop);
+    ConnectionPool peers = membership.connections();
+    ConnectionPool replicas =
+        new ConnectionPool(
+            loop, network, Plane.DATA, self, watermarks, disk -> view().addressOf(disk));
+    RetryBudget retries = new RetryBudget(loop);
     this.loop = loop;
     this.membership = membership;
     this.raft =
         new RaftHost(
             loop,
             self,
-            ledgers,
+            raftLogs,
             (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)),
             disk -> view().isFit(disk),
             disk -> view().isStrained(disk));
-    this.router = new Router(loop, peers, retries);
+    this.router = new VnodeRouter(loop, peers, retries);
     this.grapevine = new Grapevine(loop, self, peers, replicas, router);
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =
-        new Vnodes(
+        new VnodeHost(
             new ControlContext(
-                loop, self, brokerName, replicas, router, retries, new Pacer(loop), this::view),
+                loop,
+                self,
+                brokerName,
+                replicas,
+                router,
+                retries,
+                new CommitLinger(loop),
+                this::view),
             raft,
             membership,
             root);
-    this.forTopics = new Turnstile(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
-    this.forGroups = new Turnstile(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
-    this.server = new Server(loop, self, marks, this);
+    this.forTopics = new FairQueue(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
+    this.forGroups = new FairQueue(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
+    this.server = new RpcServer(loop, self, watermarks, this);
     membership.onChange(this::update);
     peers.listen(
-        new Links.Listener() {
+        new ConnectionPool.Listener() {
           @Override
           public void up(DiskId peer) {
             raft.reachable(peer);
@@ -120,7 +128,7 @@ final class ControlPlane implements Service {
         });
   }
 
-  void declare(Condition condition) {
+  void declare(BrokerCondition condition) {
     membership.declare(condition);
   }
 
@@ -129,7 +137,7 @@ final class ControlPlane implements Service {
   }
 
   @Override
-  public <R> void handle(Caller caller, Request<R> request, Callback<R> done) {
+  public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
     admit(caller, request, caller::tell, done);
   }
 
@@ -140,10 +148,11 @@ final class ControlPlane implements Service {
    *
    * @param reply carries later notices back to the caller
    */
-  void admit(Caller caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {
+  void admit(
+      ServerConnection caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {
     if (request instanceof VnodeRequest && !(request instanceof BetweenBrokers)) {
-      Turnstile turnstile = request instanceof GroupRequest ? forGroups : forTopics;
-      turnstile.pass(caller, 1, done, () -> handle(request, reply, done));
+      FairQueue fairQueue = request instanceof GroupRequest ? forGroups : forTopics;
+      fairQueue.pass(caller, 1, done, () -> handle(request, reply, done));
     } else {
       handle(request, reply, done);
     }
@@ -161,10 +170,11 @@ final class ControlPlane implements Service {
           done.fail(MajorityProof.EXPIRED);
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
       case FindLeader find -> vnodes.findLeader(find, find.replyTo(done));
-      case Order order ->
-          order
+      case MoveReplica moveReplica ->
+          moveReplica
               .replyTo(done)
-              .complete(raft.order(order.group(), order.move()).map(Move.Report::new));
+              .complete(
+                  raft.order(moveReplica.group(), moveReplica.move()).map(ReplicaMove.Report::new));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
       case Heartbeat heartbeat -> vnodes.hear(heartbeat, reply, heartbeat.replyTo(done));
@@ -175,7 +185,7 @@ final class ControlPlane implements Service {
   }
 
   @Override
-  public void hear(Caller caller, Notice notice) {
+  public void hear(ServerConnection caller, Notice notice) {
     DiskId from = caller.broker();
     if (from != null && notice instanceof Notice.Raft(var group, var message)) {
       raft.receive(from, group, message);
@@ -189,7 +199,7 @@ final class ControlPlane implements Service {
   }
 
   private <R> void relay(Relay<R> relay, Callback<?> done) {
-    membership.links().call(relay.to(), relay.request(), relay.replyTo(done));
+    membership.connections().call(relay.to(), relay.request(), relay.replyTo(done));
   }
 
   private void update(ClusterView next) {

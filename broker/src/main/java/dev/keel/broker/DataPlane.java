@@ -1,14 +1,14 @@
 package dev.keel.broker;
 
-import dev.keel.broker.cluster.MajorityProof;
 import dev.keel.broker.delivery.Subscriptions;
-import dev.keel.broker.health.DataReport;
-import dev.keel.broker.identity.Identity;
-import dev.keel.broker.segment.Copies;
+import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.liveness.MajorityProof;
+import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.LastRecordScan;
-import dev.keel.broker.segment.Writers;
+import dev.keel.broker.segment.ReplicaRequestHandler;
+import dev.keel.broker.segment.SegmentWriters;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
@@ -18,17 +18,17 @@ import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.DataRequest;
-import dev.keel.protocol.wire.DataRequest.Copy;
-import dev.keel.protocol.wire.DataRequest.Discard;
-import dev.keel.protocol.wire.DataRequest.Dismiss;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
+import dev.keel.protocol.wire.DataRequest.DeleteCopy;
+import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.DataRequest.DropPermits;
 import dev.keel.protocol.wire.DataRequest.Fence;
-import dev.keel.protocol.wire.DataRequest.Fill;
+import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Seek;
-import dev.keel.protocol.wire.DataRequest.Settle;
 import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -36,21 +36,21 @@ import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Caller;
-import dev.keel.runtime.rpc.Links;
-import dev.keel.runtime.rpc.Marks;
-import dev.keel.runtime.rpc.Retries;
-import dev.keel.runtime.rpc.Router;
-import dev.keel.runtime.rpc.Server;
-import dev.keel.runtime.rpc.Service;
-import dev.keel.runtime.rpc.Turnstile;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.FairQueue;
+import dev.keel.runtime.rpc.RetryBudget;
+import dev.keel.runtime.rpc.RpcHandler;
+import dev.keel.runtime.rpc.RpcServer;
+import dev.keel.runtime.rpc.ServerConnection;
+import dev.keel.runtime.rpc.VnodeRouter;
+import dev.keel.runtime.rpc.WatermarkExchange;
 import dev.keel.storage.SegmentStore;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The data loop: the segments that this broker writes, follows and serves. */
-final class DataPlane implements Service {
+final class DataPlane implements RpcHandler {
   private static final Failure STARTING =
       Failure.refused(ErrorCode.UNAVAILABLE, "The broker has not found its cluster yet.");
 
@@ -62,16 +62,16 @@ final class DataPlane implements Service {
 
   private final Loop loop;
   private final MajorityProof proof;
-  private final Identity identity;
-  private final Service control;
+  private final DiskIdentity identity;
+  private final RpcHandler control;
   private final SegmentStore store;
-  private final Router router;
-  private final Writers writers;
-  private final Copies copies;
+  private final VnodeRouter router;
+  private final SegmentWriters writers;
+  private final ReplicaRequestHandler replicaHandler;
   private final DamageReporter damage;
   private final Subscriptions subscriptions;
-  private final Turnstile produces;
-  private final Server server;
+  private final FairQueue produces;
+  private final RpcServer server;
   private final Crier crier;
   private final Lookout lookout;
   private @Nullable ClusterView view;
@@ -80,28 +80,30 @@ final class DataPlane implements Service {
   DataPlane(
       Loop loop,
       Network network,
-      Identity identity,
-      Marks marks,
+      DiskIdentity identity,
+      WatermarkExchange watermarks,
       SegmentStore store,
       MajorityProof proof,
-      Service control) {
-    Links peers = new Links(loop, network, Plane.DATA, identity.disk(), marks, this::addressOf);
-    Links leaders =
-        new Links(loop, network, Plane.CONTROL, identity.disk(), marks, this::addressOf);
+      RpcHandler control) {
+    ConnectionPool peers =
+        new ConnectionPool(loop, network, Plane.DATA, identity.disk(), watermarks, this::addressOf);
+    ConnectionPool leaders =
+        new ConnectionPool(
+            loop, network, Plane.CONTROL, identity.disk(), watermarks, this::addressOf);
     this.loop = loop;
     this.proof = proof;
     this.identity = identity;
     this.control = control;
     this.store = store;
-    this.router = new Router(loop, leaders, new Retries(loop));
+    this.router = new VnodeRouter(loop, leaders, new RetryBudget(loop));
     DataContext context =
         new DataContext(loop, identity.disk(), identity.boot(), store, peers, router);
-    this.writers = new Writers(context);
-    this.copies = new Copies(context, writers);
+    this.writers = new SegmentWriters(context);
+    this.replicaHandler = new ReplicaRequestHandler(context, writers);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
-    this.produces = new Turnstile(loop, TURN_BYTES, LONGEST_QUEUEING);
-    this.server = new Server(loop, identity.disk(), marks, this);
+    this.produces = new FairQueue(loop, TURN_BYTES, LONGEST_QUEUEING);
+    this.server = new RpcServer(loop, identity.disk(), watermarks, this);
     this.crier = new Crier(loop, peers, server);
     this.lookout = new Lookout(loop, peers, disk -> addressOf(disk).isPresent());
   }
@@ -110,8 +112,8 @@ final class DataPlane implements Service {
     return server.accept(connection);
   }
 
-  DataReport report() {
-    return new DataReport(!writers.isEmpty(), store.isFull(), store.flushDelay());
+  DataLoopStatus report() {
+    return new DataLoopStatus(!writers.isEmpty(), store.isFull(), store.flushDelay());
   }
 
   void update(ClusterView next) {
@@ -127,7 +129,7 @@ final class DataPlane implements Service {
   }
 
   @Override
-  public <R> void handle(Caller caller, Request<R> request, Callback<R> done) {
+  public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
     if (!(request instanceof DataRequest<R> aboutRecords)) {
       control.handle(caller, request, done);
     } else if (view == null) {
@@ -142,7 +144,7 @@ final class DataPlane implements Service {
   }
 
   @Override
-  public void hear(Caller caller, Notice notice) {
+  public void hear(ServerConnection caller, Notice notice) {
     switch (notice) {
       case Notice.Subscribe early when view == null ->
           caller.tell(new Notice.End(early.stream(), STARTING));
@@ -159,12 +161,13 @@ final class DataPlane implements Service {
   }
 
   @Override
-  public void closed(Caller caller) {
+  public void closed(ServerConnection caller) {
     subscriptions.closed(caller);
     lookout.closed(caller);
   }
 
-  private void serve(Caller caller, DataRequest<?> request, ClusterMap map, Callback<?> done) {
+  private void serve(
+      ServerConnection caller, DataRequest<?> request, ClusterMap map, Callback<?> done) {
     switch (request) {
       case Produce produce ->
           produces.pass(
@@ -173,18 +176,19 @@ final class DataPlane implements Service {
               done,
               () -> writers.produce(produce, produce.replyTo(done)));
       case DataRequest.Pulse pulse -> lookout.take(caller, pulse, pulse.replyTo(done));
-      case Replicate replicate -> copies.replicate(replicate, replicate.replyTo(done));
+      case Replicate replicate -> replicaHandler.replicate(replicate, replicate.replyTo(done));
       case Open open -> writers.open(open, map.maxRecordBytes(), open.replyTo(done));
-      case Dismiss dismiss -> writers.dismiss(dismiss, dismiss.replyTo(done));
+      case DropFollower dropFollower -> writers.dismiss(dropFollower, dropFollower.replyTo(done));
       case Stop stop -> writers.stop(stop.segment(), stop.replyTo(done));
-      case Fence fence -> copies.fence(fence.segment(), fence.replyTo(done));
-      case Fill fill -> copies.fill(fill, fill.replyTo(done));
-      case Settle settle -> copies.settle(settle, settle.replyTo(done));
-      case Discard discard -> copies.discard(discard, discard.replyTo(done));
-      case Copy copy -> copies.copy(copy, copy.replyTo(done));
+      case Fence fence -> replicaHandler.fence(fence.segment(), fence.replyTo(done));
+      case FillCopy fill -> replicaHandler.fill(fill, fill.replyTo(done));
+      case CompleteCopy completeCopy ->
+          replicaHandler.settle(completeCopy, completeCopy.replyTo(done));
+      case DeleteCopy deleteCopy -> replicaHandler.discard(deleteCopy, deleteCopy.replyTo(done));
+      case ReadCopy readCopy -> replicaHandler.copy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
       case DataRequest.CheckMarks check -> checkMarks(check, check.replyTo(done));
-      case Seek seek -> copies.seek(seek, seek.replyTo(done));
+      case Seek seek -> replicaHandler.seek(seek, seek.replyTo(done));
       case DataRequest.FindLastRecords find -> LastRecordScan.run(store, find, find.replyTo(done));
       case DataRequest.ReadClock read ->
           read.replyTo(done).ok(new DataRequest.ReadClock.Time(loop.wallMillis()));
@@ -192,7 +196,7 @@ final class DataPlane implements Service {
   }
 
   private void checkMarks(DataRequest.CheckMarks request, Callback<Done> done) {
-    if (request.marks().stream().anyMatch(identity::isBehind)) {
+    if (request.watermarks().stream().anyMatch(identity::isBehind)) {
       done.refuse(ErrorCode.CONFLICT, "This disk has lost writes that it had flushed.");
     } else {
       done.ok(Done.DONE);

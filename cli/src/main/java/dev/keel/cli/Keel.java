@@ -8,10 +8,10 @@ import dev.keel.cli.dev.DevCommand;
 import dev.keel.cli.records.ConsumeCommand;
 import dev.keel.cli.records.OrphanCommands;
 import dev.keel.cli.records.ProduceCommand;
-import dev.keel.cli.terminal.Errors;
-import dev.keel.cli.terminal.Interrupt;
-import dev.keel.cli.terminal.Server;
-import dev.keel.cli.terminal.Values;
+import dev.keel.cli.terminal.ArgumentConverters;
+import dev.keel.cli.terminal.ErrorReporter;
+import dev.keel.cli.terminal.ServerOption;
+import dev.keel.cli.terminal.SignalHandler;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -40,7 +40,7 @@ import picocli.CommandLine.ScopeType;
       OrphanCommands.class
     })
 public final class Keel {
-  @Option(names = Server.FLAG, paramLabel = "ADDRS", description = Server.HELP)
+  @Option(names = ServerOption.FLAG, paramLabel = "ADDRS", description = ServerOption.HELP)
   @Nullable String server;
 
   @Option(
@@ -54,13 +54,13 @@ public final class Keel {
   private Keel() {}
 
   public static void main(String[] arguments) {
-    Interrupt.exit(commandLine().execute(arguments));
+    SignalHandler.exit(commandLine().execute(arguments));
   }
 
   private static CommandLine commandLine() {
     CommandLine keel = new CommandLine(new Keel()).setExpandAtFiles(false);
-    Values.teach(keel);
-    return keel.setParameterExceptionHandler((e, arguments) -> Errors.badUsage(e))
-        .setExecutionExceptionHandler((e, command, parsed) -> Errors.failed(e, command));
+    ArgumentConverters.teach(keel);
+    return keel.setParameterExceptionHandler((e, arguments) -> ErrorReporter.badUsage(e))
+        .setExecutionExceptionHandler((e, command, parsed) -> ErrorReporter.failed(e, command));
   }
 }

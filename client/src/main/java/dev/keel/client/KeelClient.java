@@ -4,15 +4,16 @@ import dev.keel.client.admin.Admin;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.client.group.GroupConsumer;
 import dev.keel.client.group.Heartbeats;
+import dev.keel.client.produce.InFlightWindows;
 import dev.keel.client.produce.Producer;
 import dev.keel.client.produce.ProducerOptions;
-import dev.keel.client.produce.Throttles;
 import dev.keel.client.read.Reader;
-import dev.keel.client.read.Streams;
-import dev.keel.client.session.Session;
+import dev.keel.client.read.RecordStreams;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.KeelException;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.real.RealHost;
@@ -33,17 +34,17 @@ import org.slf4j.LoggerFactory;
 public final class KeelClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(KeelClient.class);
 
-  private final Session session;
-  private final Throttles throttles;
-  private final Streams streams;
+  private final ClientSession session;
+  private final InFlightWindows inFlightWindows;
+  private final RecordStreams streams;
   private final Heartbeats heartbeats;
   private final GroupCalls groupCalls;
   private final Runnable release;
 
   private KeelClient(Loop loop, Network network, List<Address> seeds, Runnable release) {
-    this.session = new Session(loop, network, seeds);
-    this.throttles = new Throttles(session);
-    this.streams = new Streams(session);
+    this.session = new ClientSession(loop, network, seeds);
+    this.inFlightWindows = new InFlightWindows(session);
+    this.streams = new RecordStreams(session);
     this.heartbeats = new Heartbeats(session);
     this.groupCalls = new GroupCalls(session, streams);
     this.release = release;
@@ -78,7 +79,7 @@ public final class KeelClient implements AutoCloseable {
   }
 
   public Producer producer(ProducerOptions options) {
-    return new Producer(session, throttles, options);
+    return new Producer(session, inFlightWindows, options);
   }
 
   /** Begins to read a topic, outside any group. */

@@ -1,9 +1,9 @@
 package dev.keel.gateway;
 
 import dev.keel.client.KeelClient;
-import dev.keel.gateway.api.Api;
+import dev.keel.gateway.api.HttpApi;
+import dev.keel.gateway.http.HttpLimits;
 import dev.keel.gateway.http.HttpServer;
-import dev.keel.gateway.http.Limits;
 import dev.keel.protocol.cluster.Address;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -30,7 +30,7 @@ public final class Gateway implements AutoCloseable {
   public static Gateway start(Address listen, KeelClient client, BooleanSupplier inMinority) {
     Gateway gateway = new Gateway();
     try {
-      new HttpServer(Api.routes(client, inMinority, gateway.thread), Limits.DEFAULT)
+      new HttpServer(HttpApi.routes(client, inMinority, gateway.thread), HttpLimits.DEFAULT)
           .listen(gateway.thread, listen);
       return gateway;
     } catch (UncheckedIOException e) {

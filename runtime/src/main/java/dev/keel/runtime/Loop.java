@@ -25,7 +25,7 @@ public interface Loop {
    * up, so counting them measures only the time for which this loop was awake.
    */
   default Timer every(Duration period, Runnable task) {
-    return new Repeating(this, () -> period, task);
+    return new RepeatingTimer(this, () -> period, task);
   }
 
   /**
@@ -35,7 +35,7 @@ public interface Loop {
    */
   default Timer inStep(Duration period, Runnable task) {
     long nanos = period.toNanos();
-    return new Repeating(
+    return new RepeatingTimer(
         this,
         () -> Duration.ofNanos(nanos + nanos / 2 - Math.floorMod(nanoTime() + nanos / 2, nanos)),
         task);

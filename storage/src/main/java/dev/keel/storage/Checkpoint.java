@@ -3,13 +3,13 @@ package dev.keel.storage;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
-import dev.keel.storage.catalog.Catalog;
+import dev.keel.storage.catalog.SegmentCatalog;
+import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.format.ChunkWriter;
-import dev.keel.storage.format.Chunks;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.journal.FileStart;
-import dev.keel.storage.sorted.Shelf;
+import dev.keel.storage.journal.JournalFileStart;
+import dev.keel.storage.sorted.SortedFileSet;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -23,20 +23,22 @@ import java.util.stream.Stream;
  * @param keepFrom the oldest journal file that is still needed, perhaps only for a ledger
  * @param sortedUnits how many units have had their changes put in the catalog and on the shelf
  */
-record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog catalog) {
+record Checkpoint(
+    JournalFileStart keepFrom, long sortedUnits, SortedFileSet fileSet, SegmentCatalog catalog) {
   private static final String NAME = FileKind.CHECKPOINT.fileName(0);
 
   /** Reads the last checkpoint, afresh each time. A new disk has an empty one. */
   static Checkpoint read(Disk disk, LongConsumer sizeBytes) {
     if (!disk.list().contains(NAME)) {
-      return new Checkpoint(FileStart.FIRST, 0, new Shelf(List.of()), new Catalog());
+      return new Checkpoint(
+          JournalFileStart.FIRST, 0, new SortedFileSet(List.of()), new SegmentCatalog());
     }
     try (DiskFile file = disk.open(NAME)) {
       long sortedUnits = FileKind.CHECKPOINT.readHeader(file, NAME);
       ByteBuffer in = readBody(file);
       sizeBytes.accept(FileKind.HEADER_BYTES + in.remaining());
-      FileStart keepFrom = new FileStart(in.getLong(), in.getLong());
-      return new Checkpoint(keepFrom, sortedUnits, Shelf.get(in), Catalog.get(in));
+      JournalFileStart keepFrom = new JournalFileStart(in.getLong(), in.getLong());
+      return new Checkpoint(keepFrom, sortedUnits, SortedFileSet.get(in), SegmentCatalog.get(in));
     }
   }
 
@@ -54,7 +56,7 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
     if (length <= ChunkWriter.CHECKSUM_BYTES) {
       throw new DamageException(NAME, "is cut short");
     }
-    return Chunks.read(file, NAME, FileKind.HEADER_BYTES, length);
+    return ChunkReader.read(file, NAME, FileKind.HEADER_BYTES, length);
   }
 
   /** Takes the place of the last checkpoint, durably and in one step. Returns its size. */
@@ -67,7 +69,7 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
       FileKind.CHECKPOINT.writeHeader(out, sortedUnits);
       out.putLong(keepFrom.number());
       out.putLong(keepFrom.unit());
-      shelf.put(out);
+      fileSet.put(out);
       catalog.put(out);
       out.endChunk();
       out.flush();
@@ -84,8 +86,8 @@ record Checkpoint(FileStart keepFrom, long sortedUnits, Shelf shelf, Catalog cat
   /** Deletes what a crash left half made or half deleted. */
   void deleteStrays(Disk disk) {
     Set<String> needed = new HashSet<>(List.of(NAME));
-    shelf.files().forEach(file -> needed.add(file.name()));
-    shelf.annexes().forEach(annex -> needed.add(annex.name()));
+    fileSet.files().forEach(file -> needed.add(file.name()));
+    fileSet.annexes().forEach(retainedFile -> needed.add(retainedFile.name()));
     FileKind.JOURNAL.numbers(disk).stream()
         .filter(number -> number >= keepFrom.number())
         .forEach(number -> needed.add(FileKind.JOURNAL.fileName(number)));

@@ -3,10 +3,10 @@ package dev.keel.storage;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.DamageException;
-import dev.keel.storage.format.Pass;
+import dev.keel.storage.format.ScrubPass;
+import dev.keel.storage.journal.JournalFilePreallocator;
 import dev.keel.storage.journal.JournalScrub;
-import dev.keel.storage.journal.Spares;
-import dev.keel.storage.sorted.ShelfScrub;
+import dev.keel.storage.sorted.SortedFileScrub;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,24 +20,30 @@ final class Scrubber {
 
   private final Disk disk;
   private final Loop loop;
-  private final Sorter sorter;
-  private final Spares spares;
-  private final Alarms alarms;
+  private final WriteBufferSorter sorter;
+  private final JournalFilePreallocator preallocator;
+  private final DamageNotifier damageNotifier;
   private List<JournalScrub.Filled> inJournal = List.of();
 
-  Scrubber(Disk disk, Loop loop, Sorter sorter, Spares spares, Alarms alarms) {
+  Scrubber(
+      Disk disk,
+      Loop loop,
+      WriteBufferSorter sorter,
+      JournalFilePreallocator preallocator,
+      DamageNotifier damageNotifier) {
     this.disk = disk;
     this.loop = loop;
     this.sorter = sorter;
-    this.spares = spares;
-    this.alarms = alarms;
+    this.preallocator = preallocator;
+    this.damageNotifier = damageNotifier;
   }
 
   /** Any thread may call this. */
   void start(StorageSettings settings) {
-    loop.execute(new Scrub(loop, settings, "the sorted files", this::beginShelf)::start);
+    loop.execute(new ScrubSchedule(loop, settings, "the sorted files", this::beginShelf)::start);
     loop.execute(
-        new Scrub(loop, settings, "the checkpoint and the journal", this::beginJournal)::start);
+        new ScrubSchedule(loop, settings, "the checkpoint and the journal", this::beginJournal)
+            ::start);
   }
 
   /** Says what the next pass should find in the journal. Any loop may call this. */
@@ -45,19 +51,19 @@ final class Scrubber {
     loop.execute(() -> inJournal = filled);
   }
 
-  private Pass beginShelf() {
-    return new ShelfScrub(disk, sorter::shelf, loop.random(), alarms::sortedFile);
+  private ScrubPass beginShelf() {
+    return new SortedFileScrub(disk, sorter::fileSet, loop.random(), damageNotifier::sortedFile);
   }
 
-  private Pass beginJournal() {
+  private ScrubPass beginJournal() {
     checkCheckpoint();
     return new JournalScrub(
         disk,
-        spares,
+        preallocator,
         inJournal,
         (number, damage) -> {
           warnOf(damage);
-          alarms.journalFile(number);
+          damageNotifier.journalFile(number);
         });
   }
 

@@ -2,8 +2,8 @@ package dev.keel.storage;
 
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.Tally;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -46,7 +46,7 @@ public interface SegmentStore {
   long end(SegmentId segment);
 
   /** A snapshot of what the copy holds, answered from memory. */
-  Tally tally(SegmentId segment);
+  CopySummary summary(SegmentId segment);
 
   /**
    * Marks a segment as fenced for good, even if there is no copy of it here. The mark does not stop
@@ -71,9 +71,9 @@ public interface SegmentStore {
   /**
    * Where a copy ended when it was found damaged, if it has not been mended since.
    *
-   * <p>Such a copy is fenced and begins again, so its {@link #end} and {@link #tally} say less than
-   * it once promised. Its remains can still be {@link #read} where they are sound. It is mended
-   * when it has been appended to up to this end again, or is settled or deleted.
+   * <p>Such a copy is fenced and begins again, so its {@link #end} and {@link #summary} say less
+   * than it once promised. Its remains can still be {@link #read} where they are sound. It is
+   * mended when it has been appended to up to this end again, or is settled or deleted.
    */
   OptionalLong damagedEnd(SegmentId segment);
 

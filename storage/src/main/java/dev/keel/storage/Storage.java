@@ -3,19 +3,20 @@ package dev.keel.storage;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
-import dev.keel.storage.format.Tape;
-import dev.keel.storage.journal.FileStart;
-import dev.keel.storage.journal.FlushWatermark;
+import dev.keel.storage.format.WriteBuffer;
+import dev.keel.storage.journal.ChangeEncoder;
+import dev.keel.storage.journal.FlushWatermarkFile;
 import dev.keel.storage.journal.Journal;
-import dev.keel.storage.journal.Recorder;
-import dev.keel.storage.journal.Replay;
-import dev.keel.storage.journal.Spares;
-import dev.keel.storage.journal.Turns;
-import dev.keel.storage.space.MetadataRoom;
+import dev.keel.storage.journal.JournalAppender;
+import dev.keel.storage.journal.JournalFilePreallocator;
+import dev.keel.storage.journal.JournalFileStart;
+import dev.keel.storage.journal.JournalReplay;
+import dev.keel.storage.space.MetadataHeadroom;
 import java.util.function.LongConsumer;
 
 /** A broker's disk, recovered and running. It runs for as long as its host does. */
-public record Storage(Ledgers ledgers, SegmentStore segments, MetadataRoom metadataRoom) {
+public record Storage(
+    RaftLogStore raftLogs, SegmentStore segments, MetadataHeadroom metadataHeadroom) {
   /**
    * Recovers, on the calling thread, and starts the loops that do the blocking work. All that the
    * result shows is durable.
@@ -34,58 +35,63 @@ public record Storage(Ledgers ledgers, SegmentStore segments, MetadataRoom metad
       LongConsumer recovered) {
     // After a kill, the names that are about to be trusted may not be durable yet.
     disk.flushDirectory();
-    MetadataRoom metadata = new MetadataRoom();
+    MetadataHeadroom metadata = new MetadataHeadroom();
     Checkpoint checkpoint = Checkpoint.read(disk, metadata::setCheckpointBytes);
-    FileStart keepFrom = checkpoint.keepFrom();
+    JournalFileStart keepFrom = checkpoint.keepFrom();
 
     Loop journalLoop = host.newLoop("journal");
     Loop sorterLoop = host.newLoop("sorter");
-    Alarms alarms = new Alarms();
-    Readers readers = new Readers(host, disk, data, settings, alarms);
-    Tape tape = settings.newTape();
-    Recorder recorder = new Recorder(tape);
-    Holdings holdings = new Holdings(data, settings, checkpoint, tape, recorder, readers);
-    Spares spares = new Spares(disk, sorterLoop, settings.journal(), keepFrom.number());
+    DamageNotifier damageNotifier = new DamageNotifier();
+    ReadThreadPool readThreadPool = new ReadThreadPool(host, disk, data, settings, damageNotifier);
+    WriteBuffer writeBuffer = settings.newWriteBuffer();
+    ChangeEncoder encoder = new ChangeEncoder(writeBuffer);
+    LocalSegments localSegments =
+        new LocalSegments(data, settings, checkpoint, writeBuffer, encoder, readThreadPool);
+    JournalFilePreallocator preallocator =
+        new JournalFilePreallocator(disk, sorterLoop, settings.journal(), keepFrom.number());
     // A second reading gives the sorter a catalog of its own.
-    Sorter sorter =
-        new Sorter(
+    WriteBufferSorter sorter =
+        new WriteBufferSorter(
             disk,
             sorterLoop,
             settings,
             Checkpoint.read(disk, bytes -> {}),
-            tape,
-            spares,
-            holdings,
+            writeBuffer,
+            preallocator,
+            localSegments,
             metadata,
-            alarms);
-    ReplaceRequests requests = new ReplaceRequests(control);
-    Scrubber scrubber = new Scrubber(disk, sorterLoop, sorter, spares, alarms);
-    Backlog backlog =
-        new Backlog(disk, settings, keepFrom, sorter, scrubber, metadata, requests::ask);
+            damageNotifier);
+    RaftLogRewriteRequests requests = new RaftLogRewriteRequests(control);
+    Scrubber scrubber = new Scrubber(disk, sorterLoop, sorter, preallocator, damageNotifier);
+    JournalTrimmer trimmer =
+        new JournalTrimmer(disk, settings, keepFrom, sorter, scrubber, metadata, requests::ask);
 
-    Recovery recovery = new Recovery(checkpoint.sortedUnits(), holdings, recorder, backlog);
-    long flushedUnits = Math.max(checkpoint.sortedUnits(), FlushWatermark.read(disk));
-    FileStart next = Replay.run(disk, keepFrom, flushedUnits, recovery::replay);
+    JournalRecovery recovery =
+        new JournalRecovery(checkpoint.sortedUnits(), localSegments, encoder, trimmer);
+    long flushedUnits = Math.max(checkpoint.sortedUnits(), FlushWatermarkFile.read(disk));
+    JournalFileStart next = JournalReplay.run(disk, keepFrom, flushedUnits, recovery::replay);
     recovered.accept(next.unit());
     checkpoint.deleteStrays(disk);
 
-    var watermark = new FlushWatermark(disk, journalLoop, host.newLoop("watermark"), next.unit());
+    var watermark =
+        new FlushWatermarkFile(disk, journalLoop, host.newLoop("watermark"), next.unit());
     Journal journal =
-        new Journal(disk, journalLoop, settings.journal(), spares, next, watermark, backlog);
-    JournalledSegments segments =
-        new JournalledSegments(holdings, new Turns(data, journal, next.unit(), recorder::cut));
-    alarms.onSortedFile(data, segments::setAside);
-    alarms.onJournalFile(journalLoop, file -> backlog.onDamaged(file, journal));
+        new Journal(disk, journalLoop, settings.journal(), preallocator, next, watermark, trimmer);
+    JournalledSegmentStore segments =
+        new JournalledSegmentStore(
+            localSegments, new JournalAppender(data, journal, next.unit(), encoder::cut));
+    damageNotifier.onSortedFile(data, segments::setAside);
+    damageNotifier.onJournalFile(journalLoop, file -> trimmer.onDamaged(file, journal));
     journalLoop.execute(
         () -> {
           journal.start();
-          journalLoop.every(settings.sortPeriod(), () -> backlog.tick(journal));
+          journalLoop.every(settings.sortPeriod(), () -> trimmer.tick(journal));
         });
-    holdings.start();
+    localSegments.start();
     sorter.start();
     scrubber.start(settings);
     return new Storage(
-        new JournalledLedgers(control, journal, next.unit(), requests, recovery.ledgers()),
+        new JournalledRaftLogStore(control, journal, next.unit(), requests, recovery.ledgers()),
         segments,
         metadata);
   }

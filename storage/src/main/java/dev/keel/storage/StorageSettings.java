@@ -2,9 +2,9 @@ package dev.keel.storage;
 
 import static dev.keel.protocol.Invariant.check;
 
-import dev.keel.storage.format.Tape;
+import dev.keel.storage.format.WriteBuffer;
 import dev.keel.storage.journal.JournalSettings;
-import dev.keel.storage.sorted.SortedSettings;
+import dev.keel.storage.sorted.SortedFileSettings;
 import java.time.Duration;
 
 /**
@@ -20,7 +20,7 @@ import java.time.Duration;
  */
 public record StorageSettings(
     JournalSettings journal,
-    SortedSettings sorted,
+    SortedFileSettings sorted,
     long sortBytes,
     Duration sortPeriod,
     long cacheBytes,
@@ -35,7 +35,7 @@ public record StorageSettings(
   public static final StorageSettings DEFAULT =
       new StorageSettings(
           new JournalSettings(32 * MIB, 8, 2 * MIB),
-          new SortedSettings(
+          new SortedFileSettings(
               32 * KIB, 128, 2 * MIB, 16, 16 * KIB, 8 * MIB, 2048L * MIB, 512, 16 * KIB, 32),
           32 * MIB,
           Duration.ofSeconds(10),
@@ -49,7 +49,8 @@ public record StorageSettings(
   public static final StorageSettings TINY =
       new StorageSettings(
           new JournalSettings(16 * KIB, 3, 4 * KIB),
-          new SortedSettings(512, 4, 4 * KIB, 3, 4 * KIB, 4 * KIB, 128 * KIB, 1_500, 2 * KIB, 3),
+          new SortedFileSettings(
+              512, 4, 4 * KIB, 3, 4 * KIB, 4 * KIB, 128 * KIB, 1_500, 2 * KIB, 3),
           16 * KIB,
           Duration.ofSeconds(1),
           24 * KIB,
@@ -64,8 +65,8 @@ public record StorageSettings(
         "storage is overloaded only when there is something to sort and nothing to evict");
   }
 
-  Tape newTape() {
-    return new Tape(Math.min(LARGEST_PAGE_BYTES, journal.bufferBytes()));
+  WriteBuffer newWriteBuffer() {
+    return new WriteBuffer(Math.min(LARGEST_PAGE_BYTES, journal.bufferBytes()));
   }
 
   public StorageSettings withScrubBytesPerSecond(long pace) {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.Tally;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.format.FileKind;
 import java.util.ArrayList;
@@ -67,7 +67,7 @@ class DamageTest {
       assertThat(heard).containsExactly(FIRST);
       assertThat(rig.segments().damagedEnd(FIRST)).hasValue(100);
       assertThat(rig.segments().isFenced(FIRST)).isTrue();
-      assertThat(rig.segments().tally(FIRST)).isEqualTo(Tally.EMPTY);
+      assertThat(rig.segments().summary(FIRST)).isEqualTo(CopySummary.EMPTY);
       rig.idle();
     }
     assertThat(rig.isDamaged(SECOND)).isFalse();
@@ -76,7 +76,7 @@ class DamageTest {
   @Test
   void theRemainsAndTheirFileStayUntilTheCopyIsWholeAgain() {
     List<Batch> batches = rig.fill(TEN, 100, 100);
-    Tally tally = rig.segments().tally(FIRST);
+    CopySummary summary = rig.segments().summary(FIRST);
     rig.idle();
     String file = rig.flipBitOf(batches.getFirst().records(), FileKind.SORTED);
     rig.read(FIRST, 0);
@@ -93,7 +93,7 @@ class DamageTest {
     rig.idle();
     assertThat(rig.files(FileKind.SORTED)).doesNotContain(file);
     assertThat(rig.isDamaged(FIRST)).isFalse();
-    assertThat(rig.segments().tally(FIRST)).isEqualTo(tally);
+    assertThat(rig.segments().summary(FIRST)).isEqualTo(summary);
     assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
     assertThat(rig.readOn(SECOND, 0)).hasSize(400);
   }

@@ -8,7 +8,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.journal.FlushWatermark;
+import dev.keel.storage.journal.FlushWatermarkFile;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,7 @@ class FlushWatermarkTest {
 
       rig.machine.cutPower();
 
-      assertThat(FlushWatermark.read(rig.machine.disk())).isEqualTo(acknowledged);
+      assertThat(FlushWatermarkFile.read(rig.machine.disk())).isEqualTo(acknowledged);
       rig.start();
     }
   }
@@ -85,7 +85,7 @@ class FlushWatermarkTest {
     rig.fill(List.of(SEGMENT), 2, 100);
     rig.machine.kill();
 
-    rig.flipBit(FlushWatermark.FILE, 1);
+    rig.flipBit(FlushWatermarkFile.FILE, 1);
 
     assertThat(rig.start().segments().end(SEGMENT)).isEqualTo(2);
   }

@@ -92,7 +92,7 @@ class FullDiskTest {
     writeLedger(2_000);
 
     rig.cutPowerAndRestart();
-    assertThat(rig.ledgers().takeRecovered().get(VnodeId.ROOT)).endsWith(ledger);
+    assertThat(rig.raftLogs().takeRecovered().get(VnodeId.ROOT)).endsWith(ledger);
   }
 
   @Test
@@ -199,10 +199,10 @@ class FullDiskTest {
 
   /** Writes far more than the disk has room for, as a Raft group does that takes snapshots. */
   private void writeLedger(int entries) {
-    rig.ledgers().onReplaceWanted(id -> rig.ledgers().replace(id, List.of(ledger)));
+    rig.raftLogs().onReplaceWanted(id -> rig.raftLogs().replace(id, List.of(ledger)));
     for (int i = 0; i < entries; i++) {
       ledger = rig.randomBytes(200);
-      rig.ledgers().append(VnodeId.ROOT, ledger);
+      rig.raftLogs().append(VnodeId.ROOT, ledger);
       rig.flush();
       rig.world.runFor(Duration.ofMillis(100));
     }

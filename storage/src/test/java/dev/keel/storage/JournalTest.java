@@ -11,7 +11,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.journal.FlushWatermark;
+import dev.keel.storage.journal.FlushWatermarkFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,16 +39,16 @@ class JournalTest {
   @Test
   void anOldLedgerKeepsTheJournalLongUntilItsOwnerReplacesIt() {
     List<Bytes> snapshot = List.of(Bytes.utf8("snapshot"));
-    rig.ledgers().append(LEDGER, Bytes.utf8("entry"));
+    rig.raftLogs().append(LEDGER, Bytes.utf8("entry"));
     rig.fill(List.of(SEGMENT), 400, 1_000);
     assertThat(rig.files(FileKind.JOURNAL)).hasSizeGreaterThan(15);
 
-    rig.ledgers().onReplaceWanted(ledger -> rig.ledgers().replace(ledger, snapshot));
+    rig.raftLogs().onReplaceWanted(ledger -> rig.raftLogs().replace(ledger, snapshot));
     rig.idle();
 
     assertThat(rig.files(FileKind.JOURNAL)).hasSizeLessThanOrEqualTo(2);
     rig.cutPowerAndRestart();
-    assertThat(rig.ledgers().takeRecovered()).isEqualTo(Map.of(LEDGER, snapshot));
+    assertThat(rig.raftLogs().takeRecovered()).isEqualTo(Map.of(LEDGER, snapshot));
   }
 
   @Test
@@ -57,22 +57,22 @@ class JournalTest {
     // These two arrive while the journal is busy making its first file, and so share a flush.
     Batch torn = rig.append(SEGMENT, 100);
     rig.world.runFor(Duration.ofNanos(200_000));
-    rig.ledgers().append(LEDGER, Bytes.utf8("behind the tear"));
+    rig.raftLogs().append(LEDGER, Bytes.utf8("behind the tear"));
     rig.flush();
     rig.machine.cutPower();
     // A group that is torn never reaches the watermark.
-    rig.lose(FlushWatermark.FILE);
+    rig.lose(FlushWatermarkFile.FILE);
     rig.flipBitOf(torn.records(), FileKind.JOURNAL);
 
     rig.start();
     assertThat(rig.segments().end(SEGMENT)).isZero();
-    assertThat(rig.ledgers().takeRecovered()).isEmpty();
+    assertThat(rig.raftLogs().takeRecovered()).isEmpty();
     Batch sameSize = rig.append(SEGMENT, 100);
     rig.flush();
     rig.cutPowerAndRestart();
 
     assertThat(rig.readOn(SEGMENT, 0)).containsExactly(sameSize);
-    assertThat(rig.ledgers().takeRecovered()).isEmpty();
+    assertThat(rig.raftLogs().takeRecovered()).isEmpty();
   }
 
   @Test
@@ -86,7 +86,7 @@ class JournalTest {
   @Test
   void damageInTheLastWriteOfAnIdleBrokerRefusesTheStart() {
     Bytes vote = Bytes.utf8("a vote");
-    rig.ledgers().append(LEDGER, vote);
+    rig.raftLogs().append(LEDGER, vote);
     rig.idle();
     rig.machine.cutPower();
 

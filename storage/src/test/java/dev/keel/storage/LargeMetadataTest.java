@@ -84,7 +84,7 @@ class LargeMetadataTest {
     for (int life = 0; life < 20; life++) {
       int before = asked;
       while (asked < before + VNODES / 2) {
-        rig.ledgers().append(new VnodeId(0), rig.randomBytes(10_000));
+        rig.raftLogs().append(new VnodeId(0), rig.randomBytes(10_000));
         rig.flush();
       }
       rig.machine.kill();
@@ -108,14 +108,14 @@ class LargeMetadataTest {
   @Test
   void aSnapshotTwiceAsLargeAsItsLogStillFits() {
     rig.fill(List.of(BULK), BULK_BYTES / 10_000, 10_000);
-    rig.ledgers().append(new VnodeId(0), rig.randomBytes(1 << 20));
+    rig.raftLogs().append(new VnodeId(0), rig.randomBytes(1 << 20));
     rig.idle();
     rig.fillToTheLastByte();
     List<Bytes> snapshot = List.of(rig.randomBytes(2 << 20));
-    rig.ledgers().onReplaceWanted(vnode -> rig.ledgers().replace(vnode, snapshot));
+    rig.raftLogs().onReplaceWanted(vnode -> rig.raftLogs().replace(vnode, snapshot));
 
     for (int i = 0; i < 3; i++) {
-      rig.ledgers().replace(new VnodeId(0), snapshot);
+      rig.raftLogs().replace(new VnodeId(0), snapshot);
       rig.idle();
     }
 
@@ -167,7 +167,7 @@ class LargeMetadataTest {
   }
 
   private void answerRequests() {
-    rig.ledgers()
+    rig.raftLogs()
         .onReplaceWanted(
             vnode -> {
               asked++;
@@ -176,12 +176,12 @@ class LargeMetadataTest {
   }
 
   private void snapshot(VnodeId vnode) {
-    rig.ledgers().replace(vnode, List.of(rig.randomBytes(SNAPSHOT_BYTES)));
+    rig.raftLogs().replace(vnode, List.of(rig.randomBytes(SNAPSHOT_BYTES)));
   }
 
   private void commit(int entries) {
     for (int i = 0; i < entries; i++) {
-      rig.ledgers().append(new VnodeId(i % VNODES), rig.randomBytes(5_000));
+      rig.raftLogs().append(new VnodeId(i % VNODES), rig.randomBytes(5_000));
       rig.world.runFor(ofMillis(100));
     }
   }

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Random use of {@link Ledgers}, with what each recovery finds checked against a model. */
+/** Random use of {@link RaftLogStore}, with what each recovery finds checked against a model. */
 final class LedgerTraffic {
   /** Holds the number of the last turn, which says how many turns survived a crash. */
   private static final VnodeId TURNS = new VnodeId(99);
@@ -40,11 +40,11 @@ final class LedgerTraffic {
   }
 
   void checkRecovered() {
-    Map<VnodeId, List<Bytes>> recovered = new HashMap<>(rig.ledgers().takeRecovered());
+    Map<VnodeId, List<Bytes>> recovered = new HashMap<>(rig.raftLogs().takeRecovered());
     List<Bytes> turns = recovered.remove(TURNS);
     history.keep(turns == null ? 0 : Integer.parseInt(turns.getFirst().toUtf8()));
     assertThat(recovered).isEqualTo(history.model());
-    rig.ledgers()
+    rig.raftLogs()
         .onReplaceWanted(ledger -> inTurn(ledger.equals(TURNS) ? () -> {} : () -> replace(ledger)));
   }
 
@@ -54,20 +54,20 @@ final class LedgerTraffic {
     rig.control()
         .defer(
             () -> {
-              rig.ledgers().replace(TURNS, List.of(Bytes.utf8(Integer.toString(turn))));
-              rig.ledgers().afterFlush(() -> history.onFlushed(turn));
+              rig.raftLogs().replace(TURNS, List.of(Bytes.utf8(Integer.toString(turn))));
+              rig.raftLogs().afterFlush(() -> history.onFlushed(turn));
             });
   }
 
   private void append(VnodeId ledger) {
     Bytes record = someRecord();
-    rig.ledgers().append(ledger, record);
+    rig.raftLogs().append(ledger, record);
     history.apply(model -> model.computeIfAbsent(ledger, id -> new ArrayList<>()).add(record));
   }
 
   private void replace(VnodeId ledger) {
     List<Bytes> records = Stream.generate(this::someRecord).limit(random.nextInt(3)).toList();
-    rig.ledgers().replace(ledger, records);
+    rig.raftLogs().replace(ledger, records);
     history.apply(
         model ->
             model.compute(

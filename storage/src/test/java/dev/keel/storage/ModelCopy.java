@@ -1,8 +1,8 @@
 package dev.keel.storage;
 
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
-import dev.keel.protocol.segment.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,13 +36,13 @@ final class ModelCopy {
     batches.clear();
   }
 
-  Tally tally() {
+  CopySummary summary() {
     if (batches.isEmpty()) {
-      return Tally.EMPTY;
+      return CopySummary.EMPTY;
     }
     Map<ProducerId, Long> sequences = new HashMap<>();
     batches.forEach(batch -> sequences.put(batch.producer(), batch.lastSequence()));
-    return new Tally(
+    return new CopySummary(
         batches.getLast().end(),
         batches.stream().mapToLong(batch -> batch.records().length()).sum(),
         batches.getLast().timestampMillis(),
@@ -62,6 +62,6 @@ final class ModelCopy {
         .filter(batch -> batch.timestampMillis() >= timestampMillis)
         .map(Batch::position)
         .findFirst()
-        .orElse(tally().end());
+        .orElse(summary().end());
   }
 }

@@ -66,7 +66,7 @@ final class Rig {
           Disk disk = reserving ? new ReservedDisk(device, main, settings.headroomBytes()) : device;
           var storage = Storage.open(host, disk, control, data, settings, units -> {});
           if (disk instanceof ReservedDisk reserved) {
-            reserved.reserveFor(storage.metadataRoom());
+            reserved.reserveFor(storage.metadataHeadroom());
           }
           main.execute(() -> running = new Running(storage, control, data));
         });
@@ -104,8 +104,8 @@ final class Rig {
     return requireNonNull(running).storage().segments();
   }
 
-  Ledgers ledgers() {
-    return requireNonNull(running).storage().ledgers();
+  RaftLogStore raftLogs() {
+    return requireNonNull(running).storage().raftLogs();
   }
 
   Loop control() {
@@ -171,7 +171,7 @@ final class Rig {
   void flush() {
     var pending = new AtomicInteger(2);
     segments().afterFlush(pending::decrementAndGet);
-    ledgers().afterFlush(pending::decrementAndGet);
+    raftLogs().afterFlush(pending::decrementAndGet);
     world.runUntil(() -> pending.get() == 0);
   }
 

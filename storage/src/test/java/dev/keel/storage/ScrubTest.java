@@ -146,8 +146,8 @@ class ScrubTest {
   }
 
   private List<Batch> writeLedgerAndRecords() {
-    rig.ledgers().onReplaceWanted(ledger -> rig.ledgers().replace(ledger, List.of(SNAPSHOT)));
-    rig.ledgers().append(VnodeId.ROOT, SNAPSHOT);
+    rig.raftLogs().onReplaceWanted(ledger -> rig.raftLogs().replace(ledger, List.of(SNAPSHOT)));
+    rig.raftLogs().append(VnodeId.ROOT, SNAPSHOT);
     List<Batch> batches = rig.fill(List.of(FIRST), 3, 100);
     rig.idle();
     return batches;
@@ -155,7 +155,7 @@ class ScrubTest {
 
   private void assertRecovers(List<Batch> batches) {
     rig.cutPowerAndRestart();
-    assertThat(rig.ledgers().takeRecovered()).isEqualTo(Map.of(VnodeId.ROOT, List.of(SNAPSHOT)));
+    assertThat(rig.raftLogs().takeRecovered()).isEqualTo(Map.of(VnodeId.ROOT, List.of(SNAPSHOT)));
     assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
   }
 }

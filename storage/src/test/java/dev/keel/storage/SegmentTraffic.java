@@ -6,9 +6,9 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.Tally;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +82,7 @@ final class SegmentTraffic {
     SegmentStore store = rig.segments();
     int dice = random.nextInt(1000);
     if (dice < 700) {
-      Batch batch = nextBatch(copy(segment).tally());
+      Batch batch = nextBatch(copy(segment).summary());
       store.append(segment, batch);
       change(segment, copy -> copy.append(batch));
     } else if (dice < 705) {
@@ -107,18 +107,18 @@ final class SegmentTraffic {
     checkTally(segment);
   }
 
-  private Batch nextBatch(Tally tally) {
+  private Batch nextBatch(CopySummary summary) {
     return new Batch(
-        tally.end() > 0 ? tally.end() : random.nextInt(20),
+        summary.end() > 0 ? summary.end() : random.nextInt(20),
         random.nextInt(1, 4),
-        tally.lastTimestampMillis() + random.nextInt(3),
+        summary.lastTimestampMillis() + random.nextInt(3),
         new ProducerId(random.nextInt(3)),
         random.nextLong(),
         rig.randomBytes(random.nextInt(random.nextInt(batchesPerLargeOne) == 0 ? 20_000 : 300)));
   }
 
   private void checkRead(SegmentId segment) {
-    long from = random.nextLong(copy(segment).tally().end() + 2);
+    long from = random.nextLong(copy(segment).summary().end() + 2);
     long until = from + random.nextInt(1, 50);
     List<Batch> most = copy(segment).read(from, until);
     unanswered++;
@@ -140,7 +140,7 @@ final class SegmentTraffic {
   }
 
   private void checkSeek(SegmentId segment) {
-    long timestampMillis = random.nextLong(copy(segment).tally().lastTimestampMillis() + 2);
+    long timestampMillis = random.nextLong(copy(segment).summary().lastTimestampMillis() + 2);
     Result<Long> expected = Result.ok(copy(segment).seek(timestampMillis));
     unanswered++;
     Callback<Long> check =
@@ -152,8 +152,8 @@ final class SegmentTraffic {
   }
 
   private void checkTally(SegmentId segment) {
-    assertThat(rig.segments().tally(segment)).isEqualTo(copy(segment).tally());
-    assertThat(rig.segments().end(segment)).isEqualTo(copy(segment).tally().end());
+    assertThat(rig.segments().summary(segment)).isEqualTo(copy(segment).summary());
+    assertThat(rig.segments().end(segment)).isEqualTo(copy(segment).summary().end());
     assertThat(rig.segments().isFenced(segment)).isEqualTo(copy(segment).fenced);
   }
 

@@ -184,8 +184,8 @@ class SortingTest {
   @Test
   void anIdleBrokerFreesDeadRecordsThatAreStillInItsJournal() {
     Bytes entry = Bytes.utf8("entry");
-    rig.ledgers().onReplaceWanted(ledger -> rig.ledgers().replace(ledger, List.of(entry)));
-    rig.ledgers().append(VnodeId.ROOT, entry);
+    rig.raftLogs().onReplaceWanted(ledger -> rig.raftLogs().replace(ledger, List.of(entry)));
+    rig.raftLogs().append(VnodeId.ROOT, entry);
     rig.fill(List.of(FIRST), 10, 1_000);
 
     rig.segments().delete(FIRST);

@@ -6,7 +6,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.DataRequest.ReadClock;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,15 +37,19 @@ public final class ClockPoll {
     this.done = done;
   }
 
-  /** {@code links} lead to other brokers' data loops. */
+  /** {@code connections} lead to other brokers' data loops. */
   public static void run(
-      Loop loop, DiskId self, Links links, List<DiskId> replicas, Callback<MajorityTime> done) {
+      Loop loop,
+      DiskId self,
+      ConnectionPool connections,
+      List<DiskId> replicas,
+      Callback<MajorityTime> done) {
     ClockPoll poll = new ClockPoll(replicas.size(), done);
     for (DiskId replica : replicas) {
       if (replica.equals(self)) {
         poll.answered(Result.ok(new ReadClock.Time(loop.wallMillis())));
       } else {
-        links.call(replica, new ReadClock(), poll::answered);
+        connections.call(replica, new ReadClock(), poll::answered);
       }
     }
   }

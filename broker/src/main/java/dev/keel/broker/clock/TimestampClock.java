@@ -4,7 +4,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class TimestampClock {
 
   private final Loop loop;
   private final DiskId self;
-  private final Links peers;
+  private final ConnectionPool peers;
   private final List<Runnable> awaitingFirstPoll = new ArrayList<>();
 
   /** What to add to the monotonic clock to get the majority's time. */
@@ -33,7 +33,7 @@ public final class TimestampClock {
   private boolean everPolled;
   private boolean everAgreed;
 
-  public TimestampClock(Loop loop, DiskId self, Links peers) {
+  public TimestampClock(Loop loop, DiskId self, ConnectionPool peers) {
     this.loop = loop;
     this.self = self;
     this.peers = peers;

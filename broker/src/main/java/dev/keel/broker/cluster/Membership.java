@@ -1,38 +1,53 @@
 package dev.keel.broker.cluster;
 
-import dev.keel.broker.identity.Identity;
-import dev.keel.broker.identity.Witness;
-import dev.keel.broker.raft.RoleListener;
-import dev.keel.broker.raft.StateMachine;
+import dev.keel.broker.cluster.bootstrap.BrokerRegistration;
+import dev.keel.broker.cluster.bootstrap.ClusterInitializer;
+import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
+import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.broker.cluster.map.RootCommand;
+import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.WatermarkTracker;
+import dev.keel.broker.liveness.MajorityProof;
+import dev.keel.broker.liveness.MajoritySampler;
+import dev.keel.broker.liveness.MinorityDetector;
+import dev.keel.broker.liveness.RosterPeers;
+import dev.keel.broker.liveness.gossip.AntiEntropy;
+import dev.keel.broker.liveness.gossip.GossipBroadcaster;
+import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.MemberList;
+import dev.keel.broker.liveness.gossip.SwimProber;
+import dev.keel.broker.liveness.gossip.TimedCalls;
+import dev.keel.broker.raft.api.RoleListener;
+import dev.keel.broker.raft.api.StateMachine;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
-import dev.keel.protocol.cluster.Rumor;
+import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
-import dev.keel.protocol.wire.ClusterRequest.Canvass;
 import dev.keel.protocol.wire.ClusterRequest.DecideInit;
 import dev.keel.protocol.wire.ClusterRequest.Exchange;
+import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
 import dev.keel.protocol.wire.ClusterRequest.Init;
 import dev.keel.protocol.wire.ClusterRequest.Ping;
+import dev.keel.protocol.wire.ClusterRequest.PreInitExchange;
 import dev.keel.protocol.wire.ClusterRequest.Probe;
 import dev.keel.protocol.wire.ClusterRequest.PullMap;
-import dev.keel.protocol.wire.ClusterRequest.Recall;
 import dev.keel.protocol.wire.ClusterRequest.Register;
 import dev.keel.protocol.wire.ClusterRequest.View;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -57,25 +72,26 @@ public final class Membership {
    *
    * @param diskLoop may block, to save the map to {@code disk}
    */
-  public record Home(Identity identity, Disk disk, Loop diskLoop, Witness witness) {}
+  public record Home(
+      DiskIdentity identity, Disk disk, Loop diskLoop, WatermarkTracker watermarkTracker) {}
 
-  private final Witness witness;
-  private final Beliefs beliefs;
-  private final SavedMap saved;
-  private final Views views;
-  private final Links links;
-  private final Gossiper gossiper;
-  private final Prober prober;
-  private final Headcount headcount;
+  private final WatermarkTracker watermarkTracker;
+  private final MemberList members;
+  private final ClusterMapStore saved;
+  private final ClusterViewPublisher viewPublisher;
+  private final ConnectionPool connections;
+  private final GossipProtocol gossipProtocol;
+  private final SwimProber prober;
+  private final MinorityDetector minorityDetector;
   private final MajorityProof proof;
   private final MajoritySampler sampler;
-  private final Clearance clearance;
-  private final Outreach outreach;
-  private final Founder founder;
+  private final StartupRollbackCheck rollbackCheck;
+  private final AntiEntropy antiEntropy;
+  private final ClusterInitializer initializer;
 
-  private final Registrar registrar;
-  private final Registration registration;
-  private Condition declared = Condition.FINE;
+  private final ClusterMapWriter mapWriter;
+  private final BrokerRegistration registration;
+  private BrokerCondition declared = BrokerCondition.FINE;
 
   /**
    * Begins to gossip.
@@ -91,39 +107,48 @@ public final class Membership {
       MajorityProof proof,
       Consumer<Failure> onWrongCluster,
       Consumer<String> onOldDisk) {
-    Identity identity = home.identity();
-    witness = home.witness();
-    beliefs = new Beliefs(firstRumor(identity, addresses));
-    saved = new SavedMap(identity, home.disk(), loop, home.diskLoop());
-    links =
-        new Links(
-            loop, network, Plane.CONTROL, identity.disk(), witness.controlMarks(), this::addressOf);
-    var calls = new TimedCalls(loop, links);
-    gossiper = new Gossiper(beliefs, saved, calls);
-    var roll = new Roll(beliefs, saved);
-    headcount = new Headcount(loop, beliefs, roll, gossiper);
+    DiskIdentity identity = home.identity();
+    watermarkTracker = home.watermarkTracker();
+    members = new MemberList(firstMemberState(identity, addresses));
+    saved = new ClusterMapStore(identity, home.disk(), loop, home.diskLoop());
+    connections =
+        new ConnectionPool(
+            loop,
+            network,
+            Plane.CONTROL,
+            identity.disk(),
+            watermarkTracker.controlWatermarks(),
+            this::addressOf);
+    var calls = new TimedCalls(loop, connections);
+    gossipProtocol = new GossipProtocol(members, saved, calls);
+    var rosterPeers = new RosterPeers(members, saved);
+    minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipProtocol);
     this.proof = proof;
-    sampler = new MajoritySampler(loop, ROUND, roll, gossiper, proof);
-    clearance = new Clearance(loop, identity, beliefs, roll, calls, onOldDisk);
-    views = new Views(loop, beliefs, saved, headcount, clearance);
-    prober = new Prober(loop, beliefs, gossiper, calls, headcount::noteProbe);
-    outreach = new Outreach(loop, beliefs, saved, gossiper, addresses.seeds(), onWrongCluster);
-    founder = new Founder(loop, beliefs, saved, gossiper, links, addresses.seeds());
-    registrar = new Registrar(beliefs, saved, gossiper);
-    registration = new Registration(beliefs, saved, links);
+    sampler = new MajoritySampler(loop, ROUND, rosterPeers, gossipProtocol, proof);
+    rollbackCheck =
+        new StartupRollbackCheck(loop, identity, members, rosterPeers, calls, onOldDisk);
+    viewPublisher = new ClusterViewPublisher(loop, members, saved, minorityDetector, rollbackCheck);
+    prober = new SwimProber(loop, members, gossipProtocol, calls, minorityDetector::noteProbe);
+    antiEntropy =
+        new AntiEntropy(loop, members, saved, gossipProtocol, addresses.seeds(), onWrongCluster);
+    initializer =
+        new ClusterInitializer(
+            loop, members, saved, gossipProtocol, connections, addresses.seeds());
+    mapWriter = new ClusterMapWriter(members, saved, gossipProtocol);
+    registration = new BrokerRegistration(members, saved, connections);
 
-    beliefs.onChange(new Spreader(loop, beliefs, gossiper)::wake);
-    saved.onChange(() -> beliefs.announce(false));
-    saved.onChange(headcount::rosterChanged);
-    headcount.onChange(() -> declare(declared));
-    clearance.whenCleared(witness::beginTelling);
+    members.onChange(new GossipBroadcaster(loop, members, gossipProtocol)::wake);
+    saved.onChange(() -> members.announce(false));
+    saved.onChange(minorityDetector::rosterChanged);
+    minorityDetector.onChange(() -> declare(declared));
+    rollbackCheck.whenCleared(watermarkTracker::beginTelling);
     loop.defer(this::runRound);
     loop.inStep(ROUND, this::runRound);
   }
 
   /** An immutable snapshot, which any loop may keep; or null until this broker has a cluster. */
   public @Nullable ClusterView view() {
-    return views.current();
+    return viewPublisher.current();
   }
 
   /**
@@ -131,12 +156,12 @@ public final class Membership {
    * each later one, at the end of a turn.
    */
   public void onChange(Consumer<ClusterView> listener) {
-    views.onChange(listener);
+    viewPublisher.onChange(listener);
   }
 
   /** The control plane's links, which find each disk wherever gossip last saw it. */
-  public Links links() {
-    return links;
+  public ConnectionPool connections() {
+    return connections;
   }
 
   public MajorityProof majorityProof() {
@@ -145,78 +170,81 @@ public final class Membership {
 
   /** Spreads what one of this broker's replicas knows of its leader. */
   public void leaderIs(LeaderHint hint) {
-    beliefs.hear(hint);
+    members.hear(hint);
   }
 
   /** Tells the cluster how fit this broker is. */
-  public void declare(Condition condition) {
+  public void declare(BrokerCondition condition) {
     declared = condition;
     // The few that a broker in a minority does reach may reach everyone, and can take its work.
-    beliefs.declare(condition.withLimping(condition.limping() || headcount.inMinority()));
+    members.declare(condition.withLimping(condition.limping() || minorityDetector.inMinority()));
   }
 
   /** An empty state for the root group, each time that this disk becomes one of its replicas. */
   public StateMachine<RootCommand, ClusterMap> newRootState() {
-    return registrar.newState();
+    return mapWriter.newState();
   }
 
   /** Goes with {@link #newRootState}. It spreads the root's leader itself. */
   public RoleListener<RootCommand, ClusterMap> rootListener() {
-    return registrar;
+    return mapWriter;
   }
 
   /** Proposes the map of the next epoch, if this broker leads the root. */
   public void revise(ClusterMap next, Callback<ClusterMap> done) {
-    registrar.revise(next, done);
+    mapWriter.revise(next, done);
   }
 
   /** Answers whether that very disk replies in time, wherever gossip last saw it. */
   public void ping(Broker broker, Duration patience, Consumer<Boolean> reached) {
     Address address = addressOf(broker.disk()).orElse(broker.address());
-    gossiper.ping(new Broker(broker.id(), broker.disk(), address), patience, reached);
+    gossipProtocol.ping(new Broker(broker.id(), broker.disk(), address), patience, reached);
   }
 
   public <R> void handle(ClusterRequest<R> request, Callback<R> done) {
     switch (request) {
-      case Init init -> founder.init(init, thenView(init.replyTo(done)));
-      case DecideInit decide -> founder.found(decide.init(), thenView(decide.replyTo(done)));
-      case Canvass canvass ->
-          canvass.replyTo(done).complete(founder.answerCanvass(canvass.gossip()));
+      case Init init -> initializer.init(init, thenView(init.replyTo(done)));
+      case DecideInit decide -> initializer.found(decide.init(), thenView(decide.replyTo(done)));
+      case PreInitExchange preInitExchange ->
+          preInitExchange
+              .replyTo(done)
+              .complete(initializer.answerCanvass(preInitExchange.gossip()));
       case View view -> view.replyTo(done).complete(formedView());
       case PullMap pull -> pull.replyTo(done).complete(formedView().map(ClusterView::map));
-      case Register register -> registrar.register(register.broker(), register.replyTo(done));
-      case Ping ping -> ping.replyTo(done).complete(gossiper.answerPing(ping.gossip()));
+      case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
+      case Ping ping -> ping.replyTo(done).complete(gossipProtocol.answerPing(ping.gossip()));
       case Exchange exchange ->
-          exchange.replyTo(done).complete(gossiper.answerExchange(exchange.gossip()));
-      case Recall recall -> recall(recall, recall.replyTo(done));
+          exchange.replyTo(done).complete(gossipProtocol.answerExchange(exchange.gossip()));
+      case GetWatermarks getWatermarks -> recall(getWatermarks, getWatermarks.replyTo(done));
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
     }
   }
 
   private void runRound() {
-    beliefs.endRound();
+    members.endRound();
     // Until there is a cluster, the dead are what stops a rival one: they may have founded it.
     if (saved.cluster() != null) {
-      beliefs.forgetTheLongDead();
+      members.forgetTheLongDead();
     }
     prober.probeNext();
-    headcount.runRound();
+    minorityDetector.runRound();
     sampler.runRound();
-    outreach.runRound();
-    clearance.askWhoeverIsLeft();
+    antiEntropy.runRound();
+    rollbackCheck.askWhoeverIsLeft();
     // An old disk must not take its name back from its successor.
-    if (clearance.isCleared()) {
+    if (rollbackCheck.isCleared()) {
       registration.askIfNeeded();
     }
   }
 
   /** A broker that has no cluster answers too: it may be one whose disk was wiped. */
-  private void recall(Recall request, Callback<Recall.Seen> done) {
+  private void recall(GetWatermarks request, Callback<GetWatermarks.Seen> done) {
     if (saved.cluster() != null && !request.cluster().equals(saved.cluster())) {
       done.refuse(ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + saved.cluster() + ".");
     } else {
-      witness.recall(
-          request.disk(), marks -> done.ok(new Recall.Seen(beliefs.self().broker().id(), marks)));
+      watermarkTracker.recall(
+          request.disk(),
+          watermarks -> done.ok(new GetWatermarks.Seen(members.self().broker().id(), watermarks)));
     }
   }
 
@@ -237,10 +265,16 @@ public final class Membership {
   }
 
   /** A boot rises with each start, so as an incarnation it overrules all said of earlier ones. */
-  private static Rumor firstRumor(Identity identity, Addresses addresses) {
+  private static MemberState firstMemberState(DiskIdentity identity, Addresses addresses) {
     var broker = new Broker(identity.broker(), identity.disk(), addresses.address());
     Boot boot = identity.boot();
-    return new Rumor(
-        broker, boot, addresses.http(), boot.value(), Rumor.Health.ALIVE, false, Condition.FINE);
+    return new MemberState(
+        broker,
+        boot,
+        addresses.http(),
+        boot.value(),
+        MemberState.Health.ALIVE,
+        false,
+        BrokerCondition.FINE);
   }
 }

@@ -3,7 +3,7 @@ package dev.keel.broker.delivery;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
@@ -11,7 +11,7 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.VnodeRequest.Confirm;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.rpc.Router;
+import dev.keel.runtime.rpc.VnodeRouter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ final class Gate {
   /** For each vnode. So a coordinator that is slow gets larger questions, and not more of them. */
   private static final int MAX_UNANSWERED = 2;
 
-  private record Asker(Claim claim, long sinceNanos, Callback<Boolean> done) {}
+  private record Asker(FetchClaim claim, long sinceNanos, Callback<Boolean> done) {}
 
   /** A stream has one claim at most, which bounds these. */
   private static final class Line {
@@ -51,21 +51,21 @@ final class Gate {
   }
 
   private final Loop loop;
-  private final Router router;
+  private final VnodeRouter router;
   private final Deferred asking;
   private final Map<VnodeId, Line> lines = new HashMap<>();
   private final SequencedSet<VnodeId> due = new LinkedHashSet<>();
   private final List<Runnable> pausing = new ArrayList<>();
 
-  Gate(Loop loop, Router router) {
+  Gate(Loop loop, VnodeRouter router) {
     this.loop = loop;
     this.router = router;
     this.asking = new Deferred(loop, this::askAll);
   }
 
   /** If the batch may go, {@code done} hears whether a permit comes with it. */
-  void confirm(Claim claim, Callback<Boolean> done) {
-    VnodeId vnode = router.ring().ownerOf(claim.seat().group().value());
+  void confirm(FetchClaim claim, Callback<Boolean> done) {
+    VnodeId vnode = router.ring().ownerOf(claim.memberRef().group().value());
     lines
         .computeIfAbsent(vnode, unused -> new Line())
         .waiting
@@ -104,7 +104,7 @@ final class Gate {
 
   private void ask(VnodeId vnode, Line line) {
     List<Asker> askers = new ArrayList<>();
-    List<Claim> claims = new ArrayList<>();
+    List<FetchClaim> claims = new ArrayList<>();
     for (int steps = 0; steps < FULL_STEPS && !line.waiting.isEmpty(); ) {
       askers.add(line.waiting.remove());
       claims.add(askers.getLast().claim());

@@ -1,8 +1,8 @@
 package dev.keel.broker.delivery;
 
-import dev.keel.broker.segment.Tail;
+import dev.keel.broker.segment.SegmentTail;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.record.Run;
+import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One reader's stream of one segment. It reads, has the batch confirmed, and sends it, one batch at
  * a time; so the busier the segment, the larger its batches.
  */
-final class Subscription implements Tail.Listener {
+final class Subscription implements SegmentTail.Listener {
   /** A read takes several turns of a busy loop. Reads of 2 MiB raised the p99 of delivery. */
   private static final int MAX_READ_BYTES = 1000 << 10;
 
@@ -27,11 +27,11 @@ final class Subscription implements Tail.Listener {
       Failure.refused(ErrorCode.MOVED, "The segment's writer has stopped.");
 
   private final SegmentStore store;
-  private final @Nullable Escort escort;
-  private final Subscriber subscriber;
+  private final @Nullable StreamPermit streamPermit;
+  private final ConnectionSubscriptions subscriber;
   private final Notice.Subscribe request;
-  private final @Nullable Tail tail;
-  private final Sieve sieve;
+  private final @Nullable SegmentTail tail;
+  private final KeyFilter keyFilter;
   private long next;
   private long credit;
   private boolean busy;
@@ -41,20 +41,20 @@ final class Subscription implements Tail.Listener {
 
   /**
    * {@code tail} is the segment's writer, or null if the segment is sealed. Only a group's member
-   * has an {@code escort}.
+   * has an {@code streamPermit}.
    */
   Subscription(
       SegmentStore store,
-      @Nullable Escort escort,
-      Subscriber subscriber,
+      @Nullable StreamPermit streamPermit,
+      ConnectionSubscriptions subscriber,
       Notice.Subscribe request,
-      @Nullable Tail tail) {
+      @Nullable SegmentTail tail) {
     this.store = store;
-    this.escort = escort;
+    this.streamPermit = streamPermit;
     this.subscriber = subscriber;
     this.request = request;
     this.tail = tail;
-    this.sieve = new Sieve(request.from(), tail == null ? KeyRange.ALL : tail.keys());
+    this.keyFilter = new KeyFilter(request.from(), tail == null ? KeyRange.ALL : tail.keys());
     this.next = request.from().lowest();
     this.credit = request.windowBytes();
   }
@@ -85,15 +85,15 @@ final class Subscription implements Tail.Listener {
     if (tail != null) {
       tail.forget(this);
     }
-    if (escort != null) {
-      escort.close();
+    if (streamPermit != null) {
+      streamPermit.close();
     }
   }
 
   @Override
   public void advanced(List<Batch> fresh) {
     if (keepingUp && !busy && !ended && followsOn(fresh) && subscriber.hasRoomAtTail()) {
-      release(sieve.sift(fresh), fresh.getLast().end());
+      release(keyFilter.sift(fresh), fresh.getLast().end());
     } else {
       proceed();
     }
@@ -166,12 +166,12 @@ final class Subscription implements Tail.Listener {
         result -> {
           subscriber.hold(-maxBytes, keepingUp);
           Callback.<List<Batch>>of(
-                  batches -> release(sieve.sift(batches), batches.getLast().end()), this::end)
+                  batches -> release(keyFilter.sift(batches), batches.getLast().end()), this::end)
               .complete(result);
         });
   }
 
-  private void release(List<Run> runs, long reached) {
+  private void release(List<RecordRun> runs, long reached) {
     Notice.Deliver delivery =
         new Notice.Deliver(request.stream(), runs, reached, isGrowing() && reached >= limit());
     int weight = delivery.weight();
@@ -179,13 +179,13 @@ final class Subscription implements Tail.Listener {
       subscriber.spend(weight);
     }
     KeyRange active = tail != null && isGrowing() ? tail.keys() : null;
-    if (escort == null || (escort.hasPermit() && isCoveredByPermit(reached))) {
+    if (streamPermit == null || (streamPermit.hasPermit() && isCoveredByPermit(reached))) {
       send(delivery, weight);
       return;
     }
     busy = true;
     subscriber.hold(weight, keepingUp);
-    escort.ask(
+    streamPermit.ask(
         active,
         result -> {
           subscriber.hold(-weight, keepingUp);

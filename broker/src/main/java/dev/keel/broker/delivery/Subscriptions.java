@@ -1,20 +1,20 @@
 package dev.keel.broker.delivery;
 
 import dev.keel.broker.segment.DataContext;
-import dev.keel.broker.segment.Tail;
-import dev.keel.broker.segment.Writers;
+import dev.keel.broker.segment.SegmentTail;
+import dev.keel.broker.segment.SegmentWriters;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.Notice;
-import dev.keel.runtime.rpc.Caller;
+import dev.keel.runtime.rpc.ServerConnection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,32 +25,32 @@ import org.jspecify.annotations.Nullable;
 public final class Subscriptions {
 
   private final DataContext context;
-  private final Writers writers;
+  private final SegmentWriters writers;
   private final Gate gate;
   private final Permits permits = new Permits();
-  private final Commons commons;
-  private final Map<Caller, Subscriber> subscribers = new HashMap<>();
+  private final DeliveryBudget budget;
+  private final Map<ServerConnection, ConnectionSubscriptions> subscribers = new HashMap<>();
 
-  public Subscriptions(DataContext context, Writers writers) {
+  public Subscriptions(DataContext context, SegmentWriters writers) {
     this.context = context;
     this.writers = writers;
-    this.commons = new Commons(context.loop());
+    this.budget = new DeliveryBudget(context.loop());
     this.gate = new Gate(context.loop(), context.router());
   }
 
-  public void subscribe(Caller caller, Notice.Subscribe request) {
-    Subscriber subscriber =
+  public void subscribe(ServerConnection caller, Notice.Subscribe request) {
+    ConnectionSubscriptions subscriber =
         subscribers.computeIfAbsent(
-            caller, unused -> new Subscriber(context.loop(), caller, commons));
-    boolean active = request.until() == Leg.OPEN;
-    Tail tail = active ? writers.tail(request.segment()) : null;
+            caller, unused -> new ConnectionSubscriptions(context.loop(), caller, budget));
+    boolean active = request.until() == SegmentLocation.OPEN;
+    SegmentTail tail = active ? writers.tail(request.segment()) : null;
     if (request.from().isEmpty() || subscriber.get(request.stream()) != null) {
       refuse(
           caller,
           request,
           ErrorCode.BAD_REQUEST,
           "A stream needs some keys, and a number of its own.");
-    } else if (Cursor.bounded(request.from()) instanceof Result.Failed<Steps>(var failure)) {
+    } else if (Cursor.bounded(request.from()) instanceof Result.Failed<StepFunction>(var failure)) {
       caller.tell(new Notice.End(request.stream(), failure));
     } else if (subscriber.isFull()) {
       refuse(
@@ -66,11 +66,11 @@ public final class Subscriptions {
     }
   }
 
-  public void grant(Caller caller, Notice.Grant grant) {
+  public void grant(ServerConnection caller, Notice.Grant grant) {
     find(caller, grant.stream()).ifPresent(subscription -> subscription.grant(grant.bytes()));
   }
 
-  public void cancel(Caller caller, Notice.Cancel cancel) {
+  public void cancel(ServerConnection caller, Notice.Cancel cancel) {
     find(caller, cancel.stream()).ifPresent(Subscription::cancel);
   }
 
@@ -79,26 +79,27 @@ public final class Subscriptions {
     done.ok(Done.DONE);
   }
 
-  public void closed(Caller caller) {
-    Subscriber subscriber = subscribers.remove(caller);
+  public void closed(ServerConnection caller) {
+    ConnectionSubscriptions subscriber = subscribers.remove(caller);
     if (subscriber != null) {
       subscriber.close();
     }
   }
 
-  private @Nullable Escort escortOf(Notice.Subscribe request) {
-    Notice.Subscribe.Pass pass = request.pass();
-    return pass == null
+  private @Nullable StreamPermit escortOf(Notice.Subscribe request) {
+    Notice.Subscribe.MemberToken memberToken = request.memberToken();
+    return memberToken == null
         ? null
-        : new Escort(gate, permits, pass, request.segment().topic(), new KeySet(request.from()));
+        : new StreamPermit(
+            gate, permits, memberToken, request.segment().topic(), new KeySet(request.from()));
   }
 
-  private Optional<Subscription> find(Caller caller, long stream) {
+  private Optional<Subscription> find(ServerConnection caller, long stream) {
     return Optional.ofNullable(subscribers.get(caller)).map(subscriber -> subscriber.get(stream));
   }
 
   private static void refuse(
-      Caller caller, Notice.Subscribe request, ErrorCode code, String message) {
+      ServerConnection caller, Notice.Subscribe request, ErrorCode code, String message) {
     caller.tell(new Notice.End(request.stream(), Failure.refused(code, message)));
   }
 }

@@ -3,20 +3,20 @@ package dev.keel.broker.group;
 import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupChange;
 import dev.keel.broker.group.state.GroupCommand;
-import dev.keel.broker.group.state.Groups;
-import dev.keel.broker.group.state.Reading;
-import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.broker.raft.api.Leadership;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
-import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Callback;
@@ -40,7 +40,7 @@ import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.protocol.wire.VnodeRequest.Confirm;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
-import dev.keel.runtime.rpc.Router;
+import dev.keel.runtime.rpc.VnodeRouter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -59,15 +59,15 @@ public final class Coordinator {
   private final BrokerId brokerName;
   private final Leadership<GroupCommand, Done> leadership;
   private final Term term;
-  private final Groups groups;
-  private final Attendance attendance;
-  private final Pacer pacer;
-  private final Silences silences;
-  private final GroupWriter writer;
-  private final Rebalances rebalances;
-  private final Layouts layouts;
-  private final Revocations revocations;
-  private final Commits commits;
+  private final GroupStateMachine groups;
+  private final SessionTimeouts sessionTimeouts;
+  private final CommitLinger commitLinger;
+  private final ReplicatedSessionTimeouts replicatedTimeouts;
+  private final GroupCommandProposer writer;
+  private final RebalanceBatcher rebalances;
+  private final TopicLayoutTracker layoutTracker;
+  private final PermitRevocations revocations;
+  private final CommitProposer commitProposer;
   private final List<Timer> timers;
 
   public Coordinator(
@@ -75,24 +75,26 @@ public final class Coordinator {
       LeaderHint self,
       BrokerId brokerName,
       Leadership<GroupCommand, Done> leadership,
-      Groups groups,
-      Router router,
-      Pacer pacer,
+      GroupStateMachine groups,
+      VnodeRouter router,
+      CommitLinger commitLinger,
       BooleanSupplier inMinority) {
     this.self = self;
     this.brokerName = brokerName;
     this.leadership = leadership;
     this.term = leadership.term();
     this.groups = groups;
-    this.attendance = new Attendance(loop, groups);
-    this.pacer = pacer;
-    this.writer = new GroupWriter(leadership, groups, attendance, inMinority);
-    this.silences = new Silences(groups.silences(), attendance, writer);
-    this.rebalances = new Rebalances(loop, groups, writer);
-    this.layouts = new Layouts(router, groups, rebalances);
-    this.revocations = new Revocations(leadership, new Summons(loop, router), groups);
-    this.commits = new Commits(loop, term, groups, writer, revocations, rebalances);
-    Expiries expiries = new Expiries(attendance, revocations, rebalances);
+    this.sessionTimeouts = new SessionTimeouts(loop, groups);
+    this.commitLinger = commitLinger;
+    this.writer = new GroupCommandProposer(leadership, groups, sessionTimeouts, inMinority);
+    this.replicatedTimeouts =
+        new ReplicatedSessionTimeouts(groups.silences(), sessionTimeouts, writer);
+    this.rebalances = new RebalanceBatcher(loop, groups, writer);
+    this.layoutTracker = new TopicLayoutTracker(router, groups, rebalances);
+    this.revocations =
+        new PermitRevocations(leadership, new RevocationBatcher(loop, router), groups);
+    this.commitProposer = new CommitProposer(loop, term, groups, writer, revocations, rebalances);
+    MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances);
     this.timers =
         List.of(
             loop.every(
@@ -101,17 +103,17 @@ public final class Coordinator {
                   // Time in a minority does not count against members, who may be on the other
                   // side.
                   if (!inMinority.getAsBoolean()) {
-                    expiries.tick();
-                    silences.review();
+                    expirer.tick();
+                    replicatedTimeouts.review();
                     rebalances.resume();
                   }
                 }),
-            loop.every(USE_REPORT_PERIOD, layouts::reportUse));
+            loop.every(USE_REPORT_PERIOD, layoutTracker::reportUse));
   }
 
   /** The last leader did not fail, and has told the members where to go. */
   public void afterHandover() {
-    attendance.afterHandover();
+    sessionTimeouts.afterHandover();
   }
 
   public void revokeEarlierTerms() {
@@ -121,15 +123,15 @@ public final class Coordinator {
   /** A member that reads by permit would not find out until its next commit or heartbeat. */
   public void resign(@Nullable LeaderHint successor) {
     timers.forEach(Timer::cancel);
-    pacer.release();
+    commitLinger.release();
     revocations.resign();
     rebalances.resign();
-    attendance.resign(successor);
+    sessionTimeouts.resign(successor);
   }
 
   /**
    * A request waits for a quorum round, even if it will write. So a leader that has been deposed
-   * finds out before it proposes, and can refuse for certain. {@link Commits} has the one
+   * finds out before it proposes, and can refuse for certain. {@link CommitProposer} has the one
    * exception.
    *
    * @param reply carries later notices to the client
@@ -137,24 +139,24 @@ public final class Coordinator {
   public void handle(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
       case Commit commit -> {
-        Seat seat = new Seat(commit.group(), commit.member());
-        long since = attendance.hearCommit(seat, reply);
+        MemberRef memberRef = new MemberRef(commit.group(), commit.member());
+        long since = sessionTimeouts.hearCommit(memberRef, reply);
         // Another member is waiting for the keys that this one must commit and release.
-        pacer.admit(
-            attendance.isAskedToRelease(seat) ? 0 : since,
-            () -> silences.strikeOff(seat, done, () -> commit(commit, reply, done)));
+        commitLinger.admit(
+            sessionTimeouts.isAskedToRelease(memberRef) ? 0 : since,
+            () -> replicatedTimeouts.strikeOff(memberRef, done, () -> commit(commit, reply, done)));
       }
       case Sync sync -> {
-        Seat seat = new Seat(sync.group(), sync.member());
-        attendance.hear(seat, reply);
-        silences.strikeOff(seat, done, () -> serveWhenClear(sync, reply, done));
+        MemberRef memberRef = new MemberRef(sync.group(), sync.member());
+        sessionTimeouts.hear(memberRef, reply);
+        replicatedTimeouts.strikeOff(memberRef, done, () -> serveWhenClear(sync, reply, done));
       }
       // A leave shows no token, and others should not wait on the topics for its keys. But it stays
       // behind a commit that waits for company, or for a silence to be struck off.
       case Leave leave -> {
-        pacer.release();
-        silences.strikeOff(
-            new Seat(leave.group(), leave.member()),
+        commitLinger.release();
+        replicatedTimeouts.strikeOff(
+            new MemberRef(leave.group(), leave.member()),
             done,
             () -> leadership.confirm(done.after(stands -> serve(leave, reply, done))));
       }
@@ -170,7 +172,7 @@ public final class Coordinator {
     switch (request) {
       case Join join -> join(join, reply, join.replyTo(done));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
-      case Commit commit -> commits.take(commit, commit.replyTo(done));
+      case Commit commit -> commitProposer.take(commit, commit.replyTo(done));
       case Leave leave -> leave(leave, leave.replyTo(done));
       case ReportLag lag ->
           lag.replyTo(done)
@@ -186,16 +188,16 @@ public final class Coordinator {
   }
 
   /** Judges claims by the state as of a quorum round that begins now. */
-  public void confirm(List<Claim> claims, Callback<Confirm.Verdicts> done) {
+  public void confirm(List<FetchClaim> claims, Callback<Confirm.Verdicts> done) {
     leadership.confirm(
         done.after(
             stands -> {
               Map<Integer, Failure> refusals = new LinkedHashMap<>();
               List<Integer> withoutPermit = new ArrayList<>();
               for (int i = 0; i < claims.size(); i++) {
-                Claim claim = claims.get(i);
+                FetchClaim claim = claims.get(i);
                 switch (groups
-                    .findAsMember(claim.seat().group())
+                    .findAsMember(claim.memberRef().group())
                     .then(group -> judge(group, claim))) {
                   case Result.Failed<Boolean>(var refusal) ->
                       refusals.put(i, refusal.givenBy(self));
@@ -209,29 +211,32 @@ public final class Coordinator {
 
   /** Takes a heartbeat, and gives null unless the member seems to be up to date. */
   public @Nullable Renewal hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
-    return attendance.hear(beat, reply);
+    return sessionTimeouts.hear(beat, reply);
   }
 
   /**
    * Refuses a claim, or says whether it earns a permit. One for a range that the group has not
    * heard of does not, since it is by such claims that a split comes to be noticed.
    */
-  private Result<Boolean> judge(Group group, Claim claim) {
+  private Result<Boolean> judge(Group group, FetchClaim claim) {
     return group
-        .member(claim.seat().member(), claim.token(), term)
+        .member(claim.memberRef().member(), claim.token(), term)
         .then(
             member -> {
               if (!revocations.isClear(group)) {
                 revocations.begin(group);
                 return Result.refused(ErrorCode.UNAVAILABLE, "The group is changing hands.");
               }
-              Reading reading = group.reading(claim.topic());
-              Holding holding = reading == null ? null : member.holding(reading.topic());
+              SubscribedTopic subscribedTopic = group.subscribedTopic(claim.topic());
+              OwnedKeys holding =
+                  subscribedTopic == null ? null : member.holding(subscribedTopic.topic());
               KeyRange active = claim.active();
               boolean known =
-                  reading != null && active != null && reading.layout().ranges().contains(active);
-              if (reading != null && active != null && !known) {
-                layouts.refresh(group, reading.topic(), false);
+                  subscribedTopic != null
+                      && active != null
+                      && subscribedTopic.layout().ranges().contains(active);
+              if (subscribedTopic != null && active != null && !known) {
+                layoutTracker.refresh(group, subscribedTopic.topic(), false);
               }
               // An active range is served only to a member that holds all of it.
               boolean allowed =
@@ -257,7 +262,7 @@ public final class Coordinator {
                       ? group.memberWithNonce(request.nonce())
                       : Optional.empty();
               member.ifPresentOrElse(
-                  found -> assignment(new Seat(request.group(), found.id()), reply, done),
+                  found -> assignment(new MemberRef(request.group(), found.id()), reply, done),
                   () ->
                       done.fail(
                           Failure.unknown(
@@ -266,7 +271,7 @@ public final class Coordinator {
             },
             failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
     Callback<Done> admitted = done.after(applied -> revocations.clear(request.group(), cleared));
-    layouts.lookUp(
+    layoutTracker.lookUp(
         request,
         done.after(
             topics ->
@@ -286,33 +291,35 @@ public final class Coordinator {
   }
 
   private void sync(Sync request, Consumer<Notice> reply, Callback<Assignment> done) {
-    Seat seat = new Seat(request.group(), request.member());
+    MemberRef memberRef = new MemberRef(request.group(), request.member());
     if (request.recheck()
-        && groups.find(seat.group()) instanceof Result.Ok<Group>(var group)
-        && group.member(seat.member()) instanceof Result.Ok<Member>(var member)) {
-      layouts.refreshAll(
+        && groups.find(memberRef.group()) instanceof Result.Ok<Group>(var group)
+        && group.member(memberRef.member()) instanceof Result.Ok<Member>(var member)) {
+      layoutTracker.refreshAll(
           group,
           member,
           () ->
               revocations.confirmAndClear(
-                  seat.group(), done.after(clear -> assignment(seat, reply, done))));
+                  memberRef.group(), done.after(clear -> assignment(memberRef, reply, done))));
     } else {
-      assignment(seat, reply, done);
+      assignment(memberRef, reply, done);
     }
   }
 
-  private void assignment(Seat seat, Consumer<Notice> reply, Callback<Assignment> done) {
-    attendance.hear(seat, reply);
+  private void assignment(MemberRef memberRef, Consumer<Notice> reply, Callback<Assignment> done) {
+    sessionTimeouts.hear(memberRef, reply);
     done.complete(
         groups
-            .findAsMember(seat.group())
+            .findAsMember(memberRef.group())
             .then(
                 group ->
-                    group.member(seat.member()).map(member -> group.assignment(member, term))));
+                    group
+                        .member(memberRef.member())
+                        .map(member -> group.assignment(member, term))));
   }
 
   private void commit(Commit request, Consumer<Notice> reply, Callback<?> done) {
-    if (!commits.takeUnconfirmed(request, request.replyTo(done))) {
+    if (!commitProposer.takeUnconfirmed(request, request.replyTo(done))) {
       serveWhenClear(request, reply, done);
     }
   }
@@ -334,23 +341,25 @@ public final class Coordinator {
 
   private Done noteLag(Group group, TopicName topic) {
     if (group.subscribersOf(topic) > 1) {
-      layouts.refresh(group, topic, true);
+      layoutTracker.refresh(group, topic, true);
     }
     return Done.DONE;
   }
 
   private GroupDescription describe(Group group) {
     List<GroupDescription.Committed> topics =
-        group.readings().stream()
+        group.subscribedTopics().stream()
             .map(
-                reading ->
+                subscribedTopic ->
                     new GroupDescription.Committed(
-                        reading.topic(), reading.layout().id(), reading.committed()))
+                        subscribedTopic.topic(),
+                        subscribedTopic.layout().id(),
+                        subscribedTopic.committed()))
             .toList();
     return new GroupDescription(
         group.name(),
         self.leader(),
-        new Token(term, group.generation()),
+        new FencingToken(term, group.generation()),
         group.members(),
         topics,
         brokerName);

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class DataDirectory {
   private final Disk disk;
   private final boolean isNew;
-  private Identity identity;
+  private DiskIdentity identity;
 
-  private DataDirectory(Disk disk, Identity identity, boolean isNew) {
+  private DataDirectory(Disk disk, DiskIdentity identity, boolean isNew) {
     this.disk = disk;
     this.identity = identity;
     this.isNew = isNew;
@@ -31,19 +31,19 @@ public final class DataDirectory {
   public static DataDirectory claim(Disk disk, BrokerId broker, RandomGenerator random) {
     // After a kill, the names that are about to be trusted may not be durable yet.
     disk.flushDirectory();
-    Attic attic = new Attic(disk);
-    Identity last = lastIdentity(disk, attic);
+    QuarantinedFiles quarantinedFiles = new QuarantinedFiles(disk);
+    DiskIdentity last = lastIdentity(disk, quarantinedFiles);
     if (last != null && !last.broker().equals(broker)) {
       throw refusal(
           "This data directory belongs to broker %s, not %s: use that id, or another directory."
               .formatted(last.broker(), broker));
     }
-    if (last != null && !attic.hasNote()) {
+    if (last != null && !quarantinedFiles.hasNote()) {
       return new DataDirectory(disk, last, false);
     }
-    Identity fresh = Identity.fresh(broker, last == null ? null : last.map(), random);
-    if (attic.hasNote()) {
-      attic.setAsideFor(fresh);
+    DiskIdentity fresh = DiskIdentity.fresh(broker, last == null ? null : last.map(), random);
+    if (quarantinedFiles.hasNote()) {
+      quarantinedFiles.setAsideFor(fresh);
     } else {
       requireEmpty(disk);
       fresh.saveTo(disk);
@@ -52,7 +52,7 @@ public final class DataDirectory {
   }
 
   /** Who this run is, once it has {@linkplain #begin begun}. */
-  public Identity identity() {
+  public DiskIdentity identity() {
     return identity;
   }
 
@@ -77,14 +77,14 @@ public final class DataDirectory {
    * Gives up the identity for good. The run must then end, and the next start sets the files aside.
    */
   public void disown(String reason) {
-    new Attic(disk).leaveNote(reason);
+    new QuarantinedFiles(disk).leaveNote(reason);
   }
 
-  private static @Nullable Identity lastIdentity(Disk disk, Attic attic) {
+  private static @Nullable DiskIdentity lastIdentity(Disk disk, QuarantinedFiles quarantinedFiles) {
     try {
-      return Identity.FILE.read(disk).orElse(null);
+      return DiskIdentity.FILE.read(disk).orElse(null);
     } catch (DamageException e) {
-      attic.leaveNote(requireNonNull(e.getMessage()));
+      quarantinedFiles.leaveNote(requireNonNull(e.getMessage()));
       return null;
     }
   }
@@ -92,7 +92,9 @@ public final class DataDirectory {
   private static void requireEmpty(Disk disk) {
     // A crash in the very first start may have left a draft of the identity itself.
     if (!disk.list().stream()
-        .allMatch(name -> name.startsWith(Identity.FILE.name() + ".") || Attic.holds(name))) {
+        .allMatch(
+            name ->
+                name.startsWith(DiskIdentity.FILE.name() + ".") || QuarantinedFiles.holds(name))) {
       throw refusal(
           "This data directory holds files but no broker's identity: give an empty directory.");
     }

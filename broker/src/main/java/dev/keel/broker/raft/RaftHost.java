@@ -2,12 +2,23 @@ package dev.keel.broker.raft;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.broker.raft.api.RaftTransport;
+import dev.keel.broker.raft.api.RoleListener;
+import dev.keel.broker.raft.api.StateMachine;
+import dev.keel.broker.raft.context.PauseExcludingClock;
+import dev.keel.broker.raft.context.RaftContext;
+import dev.keel.broker.raft.context.ReplicaSetView;
+import dev.keel.broker.raft.leader.LeaderState;
+import dev.keel.broker.raft.log.RaftLogRecord;
+import dev.keel.broker.raft.log.RaftLogRecovery;
+import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.node.FollowerProgressTracker;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
-import dev.keel.protocol.cluster.Lineup;
-import dev.keel.protocol.cluster.Move;
-import dev.keel.protocol.cluster.Tenure;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.MalformedException;
@@ -15,7 +26,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Loop;
-import dev.keel.storage.Ledgers;
+import dev.keel.storage.RaftLogStore;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one disk's replicas of many Raft groups. It is made and used on the control loop, and is the
- * only user of its {@link Ledgers}.
+ * only user of its {@link RaftLogStore}.
  */
 public final class RaftHost {
   /**
@@ -35,26 +46,27 @@ public final class RaftHost {
    */
   private static final int HANDOVERS_AT_ONCE = 4;
 
-  private final Surroundings host;
+  private final RaftContext host;
   private final DiskId self;
   private final Map<VnodeId, List<Bytes>> unclaimedLedgers;
-  private final Map<VnodeId, Replica<?, ?>> replicas = new LinkedHashMap<>();
+  private final Map<VnodeId, RaftReplica<?, ?>> replicas = new LinkedHashMap<>();
   private int handoversBegun;
 
   /** {@code isFit} says whether a disk's broker should lead, this one's included. */
   public RaftHost(
       Loop control,
       DiskId self,
-      Ledgers ledgers,
+      RaftLogStore raftLogs,
       RaftTransport transport,
       Predicate<DiskId> isFit,
       Predicate<DiskId> isStrained) {
     this.host =
-        new Surroundings(control, new AwakeClock(control), ledgers, transport, isFit, isStrained);
+        new RaftContext(
+            control, new PauseExcludingClock(control), raftLogs, transport, isFit, isStrained);
     this.self = self;
-    this.unclaimedLedgers = new HashMap<>(ledgers.takeRecovered());
-    ledgers.onReplaceWanted(this::rewriteLedger);
-    host.clock().schedule(Followers.REVIEW_MILLIS, this::review);
+    this.unclaimedLedgers = new HashMap<>(raftLogs.takeRecovered());
+    raftLogs.onReplaceWanted(this::rewriteLedger);
+    host.clock().schedule(FollowerProgressTracker.REVIEW_MILLIS, this::review);
   }
 
   /**
@@ -63,21 +75,21 @@ public final class RaftHost {
    *
    * @return whether the lineup gives this disk a replica that is yet to be {@link #start started}
    */
-  public boolean update(VnodeId group, Lineup lineup) {
-    Optional<Tenure> tenure = lineup.tenureOf(self);
-    Replica<?, ?> replica = replicas.get(group);
-    if (replica != null && tenure.equals(Optional.of(replica.roster().self()))) {
-      replica.roster().update(lineup);
+  public boolean update(VnodeId group, ReplicaSet replicaSet) {
+    Optional<ReplicaIncarnation> incarnation = replicaSet.tenureOf(self);
+    RaftReplica<?, ?> replica = replicas.get(group);
+    if (replica != null && incarnation.equals(Optional.of(replica.replicaSetView().self()))) {
+      replica.replicaSetView().update(replicaSet);
       return false;
     }
     if (replica != null) {
       replicas.remove(group);
       replica.stop();
-      host.ledgers().replace(group, List.of());
-    } else if (tenure.isEmpty() && unclaimedLedgers.remove(group) != null) {
-      host.ledgers().replace(group, List.of());
+      host.raftLogs().replace(group, List.of());
+    } else if (incarnation.isEmpty() && unclaimedLedgers.remove(group) != null) {
+      host.raftLogs().replace(group, List.of());
     }
-    return tenure.isPresent();
+    return incarnation.isPresent();
   }
 
   /**
@@ -87,25 +99,27 @@ public final class RaftHost {
    */
   public <C, R> void start(
       VnodeId group,
-      Lineup lineup,
+      ReplicaSet replicaSet,
       Codec<C> commands,
       StateMachine<C, R> machine,
       RoleListener<C, R> listener) {
     check(!replicas.containsKey(group), "a group is started once");
-    Roster roster = new Roster(group, lineup.tenureOf(self).orElseThrow(), lineup, host.isFit());
-    Bytes opening = LedgerRecord.CODEC.encode(new LedgerRecord.Opened(roster.self()));
+    ReplicaSetView replicaSetView =
+        new ReplicaSetView(
+            group, replicaSet.tenureOf(self).orElseThrow(), replicaSet, host.isFit());
+    Bytes opening = RaftLogRecord.CODEC.encode(new RaftLogRecord.Opened(replicaSetView.self()));
     List<Bytes> ledger = unclaimedLedgers.remove(group);
     if (ledger == null || ledger.isEmpty() || !ledger.getFirst().equals(opening)) {
       ledger = List.of(opening);
-      host.ledgers().replace(group, ledger);
+      host.raftLogs().replace(group, ledger);
     }
-    Recovery recovery = new Recovery(roster, ledger);
-    replicas.put(group, new Replica<>(host, recovery, commands, machine, listener));
+    RaftLogRecovery recovery = new RaftLogRecovery(replicaSetView, ledger);
+    replicas.put(group, new RaftReplica<>(host, recovery, commands, machine, listener));
   }
 
   /** Another broker that leads the group or is about to, as far as the replica here knows. */
   public @Nullable LeaderHint likelyLeaderOf(VnodeId group) {
-    Replica<?, ?> replica = replicas.get(group);
+    RaftReplica<?, ?> replica = replicas.get(group);
     return replica == null ? null : replica.likelyLeader();
   }
 
@@ -117,9 +131,9 @@ public final class RaftHost {
    * Has a group that is led here carry out a move, and says how far it has come. Asking again is
    * harmless. Moves come from committed maps, and each only after the last has ended.
    */
-  public Result<Move.Stage> order(VnodeId group, Move move) {
+  public Result<ReplicaMove.Stage> order(VnodeId group, ReplicaMove move) {
     return reignOf(group)
-        .map(reign -> Result.ok(reign.order(move)))
+        .map(leaderState -> Result.ok(leaderState.order(move)))
         .orElse(Result.failed(Failure.notLeader(null)));
   }
 
@@ -129,12 +143,13 @@ public final class RaftHost {
    */
   public void callRoll(VnodeId group, Callback<Boolean> done) {
     reignOf(group)
-        .ifPresentOrElse(reign -> reign.callRoll(done), () -> done.fail(Failure.notLeader(null)));
+        .ifPresentOrElse(
+            leaderState -> leaderState.callRoll(done), () -> done.fail(Failure.notLeader(null)));
   }
 
   /** Takes a message from a peer. One that is malformed, or not for a replica here, is ignored. */
   public void receive(DiskId from, VnodeId group, Bytes message) {
-    Replica<?, ?> replica = replicas.get(group);
+    RaftReplica<?, ?> replica = replicas.get(group);
     if (replica != null) {
       decode(message).ifPresent(envelope -> replica.receive(from, envelope));
     }
@@ -153,33 +168,33 @@ public final class RaftHost {
     replicas.values().forEach(replica -> replica.reachable(peer));
   }
 
-  private Optional<Reign<?, ?>> reignOf(VnodeId group) {
-    return Optional.ofNullable(replicas.get(group)).flatMap(Replica::reign);
+  private Optional<LeaderState<?, ?>> reignOf(VnodeId group) {
+    return Optional.ofNullable(replicas.get(group)).flatMap(RaftReplica::leaderState);
   }
 
   private void rewriteLedger(VnodeId group) {
-    Replica<?, ?> replica = replicas.get(group);
+    RaftReplica<?, ?> replica = replicas.get(group);
     if (replica != null) {
       replica.rewriteLedger();
     } else if (unclaimedLedgers.containsKey(group)) {
-      host.ledgers().replace(group, unclaimedLedgers.get(group));
+      host.raftLogs().replace(group, unclaimedLedgers.get(group));
     }
   }
 
   private void review() {
-    host.clock().schedule(Followers.REVIEW_MILLIS, this::review);
+    host.clock().schedule(FollowerProgressTracker.REVIEW_MILLIS, this::review);
     int allowed = Math.min(handoversBegun + 1, HANDOVERS_AT_ONCE);
     handoversBegun = 0;
-    for (Replica<?, ?> replica : replicas.values()) {
+    for (RaftReplica<?, ?> replica : replicas.values()) {
       if (replica.review(handoversBegun < allowed)) {
         handoversBegun++;
       }
     }
   }
 
-  private static Optional<Envelope> decode(Bytes message) {
+  private static Optional<RaftEnvelope> decode(Bytes message) {
     try {
-      return Optional.of(Envelope.CODEC.decode(message));
+      return Optional.of(RaftEnvelope.CODEC.decode(message));
     } catch (MalformedException e) {
       return Optional.empty();
     }

@@ -3,10 +3,10 @@ package dev.keel.broker.root;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
-import dev.keel.broker.cluster.RootCommand;
-import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.raft.RaftHost;
-import dev.keel.broker.raft.RoleListener;
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
@@ -17,24 +17,24 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.rpc.Router;
+import dev.keel.runtime.rpc.VnodeRouter;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** This broker's replica of the root group. While it leads, it has a {@link Steward}. */
+/** This broker's replica of the root group. While it leads, it has a {@link ClusterController}. */
 public final class RootReplica implements RoleListener<RootCommand, ClusterMap> {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
   private final Loop loop;
   private final Membership membership;
   private final RaftHost raft;
-  private final Router router;
+  private final VnodeRouter router;
   private final Duration lostAfter;
-  private @Nullable Steward steward;
+  private @Nullable ClusterController controller;
 
   public RootReplica(
-      Loop loop, Membership membership, RaftHost raft, Router router, Duration lostAfter) {
+      Loop loop, Membership membership, RaftHost raft, VnodeRouter router, Duration lostAfter) {
     this.loop = loop;
     this.membership = membership;
     this.raft = raft;
@@ -45,14 +45,14 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
   @Override
   public void lead(Leadership<RootCommand, ClusterMap> leadership) {
     membership.rootListener().lead(leadership);
-    steward = new Steward(loop, membership, router, lostAfter);
+    controller = new ClusterController(loop, membership, router, lostAfter);
   }
 
   @Override
   public void resign() {
     membership.rootListener().resign();
-    requireNonNull(steward).resign();
-    steward = null;
+    requireNonNull(controller).resign();
+    controller = null;
   }
 
   @Override

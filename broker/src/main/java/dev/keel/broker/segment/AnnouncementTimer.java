@@ -12,7 +12,7 @@ import java.util.List;
 final class AnnouncementTimer {
   private static final Duration PERIOD = Duration.ofMillis(10);
 
-  private record Pending(Writer writer, long position) {}
+  private record Pending(SegmentWriter writer, long position) {}
 
   private final Loop loop;
   private List<Pending> older = List.of();
@@ -23,7 +23,7 @@ final class AnnouncementTimer {
     this.loop = loop;
   }
 
-  void add(Writer writer, long position) {
+  void add(SegmentWriter writer, long position) {
     newer.add(new Pending(writer, position));
     if (!running) {
       running = true;

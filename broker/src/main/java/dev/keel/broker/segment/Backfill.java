@@ -19,24 +19,24 @@ final class Backfill {
   private static final int MAX_RUNNING = 4;
   private static final int MAX_JOBS = 4096;
 
-  private record Job(Filler.Want want, Callback<Done> done) {}
+  private record Job(CopyFetcher.Want want, Callback<Done> done) {}
 
-  private final Filler filler;
-  private final Pace pace;
+  private final CopyFetcher copyFetcher;
+  private final RepairRateLimiter rateLimiter;
   private final Deferred starting;
   private final Map<SegmentId, Job> jobs = new HashMap<>();
   private final SequencedSet<SegmentId> queued = new LinkedHashSet<>();
 
-  Backfill(Loop loop, Filler filler) {
-    this.filler = filler;
-    this.pace = new Pace(loop);
+  Backfill(Loop loop, CopyFetcher copyFetcher) {
+    this.copyFetcher = copyFetcher;
+    this.rateLimiter = new RepairRateLimiter(loop);
     this.starting = new Deferred(loop, this::startQueued);
   }
 
   /** A long fill outlasts its caller's patience, so a repeated request takes over the earlier. */
-  void fill(Filler.Want want, Callback<Done> done) {
+  void fill(CopyFetcher.Want want, Callback<Done> done) {
     Job earlier = jobs.get(want.segment());
-    if (filler.isMet(want)) {
+    if (copyFetcher.isMet(want)) {
       done.ok(Done.DONE);
     } else if (earlier != null) {
       jobs.put(want.segment(), new Job(want, done));
@@ -51,7 +51,7 @@ final class Backfill {
   }
 
   /** Fills a copy ahead of those that are queued, since a seal may be waiting for it. */
-  void hasten(Filler.Want want) {
+  void hasten(CopyFetcher.Want want) {
     if (!jobs.containsKey(want.segment())) {
       fill(want, Callback.ignore());
     }
@@ -67,15 +67,15 @@ final class Backfill {
   }
 
   private void proceed(SegmentId segment) {
-    Filler.Want want = requireNonNull(jobs.get(segment)).want();
-    if (filler.isMet(want)) {
+    CopyFetcher.Want want = requireNonNull(jobs.get(segment)).want();
+    if (copyFetcher.isMet(want)) {
       finish(segment, Result.ok(Done.DONE));
     } else {
-      filler.fetchChunk(
+      copyFetcher.fetchChunk(
           want,
           false,
           Callback.of(
-              chunk -> pace.after(chunk, () -> proceed(segment)),
+              chunk -> rateLimiter.after(chunk, () -> proceed(segment)),
               failure -> finish(segment, Result.failed(failure))));
     }
   }

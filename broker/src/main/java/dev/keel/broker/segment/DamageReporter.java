@@ -26,7 +26,7 @@ public final class DamageReporter {
   private boolean hasRing;
   private boolean reporting;
 
-  public DamageReporter(DataContext context, Writers writers) {
+  public DamageReporter(DataContext context, SegmentWriters writers) {
     this.context = context;
     context
         .store()

@@ -3,8 +3,8 @@ package dev.keel.broker.segment;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.rpc.Links;
-import dev.keel.runtime.rpc.Router;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.storage.SegmentStore;
 
 /**
@@ -14,4 +14,9 @@ import dev.keel.storage.SegmentStore;
  * @param router the way to vnode leaders
  */
 public record DataContext(
-    Loop loop, DiskId self, Boot boot, SegmentStore store, Links peers, Router router) {}
+    Loop loop,
+    DiskId self,
+    Boot boot,
+    SegmentStore store,
+    ConnectionPool peers,
+    VnodeRouter router) {}

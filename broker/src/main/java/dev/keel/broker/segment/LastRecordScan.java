@@ -1,6 +1,6 @@
 package dev.keel.broker.segment;
 
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
@@ -27,7 +27,7 @@ public final class LastRecordScan {
     this.done = done;
     this.boundaries = request.boundaries().stream().mapToLong(Long::longValue).toArray();
     this.ends = new long[boundaries.length];
-    Arrays.fill(ends, Steps.ABSENT);
+    Arrays.fill(ends, StepFunction.ABSENT);
   }
 
   public static void run(
@@ -64,7 +64,7 @@ public final class LastRecordScan {
   }
 
   private void finish() {
-    Steps.Builder steps = new Steps.Builder();
+    StepFunction.Builder steps = new StepFunction.Builder();
     for (int slice = 0; slice + 1 < boundaries.length; slice++) {
       steps.add(boundaries[slice], boundaries[slice + 1], ends[slice]);
     }

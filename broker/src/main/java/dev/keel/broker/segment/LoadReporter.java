@@ -2,7 +2,7 @@ package dev.keel.broker.segment;
 
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.topic.Load;
+import dev.keel.protocol.topic.SegmentLoad;
 import dev.keel.protocol.wire.VnodeRequest.ReportLoad;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,25 +15,25 @@ import java.util.Set;
 /** Tells each vnode, once a period, which of its segments written here are not quiet. */
 final class LoadReporter {
   private final DataContext context;
-  private final Set<Writer> used = new LinkedHashSet<>();
+  private final Set<SegmentWriter> used = new LinkedHashSet<>();
   private long lastReportNanos;
 
   LoadReporter(DataContext context) {
     this.context = context;
     this.lastReportNanos = context.loop().nanoTime();
-    context.loop().every(Load.PERIOD, this::report);
+    context.loop().every(SegmentLoad.PERIOD, this::report);
   }
 
-  void note(Writer writer) {
+  void note(SegmentWriter writer) {
     used.add(writer);
   }
 
   private void report() {
     Duration period = Duration.ofNanos(context.loop().nanoTime() - lastReportNanos);
     lastReportNanos += period.toNanos();
-    Map<VnodeId, List<Load>> byVnode = new LinkedHashMap<>();
-    for (Writer writer : used) {
-      Load load = writer.readMeter(period);
+    Map<VnodeId, List<SegmentLoad>> byVnode = new LinkedHashMap<>();
+    for (SegmentWriter writer : used) {
+      SegmentLoad load = writer.readMeter(period);
       if (!load.isQuiet()) {
         byVnode
             .computeIfAbsent(
@@ -44,6 +44,8 @@ final class LoadReporter {
     used.clear();
     byVnode.forEach(
         (vnode, loads) ->
-            context.router().call(new ReportLoad(vnode, loads), Load.PERIOD, Callback.ignore()));
+            context
+                .router()
+                .call(new ReportLoad(vnode, loads), SegmentLoad.PERIOD, Callback.ignore()));
   }
 }

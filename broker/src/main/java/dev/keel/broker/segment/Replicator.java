@@ -35,8 +35,8 @@ final class Replicator {
   private final DiskId disk;
   private final Deferred sending;
   private final Deferred catchingUp;
-  private final SequencedSet<Follower> behind = new LinkedHashSet<>();
-  private List<Follower> senders = new ArrayList<>();
+  private final SequencedSet<FollowerProgress> behind = new LinkedHashSet<>();
+  private List<FollowerProgress> senders = new ArrayList<>();
   private List<Replicate.Append> appends = new ArrayList<>();
   private int unsentBytes;
   private long unansweredBytes;
@@ -51,7 +51,7 @@ final class Replicator {
     this.catchingUp = new Deferred(context.loop(), this::catchUp);
   }
 
-  void offer(Follower follower, Batch batch) {
+  void offer(FollowerProgress follower, Batch batch) {
     if (follower.sent == batch.position()
         && unansweredBytes < LIVE_WINDOW_BYTES
         && takesRecords()) {
@@ -74,7 +74,7 @@ final class Replicator {
     return disk;
   }
 
-  void forget(Follower follower) {
+  void forget(FollowerProgress follower) {
     follower.forgotten = true;
     behind.remove(follower);
   }
@@ -83,14 +83,14 @@ final class Replicator {
     catchingUp.request();
   }
 
-  void fallBehind(Follower follower) {
+  void fallBehind(FollowerProgress follower) {
     if (!follower.forgotten) {
       behind.add(follower);
       catchingUp.request();
     }
   }
 
-  private void enqueue(Follower follower, List<Batch> batches) {
+  private void enqueue(FollowerProgress follower, List<Batch> batches) {
     Segment segment = follower.writer.segment();
     senders.add(follower);
     appends.add(new Replicate.Append(segment.id(), segment.start(), batches));
@@ -109,7 +109,7 @@ final class Replicator {
     if (appends.isEmpty()) {
       return;
     }
-    List<Follower> whose = senders;
+    List<FollowerProgress> whose = senders;
     Replicate request = new Replicate(appends);
     int bytes = unsentBytes;
     senders = new ArrayList<>();
@@ -139,11 +139,12 @@ final class Replicator {
             });
   }
 
-  private void answered(List<Follower> whose, Replicate request, Replicate.Shortfalls shortfalls) {
+  private void answered(
+      List<FollowerProgress> whose, Replicate request, Replicate.Shortfalls shortfalls) {
     // Each advances once, when all the answer is known, so that its readers get one delivery.
-    List<Writer> moved = new ArrayList<>(whose.size());
+    List<SegmentWriter> moved = new ArrayList<>(whose.size());
     for (int i = 0; i < whose.size(); i++) {
-      Follower follower = whose.get(i);
+      FollowerProgress follower = whose.get(i);
       Replicate.Shortfall shortfall = shortfalls.byIndex().get(i);
       if (shortfall == null) {
         follower.flushed =
@@ -156,11 +157,11 @@ final class Replicator {
         fallBehind(follower);
       }
     }
-    moved.forEach(Writer::advance);
+    moved.forEach(SegmentWriter::advance);
   }
 
-  private void lost(List<Follower> whose) {
-    for (Follower follower : whose) {
+  private void lost(List<FollowerProgress> whose) {
+    for (FollowerProgress follower : whose) {
       follower.sent = follower.flushed;
       fallBehind(follower);
     }
@@ -215,15 +216,15 @@ final class Replicator {
         && !paused
         && unansweredBytes < CATCH_UP_WINDOW_BYTES
         && takesRecords()) {
-      Follower follower = behind.removeFirst();
+      FollowerProgress follower = behind.removeFirst();
       if (follower.sent < follower.writer.end()) {
         resend(follower, follower.sent);
       }
     }
   }
 
-  private void resend(Follower follower, long from) {
-    Writer writer = follower.writer;
+  private void resend(FollowerProgress follower, long from) {
+    SegmentWriter writer = follower.writer;
     reading = true;
     context
         .store()

@@ -1,16 +1,16 @@
 package dev.keel.broker.topic;
 
-import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.topic.state.TopicCommand;
-import dev.keel.broker.topic.state.Topics;
+import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Done;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.rpc.Links;
-import dev.keel.runtime.rpc.Retries;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.RetryBudget;
 import java.util.function.Supplier;
 
 /**
@@ -23,16 +23,16 @@ public record TopicContext(
     DiskId self,
     VnodeId vnode,
     Leadership<TopicCommand, Done> leadership,
-    Topics topics,
-    Links replicas,
-    Retries retries,
+    TopicStateMachine topics,
+    ConnectionPool replicas,
+    RetryBudget retries,
     Supplier<ClusterView> view) {
-  ClusterMap map() {
+  public ClusterMap map() {
     return view.get().map();
   }
 
   /** Whether neither gossip nor this broker's own link takes a broker for down. */
-  boolean isUsable(DiskId disk) {
+  public boolean isUsable(DiskId disk) {
     return view.get().isUp(disk) && !replicas.isDown(disk);
   }
 }

@@ -1,13 +1,13 @@
 package dev.keel.broker.vnode;
 
-import dev.keel.broker.group.Pacer;
+import dev.keel.broker.group.CommitLinger;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.rpc.Links;
-import dev.keel.runtime.rpc.Retries;
-import dev.keel.runtime.rpc.Router;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.RetryBudget;
+import dev.keel.runtime.rpc.VnodeRouter;
 import java.util.function.Supplier;
 
 /**
@@ -20,8 +20,8 @@ public record ControlContext(
     Loop loop,
     DiskId self,
     BrokerId brokerName,
-    Links replicas,
-    Router router,
-    Retries retries,
-    Pacer pacer,
+    ConnectionPool replicas,
+    VnodeRouter router,
+    RetryBudget retries,
+    CommitLinger commitLinger,
     Supplier<ClusterView> view) {}

@@ -1,13 +1,13 @@
 package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.Coordinator;
-import dev.keel.broker.group.state.Groups;
-import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.raft.RaftHost;
-import dev.keel.broker.topic.Census;
+import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.topic.TopicContext;
-import dev.keel.broker.topic.TopicLeader;
-import dev.keel.broker.topic.state.Topics;
+import dev.keel.broker.topic.leader.TopicLeader;
+import dev.keel.broker.topic.repair.ReplicationStatus;
+import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
@@ -56,8 +56,8 @@ final class VnodeLeader {
   private final RaftHost raft;
   private final LeaderHint self;
   private final Leadership<VnodeCommand, Done> leadership;
-  private final Topics topics;
-  private final Groups groups;
+  private final TopicStateMachine topics;
+  private final GroupStateMachine groups;
   private final TopicLeader topicLeader;
   private final Coordinator coordinator;
 
@@ -92,7 +92,7 @@ final class VnodeLeader {
             new Part<>(leadership, VnodeCommand.ForGroups::new),
             groups,
             context.router(),
-            context.pacer(),
+            context.commitLinger(),
             () -> context.view().get().inMinority());
   }
 
@@ -136,13 +136,13 @@ final class VnodeLeader {
   }
 
   private VnodeStatus status(boolean whole) {
-    Census census = topicLeader.census();
+    ReplicationStatus replicationStatus = topicLeader.replicationStatus();
     return new VnodeStatus(
         self,
         topics.all().size(),
         groups.all().size(),
-        census.underReplicated(),
-        census.missed(),
+        replicationStatus.underReplicated(),
+        replicationStatus.missed(),
         context.view().get().map().epoch(),
         whole,
         topicLeader.offlineTopics(),

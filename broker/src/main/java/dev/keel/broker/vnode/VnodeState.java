@@ -1,10 +1,10 @@
 package dev.keel.broker.vnode;
 
-import dev.keel.broker.group.state.Groups;
-import dev.keel.broker.group.state.SavedGroups;
-import dev.keel.broker.raft.StateMachine;
-import dev.keel.broker.topic.state.SavedTopics;
-import dev.keel.broker.topic.state.Topics;
+import dev.keel.broker.group.state.GroupSnapshotItem;
+import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.raft.api.StateMachine;
+import dev.keel.broker.topic.state.TopicSnapshotItem;
+import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
@@ -24,24 +24,24 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
   /** One item of a snapshot. */
   sealed interface Item {
     @Tag(1)
-    record OfTopics(SavedTopics item) implements Item {}
+    record OfTopics(TopicSnapshotItem item) implements Item {}
 
     @Tag(2)
-    record OfGroups(SavedGroups item) implements Item {}
+    record OfGroups(GroupSnapshotItem item) implements Item {}
   }
 
   record Snapshot(List<Item> items) {}
 
   private static final Codec<Snapshot> CODEC = Codec.of(Snapshot.class);
 
-  private Topics topics = new Topics();
-  private Groups groups = new Groups();
+  private TopicStateMachine topics = new TopicStateMachine();
+  private GroupStateMachine groups = new GroupStateMachine();
 
-  Topics topics() {
+  TopicStateMachine topics() {
     return topics;
   }
 
-  Groups groups() {
+  GroupStateMachine groups() {
     return groups;
   }
 
@@ -71,8 +71,8 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
   public void restore(List<Bytes> snapshot) {
     ByteBuffer whole = ByteBuffer.allocate(snapshot.stream().mapToInt(Bytes::length).sum());
     snapshot.forEach(piece -> whole.put(piece.buffer()));
-    topics = new Topics();
-    groups = new Groups();
+    topics = new TopicStateMachine();
+    groups = new GroupStateMachine();
     for (Item saved : CODEC.decode(Bytes.wrap(whole.array())).items()) {
       switch (saved) {
         case Item.OfTopics(var item) -> topics.restore(item);

@@ -3,6 +3,7 @@ package dev.keel.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.keel.broker.cluster.bootstrap.InitialClusterMap;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
@@ -24,7 +25,7 @@ class FoundingMapTest {
         IntStream.range(0, brokers)
             .mapToObj(i -> new Broker(new BrokerId("b" + i), new DiskId(i), new Address("h", 1)))
             .toList();
-    return FoundingMap.of(new ClusterId(1), founders, vnodes, 1);
+    return InitialClusterMap.of(new ClusterId(1), founders, vnodes, 1);
   }
 
   @Property(tries = 300)

@@ -7,9 +7,9 @@ import static dev.keel.broker.cluster.Fleet.machines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.LeaderHint;
-import dev.keel.protocol.cluster.Presence;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.simulator.Machine;
@@ -27,7 +27,7 @@ class GossipTest {
 
   private static boolean neverGaveUpOnAnyone(Node node) {
     return node.announced.stream()
-        .allMatch(view -> view.presence().values().stream().allMatch(Presence::up));
+        .allMatch(view -> view.liveness().values().stream().allMatch(BrokerLiveness::up));
   }
 
   @Story

@@ -140,7 +140,7 @@ class JoiningTest {
     world.runFor(WHILE);
 
     assertThat(lost.complaints).extracting(Failure::code).containsExactly(ErrorCode.WRONG_CLUSTER);
-    assertThat(theirs).allMatch(node -> node.view().presence().size() == 3);
+    assertThat(theirs).allMatch(node -> node.view().liveness().size() == 3);
   }
 
   @Story
@@ -155,7 +155,7 @@ class JoiningTest {
 
     for (List<Node> cluster : List.of(left, right)) {
       assertThat(allRostersShow(cluster)).isTrue();
-      assertThat(cluster).allMatch(node -> node.view().presence().size() == cluster.size());
+      assertThat(cluster).allMatch(node -> node.view().liveness().size() == cluster.size());
     }
   }
 }

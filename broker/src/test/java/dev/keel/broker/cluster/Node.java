@@ -2,22 +2,24 @@ package dev.keel.broker.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.identity.DataDirectory;
-import dev.keel.broker.identity.Identity;
-import dev.keel.broker.identity.Witness;
-import dev.keel.broker.raft.Leadership;
+import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.WatermarkTracker;
+import dev.keel.broker.liveness.MajorityProof;
+import dev.keel.broker.raft.api.Leadership;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Gossip;
+import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.LeaderHint;
-import dev.keel.protocol.cluster.Presence;
-import dev.keel.protocol.cluster.Rumor;
+import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
@@ -29,9 +31,9 @@ import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Caller;
-import dev.keel.runtime.rpc.Server;
-import dev.keel.runtime.rpc.Service;
+import dev.keel.runtime.rpc.RpcHandler;
+import dev.keel.runtime.rpc.RpcServer;
+import dev.keel.runtime.rpc.ServerConnection;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import java.util.ArrayList;
@@ -51,7 +53,7 @@ final class Node {
   private Address address;
   private @Nullable Running running;
 
-  record Running(Identity identity, Loop loop, Membership membership) {}
+  record Running(DiskIdentity identity, Loop loop, Membership membership) {}
 
   Node(World world, String host, String id) {
     this.world = world;
@@ -65,33 +67,35 @@ final class Node {
     Loop loop = host.newLoop("control");
     DataDirectory directory = DataDirectory.claim(machine.disk(), id, world.random());
     directory.begin(0, world.random());
-    Identity identity = directory.identity();
+    DiskIdentity identity = directory.identity();
     Loop diskLoop = host.newLoop("disk");
-    var talker = new Witness.Talker(loop, () -> 0);
-    var witness = new Witness(identity, machine.disk(), diskLoop, talker, talker);
+    var talker = new WatermarkTracker.Talker(loop, () -> 0);
+    var watermarkTracker = new WatermarkTracker(identity, machine.disk(), diskLoop, talker, talker);
     var addresses =
         new Membership.Addresses(address, http(), Stream.of(seeds).map(Node::address).toList());
     var membership =
         new Membership(
             loop,
             host.network(),
-            new Membership.Home(identity, machine.disk(), diskLoop, witness),
+            new Membership.Home(identity, machine.disk(), diskLoop, watermarkTracker),
             addresses,
             new MajorityProof(),
             complaints::add,
             oldDisks::add);
     membership.onChange(announced::add);
-    var server = new Server(loop, identity.disk(), witness.controlMarks(), serviceOf(membership));
+    var server =
+        new RpcServer(
+            loop, identity.disk(), watermarkTracker.controlWatermarks(), serviceOf(membership));
     host.network()
         .listen(address, Map.of(Plane.CONTROL, new Network.Acceptor(loop, server::accept)));
     running = new Running(identity, loop, membership);
     return this;
   }
 
-  private static Service serviceOf(Membership membership) {
-    return new Service() {
+  private static RpcHandler serviceOf(Membership membership) {
+    return new RpcHandler() {
       @Override
-      public <R> void handle(Caller caller, Request<R> request, Callback<R> done) {
+      public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
         membership.handle((ClusterRequest<R>) request, done);
       }
     };
@@ -133,16 +137,19 @@ final class Node {
   boolean sees(Node other) {
     Boot boot = other.running().identity().boot();
     return isFormed()
-        && new Presence(other.disk(), boot, other.address, true, other.http(), Condition.FINE)
-            .equals(view().presence().get(other.disk()));
+        && new BrokerLiveness(
+                other.disk(), boot, other.address, true, other.http(), BrokerCondition.FINE)
+            .equals(view().liveness().get(other.disk()));
   }
 
   /** It rises whenever this broker has had to refute a suspicion. */
   long incarnation() {
     var stranger =
-        new Rumor(broker(), new Boot(0), null, 0, Rumor.Health.ALIVE, false, Condition.FINE);
-    var hello = new ClusterRequest.Exchange(new Gossip(null, 0, stranger, List.of(), List.of()));
-    return ((Result.Ok<Gossip>) ask(hello)).value().sender().incarnation();
+        new MemberState(
+            broker(), new Boot(0), null, 0, MemberState.Health.ALIVE, false, BrokerCondition.FINE);
+    var hello =
+        new ClusterRequest.Exchange(new GossipMessage(null, 0, stranger, List.of(), List.of()));
+    return ((Result.Ok<GossipMessage>) ask(hello)).value().sender().incarnation();
   }
 
   /** Begins a request. The list gets its result. */

@@ -3,6 +3,9 @@ package dev.keel.broker.cluster;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.cluster.bootstrap.InitialClusterMap;
+import dev.keel.broker.cluster.map.RootCommand;
+import dev.keel.broker.cluster.map.RootState;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
@@ -17,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class RootStateTest {
   private static final ClusterMap FOUNDING =
-      FoundingMap.of(
+      InitialClusterMap.of(
           new ClusterId(1), List.of(broker("a", 1), broker("b", 2), broker("c", 3)), 4, 100);
 
   private final RootState state = new RootState();
@@ -32,33 +35,35 @@ class RootStateTest {
 
   @BeforeEach
   void begin() {
-    epochAfter(new RootCommand.Begin(FOUNDING));
+    epochAfter(new RootCommand.Initialize(FOUNDING));
   }
 
   @Test
   void repeatedCommandsChangeNothing() {
-    var enrol = new RootCommand.Enrol(broker("d", 4), null);
+    var registerBroker = new RootCommand.RegisterBroker(broker("d", 4), null);
 
-    assertThat(epochAfter(enrol)).isEqualTo(Result.ok(2L));
-    assertThat(epochAfter(enrol)).isEqualTo(Result.ok(2L));
-    assertThat(epochAfter(new RootCommand.Begin(FOUNDING))).isEqualTo(Result.ok(2L));
+    assertThat(epochAfter(registerBroker)).isEqualTo(Result.ok(2L));
+    assertThat(epochAfter(registerBroker)).isEqualTo(Result.ok(2L));
+    assertThat(epochAfter(new RootCommand.Initialize(FOUNDING))).isEqualTo(Result.ok(2L));
   }
 
   @Test
   void ofTwoDisksThatWouldReplaceALostOneOnlyTheFirstDoes() {
     var lost = new DiskId(3);
 
-    assertThat(epochAfter(new RootCommand.Enrol(broker("c", 4), lost))).isEqualTo(Result.ok(2L));
-    assertThat(epochAfter(new RootCommand.Enrol(broker("c", 5), lost)))
+    assertThat(epochAfter(new RootCommand.RegisterBroker(broker("c", 4), lost)))
+        .isEqualTo(Result.ok(2L));
+    assertThat(epochAfter(new RootCommand.RegisterBroker(broker("c", 5), lost)))
         .isEqualTo(Result.failed(RootState.nameTaken(broker("c", 5))));
   }
 
   @Test
   void aRevisionOfAnOldMapIsRefused() {
-    var revise = new RootCommand.Revise(FOUNDING.withLost(List.of(new DiskId(3))).inNextEpoch());
-    epochAfter(new RootCommand.Enrol(broker("d", 4), null));
+    var replaceMap =
+        new RootCommand.ReplaceMap(FOUNDING.withLost(List.of(new DiskId(3))).inNextEpoch());
+    epochAfter(new RootCommand.RegisterBroker(broker("d", 4), null));
 
-    assertThat(epochAfter(revise)).isInstanceOf(Result.Failed.class);
+    assertThat(epochAfter(replaceMap)).isInstanceOf(Result.Failed.class);
     assertThat(requireNonNull(state.map()).lost()).isEmpty();
   }
 

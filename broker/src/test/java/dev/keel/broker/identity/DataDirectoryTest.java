@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Mark;
+import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Disk;
 import dev.keel.simulator.Machine;
@@ -26,9 +26,9 @@ class DataDirectoryTest {
 
   @Test
   void aRestartKeepsTheDiskAndBeginsALaterBoot() {
-    Identity first = start(0);
+    DiskIdentity first = start(0);
     machine.cutPower();
-    Identity second = start(0);
+    DiskIdentity second = start(0);
 
     assertThat(second.disk()).isEqualTo(first.disk());
     assertThat(second.boot().value()).isGreaterThan(first.boot().value());
@@ -38,7 +38,7 @@ class DataDirectoryTest {
   void aRestoredDiskDoesNotRepeatABootAndIsBehindIt() {
     start(0);
     var backup = machine.drive().copy();
-    Identity forgotten = start(5);
+    DiskIdentity forgotten = start(5);
     machine.drive().restore(backup);
 
     assertThat(start(5).boot()).isNotEqualTo(forgotten.boot());
@@ -47,9 +47,9 @@ class DataDirectoryTest {
 
   @Test
   void aMarkIsHeldAgainstTheEndOfItsOwnRun() {
-    Identity first = start(0);
+    DiskIdentity first = start(0);
     start(10);
-    Identity third = start(1000);
+    DiskIdentity third = start(1000);
 
     assertThat(third.isBehind(markOf(first, 10))).isFalse();
     assertThat(third.isBehind(markOf(first, 11))).isTrue();
@@ -57,8 +57,8 @@ class DataDirectoryTest {
 
   @Test
   void aMarkOfARunTooOldToRememberAccusesNobody() {
-    Identity first = start(0);
-    Identity last = first;
+    DiskIdentity first = start(0);
+    DiskIdentity last = first;
     for (int run = 1; run < 300; run++) {
       last = start(10L * run);
     }
@@ -116,7 +116,8 @@ class DataDirectoryTest {
 
   @Test
   void anIdentityOfAnotherVersionRefusesTheStartAndIsLeftAlone() {
-    new SmallFile<>("identity", Identity.FILE.version() + 1, Codec.of(Identity.class))
+    new SingleRecordFile<>(
+            "identity", DiskIdentity.FILE.version() + 1, Codec.of(DiskIdentity.class))
         .replace(disk, start(0));
 
     assertThatThrownBy(() -> start(0)).isInstanceOf(UnknownFormatException.class);
@@ -155,7 +156,7 @@ class DataDirectoryTest {
     assertThat(disk.readAll("aside-2.data")).contains(Bytes.utf8("second"));
   }
 
-  private Identity start(long journalUnits) {
+  private DiskIdentity start(long journalUnits) {
     DataDirectory directory = DataDirectory.claim(disk, ONE, world.random());
     directory.begin(journalUnits, world.random());
     return directory.identity();
@@ -163,11 +164,13 @@ class DataDirectoryTest {
 
   private void assertStartsEmptyWithout(DiskId old) {
     assertThat(start(0).disk()).isNotEqualTo(old);
-    assertThat(disk.list()).filteredOn(file -> !Attic.holds(file)).containsExactly("identity");
+    assertThat(disk.list())
+        .filteredOn(file -> !QuarantinedFiles.holds(file))
+        .containsExactly("identity");
     assertThat(disk.readAll("aside-1.data")).contains(Bytes.utf8("old"));
   }
 
-  private static Mark markOf(Identity run, long units) {
-    return new Mark(run.disk(), run.boot(), units);
+  private static FlushWatermark markOf(DiskIdentity run, long units) {
+    return new FlushWatermark(run.disk(), run.boot(), units);
   }
 }

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.ErrorCode;
@@ -114,7 +115,7 @@ class ConfirmTest {
     world.runFor(ofMillis(1));
 
     wires.hold(
-        parcel -> parcel.message() instanceof Message.Append append && !append.entries().isEmpty());
+        parcel -> parcel.message() instanceof RaftRpc.Append append && !append.entries().isEmpty());
     seat.propose();
 
     world.runUntil(() -> !wires.takeHeld().isEmpty(), ofMillis(3));

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Outcome;
@@ -107,7 +108,7 @@ class ElectionTest {
     follower.machine().pause();
     one.world.runFor(ofSeconds(8));
 
-    one.wires.hold(parcel -> parcel.message() instanceof Message.AskPreVote);
+    one.wires.hold(parcel -> parcel.message() instanceof RaftRpc.AskPreVote);
     follower.machine().resume();
     one.world.runFor(ofSeconds(2));
 
@@ -180,7 +181,7 @@ class ElectionTest {
     cluster.startAll().kill(first);
     cluster.commit(GROUP, 1, 0);
     cluster.wires.hold(
-        parcel -> parcel.group().equals(GROUP) && parcel.message() instanceof Message.TakeOver);
+        parcel -> parcel.group().equals(GROUP) && parcel.message() instanceof RaftRpc.TakeOver);
     cluster.start(first);
     world.runUntil(() -> !cluster.wires.takeHeld().isEmpty());
 

@@ -1,6 +1,6 @@
 package dev.keel.broker.raft;
 
-import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.VnodeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.random.RandomGenerator;
  * lets each site hear of the map when it will. It changes who is fit as well.
  */
 final class FickleRoot {
-  private record Order(VnodeId group, Move move) {}
+  private record Order(VnodeId group, ReplicaMove move) {}
 
   private final RaftCluster cluster;
   private final RandomGenerator random;
@@ -24,7 +24,7 @@ final class FickleRoot {
 
   void act() {
     VnodeId group = pick(cluster.groups);
-    Move move = cluster.lineup(group).move();
+    ReplicaMove move = cluster.replicaSet(group).move();
     int dice = random.nextInt(100);
     if (dice < 8) {
       cluster.inform(pick(cluster.sites));
@@ -48,7 +48,7 @@ final class FickleRoot {
   }
 
   private void plan(VnodeId group) {
-    List<Site> in = cluster.lineup(group).disks().stream().map(cluster::withDisk).toList();
+    List<Site> in = cluster.replicaSet(group).disks().stream().map(cluster::withDisk).toList();
     List<Site> out = cluster.sites.stream().filter(site -> !in.contains(site)).toList();
     if (out.isEmpty() || (in.size() > 3 && random.nextBoolean())) {
       cluster.plan(group, null, pick(in));

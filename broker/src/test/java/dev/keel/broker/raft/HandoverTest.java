@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.simulator.World;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,7 +66,7 @@ class HandoverTest {
   void anHeirThatDoesNotTakeOverIsPassedBy() {
     cluster.wires.hold(
         parcel ->
-            parcel.to().equals(second.disk()) && parcel.message() instanceof Message.TakeOver);
+            parcel.to().equals(second.disk()) && parcel.message() instanceof RaftRpc.TakeOver);
 
     cluster.wires.setFit(first, false);
 

@@ -5,7 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.cluster.Move;
+import dev.keel.broker.raft.log.RaftEntryPayload;
+import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.simulator.World;
@@ -79,7 +82,7 @@ class MovingTest {
   @Test
   void aMoveThatIsCalledOffIsUndoneAndNoLateOrderRevivesIt() {
     cluster.wires.isolate(spare);
-    Move move = order(spare, third);
+    ReplicaMove move = order(spare, third);
     world.runFor(ofMillis(50));
 
     cluster.callOff(GROUP);
@@ -89,7 +92,7 @@ class MovingTest {
     world.runFor(ofSeconds(1));
     cluster.sites.forEach(cluster::inform);
 
-    assertThat(cluster.lineup(GROUP).disks())
+    assertThat(cluster.replicaSet(GROUP).disks())
         .containsExactly(first.disk(), second.disk(), third.disk());
     assertThat(cluster.isWhole(GROUP)).isTrue();
   }
@@ -98,19 +101,19 @@ class MovingTest {
   void aMoveIsNotReportedMadeUntilItsLastStepIsCommitted() {
     cluster.wires.hold(
         parcel ->
-            parcel.message() instanceof Message.Append append
+            parcel.message() instanceof RaftRpc.Append append
                 && append.entries().stream()
                     .anyMatch(
                         entry ->
-                            entry.operation() instanceof Operation.Change change
+                            entry.payload() instanceof RaftEntryPayload.Change change
                                 && change.subject().disk().equals(third.disk())));
-    Move move = order(spare, third);
+    ReplicaMove move = order(spare, third);
     world.runUntil(() -> !cluster.wires.takeHeld().isEmpty());
 
     cluster.order(first, GROUP, move);
     world.runFor(ofMillis(50));
 
-    assertThat(cluster.lineup(GROUP).move()).isEqualTo(move);
+    assertThat(cluster.replicaSet(GROUP).move()).isEqualTo(move);
   }
 
   @Test
@@ -172,7 +175,8 @@ class MovingTest {
             raft.receive(
                 third.disk(),
                 GROUP,
-                Envelope.CODEC.encode(new Envelope(0, 0, new Message.AskVote(99, 99, 99, false)))));
+                RaftEnvelope.CODEC.encode(
+                    new RaftEnvelope(0, 0, new RaftRpc.AskVote(99, 99, 99, false)))));
     world.runFor(ofSeconds(5));
     cluster.inform(third);
     world.runFor(ofMillis(100));
@@ -186,7 +190,7 @@ class MovingTest {
     cluster.wires.hold(
         parcel ->
             parcel.to().equals(spare.disk())
-                && parcel.message() instanceof Message.Append append
+                && parcel.message() instanceof RaftRpc.Append append
                 && !append.entries().isEmpty());
     order(spare, third);
     world.runFor(ofMillis(50));
@@ -206,10 +210,10 @@ class MovingTest {
     assertThat(cluster.isWhole(GROUP)).isFalse();
   }
 
-  private Move order(Site in, Site out) {
+  private ReplicaMove order(Site in, Site out) {
     cluster.plan(GROUP, in, out);
     cluster.sites.forEach(cluster::inform);
-    Move move = requireNonNull(cluster.lineup(GROUP).move());
+    ReplicaMove move = requireNonNull(cluster.replicaSet(GROUP).move());
     cluster.order(cluster.leader(GROUP).orElseThrow(), GROUP, move);
     return move;
   }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Lineup;
-import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Result;
 import dev.keel.simulator.World;
@@ -28,7 +28,7 @@ final class RaftCluster {
   final Wires wires;
   final List<Site> sites = new ArrayList<>();
   final List<VnodeId> groups = new ArrayList<>();
-  final Map<VnodeId, Lineup> lineups = new LinkedHashMap<>();
+  final Map<VnodeId, ReplicaSet> replicaSets = new LinkedHashMap<>();
   private final StorageSettings settings;
   private long epoch;
   private final List<History> histories = new ArrayList<>();
@@ -45,7 +45,7 @@ final class RaftCluster {
       histories.add(new History());
       List<DiskId> replicas = new ArrayList<>(sites.stream().map(Site::disk).toList());
       Collections.rotate(replicas, -i);
-      lineups.put(groups.getLast(), Lineup.founding(replicas));
+      replicaSets.put(groups.getLast(), ReplicaSet.founding(replicas));
     }
   }
 
@@ -85,40 +85,43 @@ final class RaftCluster {
   }
 
   void join(Site site, VnodeId group) {
-    site.learn(group, site.saved(group).orElse(lineup(group)), history(group));
+    site.learn(group, site.saved(group).orElse(replicaSet(group)), history(group));
   }
 
-  Lineup lineup(VnodeId group) {
-    return requireNonNull(lineups.get(group));
+  ReplicaSet replicaSet(VnodeId group) {
+    return requireNonNull(replicaSets.get(group));
   }
 
   /** Orders a move, as the root would. No site knows of it yet. */
   void plan(VnodeId group, @Nullable Site in, @Nullable Site out) {
-    Move move =
-        new Move(++epoch, in == null ? null : in.disk(), out == null ? null : out.disk(), false);
-    lineups.put(group, lineup(group).with(move));
+    ReplicaMove move =
+        new ReplicaMove(
+            ++epoch, in == null ? null : in.disk(), out == null ? null : out.disk(), false);
+    replicaSets.put(group, replicaSet(group).with(move));
   }
 
   void callOff(VnodeId group) {
-    lineups.put(group, lineup(group).with(requireNonNull(lineup(group).move()).callOff()));
+    replicaSets.put(
+        group, replicaSet(group).with(requireNonNull(replicaSet(group).move()).callOff()));
   }
 
   /** Gives a site the latest map, if it is running. */
   void inform(Site site) {
     if (site.machine().isRunning()) {
-      groups.forEach(group -> site.learn(group, lineup(group), history(group)));
+      groups.forEach(group -> site.learn(group, replicaSet(group), history(group)));
     }
   }
 
   /** Tells a site of a move, and takes note if it answers that the move has ended. */
-  void order(Site site, VnodeId group, Move move) {
+  void order(Site site, VnodeId group, ReplicaMove move) {
     site.tell(
         raft -> {
-          Lineup lineup = lineup(group);
-          if (raft.order(group, move) instanceof Result.Ok<Move.Stage>(var stage)
-              && stage != Move.Stage.UNDER_WAY
-              && lineup.epoch() == move.epoch()) {
-            lineups.put(group, stage == Move.Stage.MADE ? lineup.moved() : lineup.unmoved());
+          ReplicaSet replicaSet = replicaSet(group);
+          if (raft.order(group, move) instanceof Result.Ok<ReplicaMove.Stage>(var stage)
+              && stage != ReplicaMove.Stage.UNDER_WAY
+              && replicaSet.epoch() == move.epoch()) {
+            replicaSets.put(
+                group, stage == ReplicaMove.Stage.MADE ? replicaSet.moved() : replicaSet.unmoved());
           }
         });
   }
@@ -131,9 +134,9 @@ final class RaftCluster {
   }
 
   void orderUntilEnded(VnodeId group) {
-    for (int tries = 0; lineup(group).move() != null; tries++) {
+    for (int tries = 0; replicaSet(group).move() != null; tries++) {
       assertThat(tries).as("tries to finish a move").isLessThan(200);
-      Move move = requireNonNull(lineup(group).move());
+      ReplicaMove move = requireNonNull(replicaSet(group).move());
       sites.forEach(site -> order(site, group, move));
       world.runFor(Duration.ofMillis(50));
     }
@@ -160,7 +163,7 @@ final class RaftCluster {
   }
 
   Site preferred(VnodeId group) {
-    return withDisk(lineup(group).disks().getFirst());
+    return withDisk(replicaSet(group).disks().getFirst());
   }
 
   Site withDisk(DiskId disk) {
@@ -211,7 +214,7 @@ final class RaftCluster {
     int acknowledged = history(group).acknowledged();
     world.runUntil(
         () ->
-            lineup(group).disks().stream()
+            replicaSet(group).disks().stream()
                 .map(this::withDisk)
                 .filter(site -> site.machine().isRunning())
                 .allMatch(site -> site.seat(group).notebook().ids().size() >= acknowledged));

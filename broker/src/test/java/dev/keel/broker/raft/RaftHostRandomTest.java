@@ -57,7 +57,7 @@ class RaftHostRandomTest {
     }
     for (Site site : cluster.sites) {
       assertThat(site.ledgersOnDisk())
-          .allMatch(group -> cluster.lineup(group).disks().contains(site.disk()));
+          .allMatch(group -> cluster.replicaSet(group).disks().contains(site.disk()));
     }
   }
 

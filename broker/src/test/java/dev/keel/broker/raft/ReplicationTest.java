@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.ErrorCode;
@@ -68,7 +70,7 @@ class ReplicationTest {
   @Test
   void aVoteLeavesOnlyOnceItIsFlushed() {
     cluster.sites.get(2).ledgers().stick();
-    cluster.wires.hold(parcel -> parcel.message() instanceof Message.Vote);
+    cluster.wires.hold(parcel -> parcel.message() instanceof RaftRpc.Vote);
 
     cluster.kill(leader);
     world.runFor(ofMillis(200));
@@ -135,7 +137,7 @@ class ReplicationTest {
   @Test
   void strayMessagesAreIgnored() {
     Bytes deposing =
-        Envelope.CODEC.encode(new Envelope(0, 0, new Message.AskVote(99, 99, 99, false)));
+        RaftEnvelope.CODEC.encode(new RaftEnvelope(0, 0, new RaftRpc.AskVote(99, 99, 99, false)));
     leader.tell(raft -> raft.receive(follower.disk(), GROUP, Bytes.utf8("not a message")));
     leader.tell(raft -> raft.receive(follower.disk(), new VnodeId(7), deposing));
     leader.tell(raft -> raft.receive(new DiskId(7), GROUP, deposing));
@@ -147,7 +149,7 @@ class ReplicationTest {
 
   @Test
   void aGroupOfOneIsRefused() {
-    leader.learn(new VnodeId(7), Lineup.founding(List.of(leader.disk())), new History());
+    leader.learn(new VnodeId(7), ReplicaSet.founding(List.of(leader.disk())), new History());
 
     assertThatThrownBy(() -> world.runFor(ofMillis(1))).hasMessageContaining("more than one voter");
   }

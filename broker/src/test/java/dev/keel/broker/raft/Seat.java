@@ -3,6 +3,8 @@ package dev.keel.broker.raft;
 import static dev.keel.protocol.Invariant.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;

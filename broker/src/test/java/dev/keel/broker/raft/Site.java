@@ -3,7 +3,7 @@ package dev.keel.broker.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.runtime.Host;
@@ -27,7 +27,7 @@ final class Site {
   private final DiskId disk;
   private final Wires wires;
   private final StorageSettings settings;
-  private final Map<VnodeId, Lineup> savedMap = new HashMap<>();
+  private final Map<VnodeId, ReplicaSet> savedMap = new HashMap<>();
   private @Nullable Running process;
 
   Site(Machine machine, DiskId disk, Wires wires, StorageSettings settings) {
@@ -42,7 +42,7 @@ final class Site {
     Loop loop = host.newLoop("control");
     Storage storage =
         Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, units -> {});
-    var ledgers = new StallingLedgers(storage.ledgers(), loop);
+    var ledgers = new StallingLedgers(storage.raftLogs(), loop);
     var raft =
         new RaftHost(
             loop,
@@ -55,11 +55,11 @@ final class Site {
   }
 
   /** Saves a lineup, as a broker saves the map, and then acts on it. */
-  void learn(VnodeId group, Lineup lineup, History history) {
-    Lineup old = savedMap.put(group, lineup);
-    if (lineup.tenureOf(disk).isEmpty()
+  void learn(VnodeId group, ReplicaSet replicaSet, History history) {
+    ReplicaSet old = savedMap.put(group, replicaSet);
+    if (replicaSet.tenureOf(disk).isEmpty()
         || old == null
-        || !old.tenureOf(disk).equals(lineup.tenureOf(disk))) {
+        || !old.tenureOf(disk).equals(replicaSet.tenureOf(disk))) {
       process().seats().remove(group);
     }
     Seat seat =
@@ -68,13 +68,13 @@ final class Site {
             .computeIfAbsent(group, unused -> new Seat(disk, process().loop(), history));
     tell(
         raft -> {
-          if (raft.update(group, lineup)) {
-            raft.start(group, lineup, Codec.of(Note.class), seat.notebook(), seat);
+          if (raft.update(group, replicaSet)) {
+            raft.start(group, replicaSet, Codec.of(Note.class), seat.notebook(), seat);
           }
         });
   }
 
-  Optional<Lineup> saved(VnodeId group) {
+  Optional<ReplicaSet> saved(VnodeId group) {
     return Optional.ofNullable(savedMap.get(group));
   }
 
@@ -84,7 +84,7 @@ final class Site {
     Host host = machine.start();
     Loop loop = host.newLoop("control");
     return Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, mark -> {})
-        .ledgers()
+        .raftLogs()
         .takeRecovered()
         .keySet();
   }

@@ -3,7 +3,7 @@ package dev.keel.broker.raft;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Loop;
-import dev.keel.storage.Ledgers;
+import dev.keel.storage.RaftLogStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -15,15 +15,15 @@ import java.util.function.Consumer;
  * Real ledgers on a disk that can be slow or stuck. What is written while it is stuck reaches
  * storage only once it is freed, so a crash before then loses it.
  */
-final class StallingLedgers implements Ledgers {
-  private final Ledgers real;
+final class StallingLedgers implements RaftLogStore {
+  private final RaftLogStore real;
   private final Loop loop;
   private final Queue<Runnable> unwritten = new ArrayDeque<>();
   private final Queue<Runnable> flushed = new ArrayDeque<>();
   private Duration delay = Duration.ZERO;
   private boolean stuck;
 
-  StallingLedgers(Ledgers real, Loop loop) {
+  StallingLedgers(RaftLogStore real, Loop loop) {
     this.real = real;
     this.loop = loop;
   }

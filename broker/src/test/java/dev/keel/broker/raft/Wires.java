@@ -2,6 +2,9 @@ package dev.keel.broker.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.raft.api.RaftTransport;
+import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
@@ -18,8 +21,8 @@ import java.util.function.Predicate;
 /** Carries Raft messages as badly as {@link RaftTransport} allows, or as a story wants. */
 final class Wires {
   record Parcel(DiskId from, DiskId to, VnodeId group, Bytes bytes) {
-    Message message() {
-      return Envelope.CODEC.decode(bytes).message();
+    RaftRpc message() {
+      return RaftEnvelope.CODEC.decode(bytes).message();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.keel.broker.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.liveness.LostBrokerDetector;
 import dev.keel.protocol.cluster.DiskId;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,15 +10,15 @@ import org.junit.jupiter.api.Test;
 
 class AbsencesTest {
   private final Board board = new Board(5, 4);
-  private final Absences absences = new Absences(10);
+  private final LostBrokerDetector lostBrokers = new LostBrokerDetector(10);
   private final DiskId absent = board.disk(0);
 
   private void pass(int rounds) {
-    IntStream.range(0, rounds).forEach(round -> absences.endRound(board.view(false)));
+    IntStream.range(0, rounds).forEach(round -> lostBrokers.endRound(board.view(false)));
   }
 
   private List<DiskId> lost() {
-    return absences.lost(board.view(false));
+    return lostBrokers.lost(board.view(false));
   }
 
   @Test
@@ -38,7 +39,7 @@ class AbsencesTest {
   void aSpellInTheMinorityStartsTheCountAgain() {
     board.down.add(absent);
     pass(10);
-    absences.endRound(board.view(true));
+    lostBrokers.endRound(board.view(true));
     pass(10);
 
     assertThat(lost()).isEmpty();

@@ -2,19 +2,19 @@ package dev.keel.broker.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.cluster.FoundingMap;
+import dev.keel.broker.cluster.bootstrap.InitialClusterMap;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.cluster.Condition;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Lineup;
-import dev.keel.protocol.cluster.Move;
-import dev.keel.protocol.cluster.Presence;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ final class Board {
 
   Board(int brokers, int vnodes) {
     map =
-        FoundingMap.of(
+        InitialClusterMap.of(
             new ClusterId(1),
             Stream.generate(this::newBroker).limit(brokers).toList(),
             vnodes,
@@ -61,27 +61,29 @@ final class Board {
   }
 
   /** Plans once, and gives the moves that are then under way. */
-  List<Move> plan() {
-    map = Planner.plan(map, view(false)).inNextEpoch();
-    return map.lineups().values().stream()
-        .flatMap(lineup -> Stream.ofNullable(lineup.move()))
+  List<ReplicaMove> plan() {
+    map = ReplicaPlanner.plan(map, view(false)).inNextEpoch();
+    return map.replicaSets().values().stream()
+        .flatMap(replicaSet -> Stream.ofNullable(replicaSet.move()))
         .toList();
   }
 
   /** Plans until there is nothing left to do, and gives the moves of vnodes that were made. */
-  List<Move> settle() {
-    List<Move> made = new ArrayList<>();
-    for (int round = 0; !Planner.plan(map, view(false)).equals(map); round++) {
+  List<ReplicaMove> settle() {
+    List<ReplicaMove> made = new ArrayList<>();
+    for (int round = 0; !ReplicaPlanner.plan(map, view(false)).equals(map); round++) {
       plan();
       assertThat(round).as("rounds of planning").isLessThan(1_000);
       map.ring().vnodes().stream()
-          .flatMap(vnode -> Stream.ofNullable(vnode.lineup().move()))
+          .flatMap(vnode -> Stream.ofNullable(vnode.replicaSet().move()))
           .forEach(made::add);
-      Map<VnodeId, Lineup> lineups = map.lineups();
-      lineups.replaceAll((group, lineup) -> lineup.moved());
-      map = map.withLineups(lineups);
+      Map<VnodeId, ReplicaSet> replicaSets = map.replicaSets();
+      replicaSets.replaceAll((group, replicaSet) -> replicaSet.moved());
+      map = map.withLineups(replicaSets);
     }
-    assertThat(map.lineups().values()).as("at rest").allMatch(lineup -> lineup.move() == null);
+    assertThat(map.replicaSets().values())
+        .as("at rest")
+        .allMatch(replicaSet -> replicaSet.move() == null);
     return made;
   }
 
@@ -110,16 +112,17 @@ final class Board {
   }
 
   ClusterView view(boolean inMinority) {
-    Map<DiskId, Presence> presence = new HashMap<>();
+    Map<DiskId, BrokerLiveness> liveness = new HashMap<>();
     for (Broker broker : map.roster()) {
       DiskId disk = broker.disk();
-      Condition condition =
-          new Condition(false, false, limping.contains(disk), full.contains(disk));
-      presence.put(
+      BrokerCondition condition =
+          new BrokerCondition(false, false, limping.contains(disk), full.contains(disk));
+      liveness.put(
           disk,
-          new Presence(disk, new Boot(1), broker.address(), !down.contains(disk), null, condition));
+          new BrokerLiveness(
+              disk, new Boot(1), broker.address(), !down.contains(disk), null, condition));
     }
-    return new ClusterView(map, presence, List.of(), inMinority);
+    return new ClusterView(map, liveness, List.of(), inMinority);
   }
 
   private Broker newBroker() {

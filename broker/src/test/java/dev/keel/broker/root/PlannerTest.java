@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Lineup;
-import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,7 @@ class PlannerTest {
     Board board = new Board(brokers, vnodes);
     List<DiskId> newcomers = Stream.generate(board::add).limit(added).toList();
 
-    List<Move> moves = board.settle();
+    List<ReplicaMove> moves = board.settle();
 
     assertEven(board);
     assertThat(moves)
@@ -88,10 +88,10 @@ class PlannerTest {
     board.add();
     board.add();
 
-    List<Move> moves = board.plan();
+    List<ReplicaMove> moves = board.plan();
 
     assertThat(moves)
-        .hasSizeBetween(1, 2 * Planner.REPAIRS_AT_ONCE)
+        .hasSizeBetween(1, 2 * ReplicaPlanner.REPAIRS_AT_ONCE)
         .allMatch(move -> lost.equals(move.out()));
     assertThat(board.plan()).isEqualTo(moves);
   }
@@ -99,9 +99,9 @@ class PlannerTest {
   @Test
   void leadershipsArePassedOnOneAtATime() {
     Board board = new Board(3, 64);
-    Map<VnodeId, Lineup> lineups = board.map.lineups();
-    lineups.replaceAll((group, lineup) -> lineup.ledBy(board.disk(0)));
-    board.map = board.map.withLineups(lineups);
+    Map<VnodeId, ReplicaSet> replicaSets = board.map.replicaSets();
+    replicaSets.replaceAll((group, replicaSet) -> replicaSet.ledBy(board.disk(0)));
+    board.map = board.map.withLineups(replicaSets);
 
     board.plan();
 
@@ -116,7 +116,7 @@ class PlannerTest {
 
     board.down.add(newcomer);
 
-    assertThat(board.plan()).isNotEmpty().allMatch(Move::calledOff);
+    assertThat(board.plan()).isNotEmpty().allMatch(ReplicaMove::calledOff);
   }
 
   @Test
@@ -127,10 +127,10 @@ class PlannerTest {
     board.plan();
 
     board.limping.add(newcomer);
-    assertThat(board.plan()).isNotEmpty().noneMatch(Move::calledOff);
+    assertThat(board.plan()).isNotEmpty().noneMatch(ReplicaMove::calledOff);
 
     board.add();
-    assertThat(board.plan()).isNotEmpty().allMatch(Move::calledOff);
+    assertThat(board.plan()).isNotEmpty().allMatch(ReplicaMove::calledOff);
   }
 
   @Test
@@ -161,7 +161,7 @@ class PlannerTest {
 
     board.settle();
 
-    assertThat(board.map.lineups()).isEqualTo(before.lineups());
+    assertThat(board.map.replicaSets()).isEqualTo(before.replicaSets());
   }
 
   @Test

@@ -14,14 +14,14 @@ import org.junit.jupiter.api.Test;
 /** The store starts overloaded, and any one append overloads it again. */
 class AdmissionTest {
   private static final Duration A_MOMENT = Duration.ofMillis(20);
-  private static final int SMALL_BYTES = Admission.LARGE_APPEND_BYTES / 2;
+  private static final int SMALL_BYTES = AppendAdmission.LARGE_APPEND_BYTES / 2;
 
   private final World world = new World(1);
   private final Loop loop = world.addMachine("broker").start().newLoop("data");
   private final List<String> admitted = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
   private boolean overloaded = true;
-  private final Admission admission = new Admission(loop, () -> overloaded);
+  private final AppendAdmission admission = new AppendAdmission(loop, () -> overloaded);
 
   @Test
   void queuedAppendsShareTheNextRoomInOrderOfArrival() {
@@ -43,7 +43,7 @@ class AdmissionTest {
     world.runFor(A_MOMENT);
     assertThat(refused).isEmpty();
 
-    world.runFor(Admission.LONGEST_WAIT);
+    world.runFor(AppendAdmission.LONGEST_WAIT);
 
     assertThat(refused).containsExactly("queued");
     assertThat(admitted).isEmpty();
@@ -51,8 +51,8 @@ class AdmissionTest {
 
   @Test
   void aBulkSenderCannotKeepASmallAppendOutOfTheQueue() {
-    offer("bulk", Admission.MAX_QUEUED_BYTES_FOR_LARGE);
-    offer("more bulk", Admission.LARGE_APPEND_BYTES);
+    offer("bulk", AppendAdmission.MAX_QUEUED_BYTES_FOR_LARGE);
+    offer("more bulk", AppendAdmission.LARGE_APPEND_BYTES);
     offer("small", SMALL_BYTES);
     world.runFor(A_MOMENT);
 
@@ -65,7 +65,7 @@ class AdmissionTest {
 
   @Test
   void smallAppendsAreBoundedToo() {
-    for (long bytes = 0; bytes < 2 * Admission.MAX_QUEUED_BYTES; bytes += SMALL_BYTES) {
+    for (long bytes = 0; bytes < 2 * AppendAdmission.MAX_QUEUED_BYTES; bytes += SMALL_BYTES) {
       offer("small", SMALL_BYTES);
     }
     world.runFor(A_MOMENT);
@@ -74,7 +74,7 @@ class AdmissionTest {
     world.runFor(A_MOMENT);
 
     assertThat((long) admitted.size() * SMALL_BYTES)
-        .isBetween(Admission.MAX_QUEUED_BYTES / 2, Admission.MAX_QUEUED_BYTES);
+        .isBetween(AppendAdmission.MAX_QUEUED_BYTES / 2, AppendAdmission.MAX_QUEUED_BYTES);
   }
 
   private void offer(String name, long bytes) {

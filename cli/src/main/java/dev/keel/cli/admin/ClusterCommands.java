@@ -1,11 +1,11 @@
 package dev.keel.cli.admin;
 
+import dev.keel.cli.terminal.ArgumentConverters;
+import dev.keel.cli.terminal.ByteSize;
+import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.cli.terminal.Output;
-import dev.keel.cli.terminal.Problem;
-import dev.keel.cli.terminal.Server;
-import dev.keel.cli.terminal.Size;
-import dev.keel.cli.terminal.Values;
+import dev.keel.cli.terminal.ResultPrinter;
+import dev.keel.cli.terminal.ServerOption;
 import dev.keel.client.KeelClient;
 import dev.keel.client.admin.Admin;
 import dev.keel.client.admin.ClusterStatus;
@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
     description = "Form the cluster, and see how it is.",
     footer = "  keel cluster status")
 public final class ClusterCommands {
-  @Mixin Server server;
-  @Mixin Output output;
+  @Mixin ServerOption server;
+  @Mixin ResultPrinter output;
 
   @Command(
       description = "Form a cluster, once, of the brokers that have found each other.",
@@ -31,13 +31,13 @@ public final class ClusterCommands {
       @Option(
               names = "--brokers",
               paramLabel = "N",
-              defaultValue = "" + Founding.FEWEST_BROKERS,
+              defaultValue = "" + InitRetryLoop.FEWEST_BROKERS,
               description = "How many brokers to wait for. Default: ${DEFAULT-VALUE}.")
           int brokers,
       @Option(
               names = "--vnodes",
               paramLabel = "N",
-              defaultValue = "" + Founding.DEFAULT_VNODES,
+              defaultValue = "" + InitRetryLoop.DEFAULT_VNODES,
               description = "How many Raft groups share the metadata. Default: ${DEFAULT-VALUE}.")
           int vnodes,
       @Option(
@@ -45,20 +45,22 @@ public final class ClusterCommands {
               paramLabel = "SIZE",
               defaultValue = "1MiB",
               description = "The most that one record may hold. Default: ${DEFAULT-VALUE}.")
-          Size maxRecord,
+          ByteSize maxRecord,
       @Option(
               names = "--wait",
               paramLabel = "DURATION",
               defaultValue = "10s",
               description = "How long to wait for the brokers. Default: ${DEFAULT-VALUE}.")
           Duration wait) {
-    Values.require(brokers >= Founding.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
+    ArgumentConverters.require(
+        brokers >= InitRetryLoop.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
     int maxRecordBytes = Math.clamp(maxRecord.bytes(), 0, Integer.MAX_VALUE);
     try (KeelClient client = server.connect()) {
       Admin admin = client.admin();
-      new Founding(brokers, vnodes, maxRecordBytes).complete(admin, Deadline.after(wait));
-      if (!Deadline.after(wait).await(() -> Founding.serving(admin).isPresent())) {
-        throw new Problem("The cluster is formed but not yet serving: watch keel cluster status.");
+      new InitRetryLoop(brokers, vnodes, maxRecordBytes).complete(admin, Deadline.after(wait));
+      if (!Deadline.after(wait).await(() -> InitRetryLoop.serving(admin).isPresent())) {
+        throw new CommandException(
+            "The cluster is formed but not yet serving: watch keel cluster status.");
       }
       show(admin.clusterStatus().join());
     }
@@ -72,6 +74,6 @@ public final class ClusterCommands {
   }
 
   private void show(ClusterStatus status) {
-    output.print(ClusterJson.of(status), Reports.cluster(status));
+    output.print(ClusterJson.of(status), StatusReports.cluster(status));
   }
 }

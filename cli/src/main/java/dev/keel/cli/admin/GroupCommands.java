@@ -1,7 +1,7 @@
 package dev.keel.cli.admin;
 
-import dev.keel.cli.terminal.Output;
-import dev.keel.cli.terminal.Server;
+import dev.keel.cli.terminal.ResultPrinter;
+import dev.keel.cli.terminal.ServerOption;
 import dev.keel.client.admin.Admin;
 import dev.keel.client.admin.GroupStatus;
 import dev.keel.gateway.json.GroupJson;
@@ -18,8 +18,8 @@ import picocli.CommandLine.Parameters;
     description = "List, describe and delete consumer groups.",
     footer = "  keel group describe billing")
 public final class GroupCommands {
-  @Mixin Server server;
-  @Mixin Output output;
+  @Mixin ServerOption server;
+  @Mixin ResultPrinter output;
 
   @Command(description = "List the groups.", footer = "  keel group list")
   void list() {
@@ -32,7 +32,7 @@ public final class GroupCommands {
       footer = "  keel group describe billing")
   void describe(@Parameters(paramLabel = "GROUP") GroupName group) {
     GroupStatus status = server.ask(admin -> admin.describeGroup(group.value()));
-    output.print(GroupJson.of(status), Reports.group(status));
+    output.print(GroupJson.of(status), StatusReports.group(status));
   }
 
   @Command(

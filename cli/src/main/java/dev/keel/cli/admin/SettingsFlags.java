@@ -1,6 +1,6 @@
 package dev.keel.cli.admin;
 
-import dev.keel.cli.terminal.Size;
+import dev.keel.cli.terminal.ByteSize;
 import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.Objects;
@@ -26,13 +26,13 @@ final class SettingsFlags {
       names = "--retention-size",
       paramLabel = "SIZE",
       description = "How much history is kept, such as 10GiB; 0 for all.")
-  @Nullable Size retentionSize;
+  @Nullable ByteSize retentionSize;
 
   @Option(
       names = "--segment-size",
       paramLabel = "SIZE",
       description = "The size at which a segment is rolled.")
-  @Nullable Size segmentSize;
+  @Nullable ByteSize segmentSize;
 
   @Option(
       names = "--segment-age",

@@ -1,8 +1,8 @@
 package dev.keel.cli.admin;
 
-import dev.keel.cli.terminal.Output;
-import dev.keel.cli.terminal.Server;
-import dev.keel.cli.terminal.Values;
+import dev.keel.cli.terminal.ArgumentConverters;
+import dev.keel.cli.terminal.ResultPrinter;
+import dev.keel.cli.terminal.ServerOption;
 import dev.keel.client.KeelClient;
 import dev.keel.client.admin.Admin;
 import dev.keel.gateway.json.RevivalJson;
@@ -29,8 +29,8 @@ import picocli.CommandLine.Parameters;
 public final class TopicCommands {
   private static final String KEY_HELP = "Any key in the range.";
 
-  @Mixin Server server;
-  @Mixin Output output;
+  @Mixin ServerOption server;
+  @Mixin ResultPrinter output;
 
   @Command(
       description = "Make a topic. It is no error if it exists with the same settings.",
@@ -57,7 +57,8 @@ public final class TopicCommands {
       description = "Change some of a topic's settings.",
       footer = "  keel topic alter arrivals --retention-size 10GiB")
   void alter(@Parameters(paramLabel = "TOPIC") TopicName topic, @Mixin SettingsFlags flags) {
-    Values.require(!flags.isEmpty(), "Name a setting to change, such as --retention 7d.");
+    ArgumentConverters.require(
+        !flags.isEmpty(), "Name a setting to change, such as --retention 7d.");
     show(admin -> admin.alterTopic(topic.value(), flags::applyTo));
   }
 
@@ -99,18 +100,18 @@ public final class TopicCommands {
               names = "--accept-loss",
               description = "Give up the records that only the lost replicas had.")
           boolean acceptLoss) {
-    Values.require(
+    ArgumentConverters.require(
         acceptLoss,
         "Acknowledged records that only the lost replicas had will be lost: add --accept-loss if those brokers are off for good.");
     RevivalJson revival = RevivalJson.of(server.ask(admin -> admin.reviveTopic(topic.value())));
-    output.print(revival, Reports.revival(revival));
+    output.print(revival, StatusReports.revival(revival));
   }
 
   private void show(Function<Admin, CompletableFuture<TopicDescription>> request) {
     try (KeelClient client = server.connect()) {
       TopicDescription topic = request.apply(client.admin()).join();
       ClusterView view = client.admin().viewFor(topic).join();
-      output.print(TopicJson.of(topic, view), Reports.topic(topic, view));
+      output.print(TopicJson.of(topic, view), StatusReports.topic(topic, view));
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.keel.cli.broker;
 
 import dev.keel.broker.BrokerSettings;
-import dev.keel.cli.terminal.Interrupt;
-import dev.keel.cli.terminal.Values;
+import dev.keel.cli.terminal.ArgumentConverters;
+import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.KeelClient;
 import dev.keel.gateway.Gateway;
 import dev.keel.protocol.cluster.Address;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
       "A flag that is left out comes from the environment, as in KEEL_DATA, or else from the --config file."
     },
     footer = "  keel broker --data /var/lib/keel --listen alpha:7400 --seeds alpha:7400,beta:7400",
-    defaultValueProvider = Defaults.class)
+    defaultValueProvider = FlagDefaults.class)
 public final class BrokerCommand implements Runnable {
   /** A broker logs a line with these words once both of its ports are open. */
   public static final String LISTENING = "is listening at";
@@ -89,23 +89,24 @@ public final class BrokerCommand implements Runnable {
   Duration lostAfter;
 
   @Option(
-      names = Defaults.CONFIG,
+      names = FlagDefaults.CONFIG,
       paramLabel = "FILE",
       description = "Flags, as lines like listen=alpha:7400.")
   @Nullable Path config;
 
   @Override
   public void run() {
-    Endpoints at = Endpoints.of(listen, advertise, http, seeds);
+    BrokerAddresses at = BrokerAddresses.of(listen, advertise, http, seeds);
     BrokerId name = new BrokerId(id != null ? id : at.advertised().toString());
-    Values.require(name.value().matches("\\p{Graph}{1,300}"), "Give --id a name with no spaces.");
+    ArgumentConverters.require(
+        name.value().matches("\\p{Graph}{1,300}"), "Give --id a name with no spaces.");
 
-    Values.require(scrubMibPerSecond > 0, "Give --scrub-rate a number above 0.");
+    ArgumentConverters.require(scrubMibPerSecond > 0, "Give --scrub-rate a number above 0.");
     // A new directory takes its broker's id for good, and that id may be made of the address.
-    Ports.requireFree(at.listen(), "choose another with --listen");
-    Ports.requireFree(at.http(), "choose another with --http");
+    PortCheck.requireFree(at.listen(), "choose another with --listen");
+    PortCheck.requireFree(at.http(), "choose another with --http");
 
-    CompletableFuture<Done> stop = Interrupt.watch();
+    CompletableFuture<Done> stop = SignalHandler.watch();
     var broker =
         new LocalBroker(
             data,

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
-import dev.keel.broker.Supervisor;
-import dev.keel.broker.identity.DisownedException;
-import dev.keel.cli.terminal.Problem;
+import dev.keel.broker.ProcessSupervisor;
+import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.cli.terminal.CommandException;
 import dev.keel.protocol.result.Done;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.real.RealDisk;
@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
 
 /** This process's broker, which is begun again within the process if it disowns its disk. */
-final class LocalBroker implements Supervisor {
+final class LocalBroker implements ProcessSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(LocalBroker.class);
 
   private record Life(RealHost host, RealDisk disk) {
@@ -67,7 +67,7 @@ final class LocalBroker implements Supervisor {
 
   @Override
   public void stop(String reason) {
-    stop.completeExceptionally(new Problem(reason));
+    stop.completeExceptionally(new CommandException(reason));
   }
 
   /** The caller is one of the loops that must end first. */
@@ -82,7 +82,7 @@ final class LocalBroker implements Supervisor {
   private void startOnASoundDisk() {
     try {
       beginALife();
-    } catch (DisownedException damaged) {
+    } catch (DiskQuarantinedException damaged) {
       beginALife();
     }
   }

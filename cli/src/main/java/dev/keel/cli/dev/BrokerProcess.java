@@ -3,8 +3,8 @@ package dev.keel.cli.dev;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keel.cli.broker.BrokerCommand;
+import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.cli.terminal.Problem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,31 +16,31 @@ import java.util.concurrent.CompletableFuture;
 final class BrokerProcess {
   private static final int MOST_READ_BYTES = 1 << 20;
 
-  private final Plan plan;
+  private final DevClusterLayout layout;
   private final int index;
   private final long earlierLogBytes;
   private final Process process;
 
-  BrokerProcess(Plan plan, int index) throws IOException {
-    this.plan = plan;
+  BrokerProcess(DevClusterLayout layout, int index) throws IOException {
+    this.layout = layout;
     this.index = index;
-    this.earlierLogBytes = plan.log(index).toFile().length();
+    this.earlierLogBytes = layout.log(index).toFile().length();
     this.process =
-        new ProcessBuilder(plan.command(index))
+        new ProcessBuilder(layout.command(index))
             .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(plan.log(index).toFile()))
+            .redirectOutput(Redirect.appendTo(layout.log(index).toFile()))
             .start();
   }
 
   ClusterFile.Entry entry() {
     return new ClusterFile.Entry(
-        plan.id(index),
+        layout.id(index),
         process.pid(),
-        plan.address(index).toString(),
-        plan.http(index).toString(),
-        plan.data(index).toString(),
-        plan.log(index).toString(),
-        plan.command(index));
+        layout.address(index).toString(),
+        layout.http(index).toString(),
+        layout.data(index).toString(),
+        layout.log(index).toString(),
+        layout.command(index));
   }
 
   /** Its own word is the only proof, since whatever answers on its ports may be another. */
@@ -48,7 +48,7 @@ final class BrokerProcess {
     return output().contains(BrokerCommand.LISTENING);
   }
 
-  /** Throws a {@link Problem} with the broker's last words, if it has ended. */
+  /** Throws a {@link CommandException} with the broker's last words, if it has ended. */
   void requireAlive() {
     if (!process.isAlive()) {
       String lastWords =
@@ -56,8 +56,9 @@ final class BrokerProcess {
               .lines()
               .filter(line -> line.endsWith("."))
               .reduce("It did not start.", (a, b) -> b);
-      throw new Problem(
-          Problem.withAside(lastWords, "from " + plan.id(index) + "; see " + plan.log(index)));
+      throw new CommandException(
+          CommandException.withAside(
+              lastWords, "from " + layout.id(index) + "; see " + layout.log(index)));
     }
   }
 
@@ -77,11 +78,11 @@ final class BrokerProcess {
   }
 
   private String output() {
-    try (InputStream log = Files.newInputStream(plan.log(index))) {
+    try (InputStream log = Files.newInputStream(layout.log(index))) {
       log.skipNBytes(earlierLogBytes);
       return new String(log.readNBytes(MOST_READ_BYTES), UTF_8);
     } catch (IOException e) {
-      throw new UncheckedIOException("The log " + plan.log(index) + " cannot be read.", e);
+      throw new UncheckedIOException("The log " + layout.log(index) + " cannot be read.", e);
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.keel.cli.dev;
 
-import dev.keel.cli.admin.Founding;
-import dev.keel.cli.broker.Ports;
+import dev.keel.cli.admin.InitRetryLoop;
+import dev.keel.cli.broker.PortCheck;
+import dev.keel.cli.terminal.ArgumentConverters;
+import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.cli.terminal.Interrupt;
-import dev.keel.cli.terminal.Problem;
-import dev.keel.cli.terminal.Server;
-import dev.keel.cli.terminal.Values;
+import dev.keel.cli.terminal.ServerOption;
+import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.gateway.json.Json;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.Done;
@@ -35,7 +35,7 @@ public final class DevCommand implements Runnable {
       names = "--brokers",
       paramLabel = "N",
       description = "How many. Default: ${DEFAULT-VALUE}.")
-  int count = Founding.FEWEST_BROKERS;
+  int count = InitRetryLoop.FEWEST_BROKERS;
 
   @Option(
       names = "--dir",
@@ -49,27 +49,29 @@ public final class DevCommand implements Runnable {
       paramLabel = "PORT",
       description =
           "Broker i, from 0, has PORT+2i, and PORT+2i+1 for HTTP. Default: ${DEFAULT-VALUE}.")
-  int port = Server.DEV_PORT;
+  int port = ServerOption.DEV_PORT;
 
   @Override
   public void run() {
-    Values.require(count >= Founding.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
-    Values.require(
+    ArgumentConverters.require(
+        count >= InitRetryLoop.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
+    ArgumentConverters.require(
         port > 0 && port + 2L * count <= 65_536,
         "Give a --port that leaves two for each broker, below 65536.");
     Path launcher = Path.of(System.getProperty("keel.home"), "bin", "keel");
-    Plan plan = new Plan(launcher, directory.toAbsolutePath(), port, count);
-    CompletableFuture<Done> interrupt = Interrupt.watch();
+    DevClusterLayout layout =
+        new DevClusterLayout(launcher, directory.toAbsolutePath(), port, count);
+    CompletableFuture<Done> interrupt = SignalHandler.watch();
     List<BrokerProcess> brokers = new ArrayList<>();
 
-    try (RealDisk locked = RealDisk.open(plan.directory())) {
+    try (RealDisk locked = RealDisk.open(layout.directory())) {
       locked.delete(ClusterFile.NAME);
       try {
-        launch(plan, brokers);
-        new Startup(plan, brokers, interrupt).complete();
+        launch(layout, brokers);
+        new DevClusterStartup(layout, brokers, interrupt).complete();
         var file = new ClusterFile(brokers.stream().map(BrokerProcess::entry).toList());
         locked.replace(ClusterFile.NAME, Bytes.utf8(Json.print(file) + "\n"));
-        System.out.print(Welcome.to(plan, file));
+        System.out.print(DevClusterBanner.to(layout, file));
         brokers.forEach(broker -> tellOfExit(broker, interrupt));
         interrupt.join();
       } finally {
@@ -79,18 +81,18 @@ public final class DevCommand implements Runnable {
   }
 
   /** Ports are checked first, or a broker that did start might join a stranger's cluster. */
-  private static void launch(Plan plan, List<BrokerProcess> brokers) {
+  private static void launch(DevClusterLayout layout, List<BrokerProcess> brokers) {
     String advice = "stop what is there, or choose other ports with --port";
-    for (int i = 0; i < plan.brokers(); i++) {
-      Ports.requireFree(plan.address(i), advice);
-      Ports.requireFree(plan.http(i), advice);
+    for (int i = 0; i < layout.brokers(); i++) {
+      PortCheck.requireFree(layout.address(i), advice);
+      PortCheck.requireFree(layout.http(i), advice);
     }
     try {
-      for (int i = 0; i < plan.brokers(); i++) {
-        brokers.add(new BrokerProcess(plan, i));
+      for (int i = 0; i < layout.brokers(); i++) {
+        brokers.add(new BrokerProcess(layout, i));
       }
     } catch (IOException e) {
-      throw new Problem("A broker cannot be started: " + e.getMessage() + ".");
+      throw new CommandException("A broker cannot be started: " + e.getMessage() + ".");
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.keel.cli.records;
 
+import dev.keel.cli.terminal.ArgumentConverters;
+import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.cli.terminal.Errors;
-import dev.keel.cli.terminal.Interrupt;
-import dev.keel.cli.terminal.Output;
-import dev.keel.cli.terminal.Problem;
-import dev.keel.cli.terminal.Server;
-import dev.keel.cli.terminal.Values;
+import dev.keel.cli.terminal.ErrorReporter;
+import dev.keel.cli.terminal.ResultPrinter;
+import dev.keel.cli.terminal.ServerOption;
+import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.KeelClient;
 import dev.keel.client.read.Page;
 import dev.keel.protocol.cursor.Start;
@@ -64,18 +64,19 @@ public final class ConsumeCommand implements Runnable {
       description = "Carry on from the oldest record if retention has overtaken the cursor.")
   boolean skipExpired;
 
-  @Mixin Server server;
-  @Mixin Output output;
+  @Mixin ServerOption server;
+  @Mixin ResultPrinter output;
 
   @Override
   public void run() {
-    Values.require(max > 0, "Give --max a number above 0.");
+    ArgumentConverters.require(max > 0, "Give --max a number above 0.");
     try (KeelClient client = server.connect()) {
-      var interrupt = Interrupt.watch();
-      Source source =
+      var interrupt = SignalHandler.watch();
+      RecordSource source =
           group == null
-              ? new Source.Alone(client.read(topic.value(), from).join())
-              : new Source.InGroup(client.join(group.value(), List.of(topic.value()), from).join());
+              ? new RecordSource.Alone(client.read(topic.value(), from).join())
+              : new RecordSource.InGroup(
+                  client.join(group.value(), List.of(topic.value()), from).join());
       try {
         copy(source, interrupt);
       } finally {
@@ -84,8 +85,8 @@ public final class ConsumeCommand implements Runnable {
     }
   }
 
-  private void copy(Source source, CompletableFuture<Done> interrupt) {
-    Printer printer = new Printer(output.isJson(), interrupt);
+  private void copy(RecordSource source, CompletableFuture<Done> interrupt) {
+    RecordPrinter printer = new RecordPrinter(output.isJson(), interrupt);
     Deadline quiet = Deadline.after(idle);
     for (long left = max; left > 0 && !interrupt.isDone(); ) {
       Page page = poll(source, (int) Math.min(left, PAGE_RECORDS));
@@ -103,16 +104,16 @@ public final class ConsumeCommand implements Runnable {
   }
 
   /** Retention may overtake a slow reader again and again, but each skip moves it forward. */
-  private Page poll(Source source, int count) {
+  private Page poll(RecordSource source, int count) {
     while (true) {
       try {
         return source.poll(count, POLL_WAIT).join();
       } catch (CompletionException e) {
-        if (!Errors.is(e, ErrorCode.CURSOR_EXPIRED)) {
+        if (!ErrorReporter.is(e, ErrorCode.CURSOR_EXPIRED)) {
           throw e;
         }
         if (!skipExpired) {
-          throw new Problem(
+          throw new CommandException(
               "Retention has deleted records ahead of the cursor: add --skip-expired to carry on from the oldest.");
         }
         source.skipExpired().join();

@@ -1,9 +1,9 @@
 package dev.keel.cli.records;
 
-import dev.keel.cli.terminal.Interrupt;
-import dev.keel.cli.terminal.Output;
-import dev.keel.cli.terminal.Problem;
-import dev.keel.cli.terminal.Server;
+import dev.keel.cli.terminal.CommandException;
+import dev.keel.cli.terminal.ResultPrinter;
+import dev.keel.cli.terminal.ServerOption;
+import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.KeelClient;
 import dev.keel.client.admin.Admin;
 import dev.keel.client.admin.ClusterStatus;
@@ -23,21 +23,22 @@ import picocli.CommandLine.Parameters;
 public final class OrphanCommands {
   private static final String TAILS = "Orphaned tails, as cluster status names them.";
 
-  @Mixin Server server;
-  @Mixin Output output;
+  @Mixin ServerOption server;
+  @Mixin ResultPrinter output;
 
   @Command(
       description = "Print orphaned records, as consume would.",
       footer = "  keel orphans export arrivals/7/5d1c0a9be3f24c61 | keel produce arrivals")
   void export(
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
-    Printer printer = new Printer(output.isJson(), Interrupt.watch());
+    RecordPrinter printer = new RecordPrinter(output.isJson(), SignalHandler.watch());
     try (KeelClient client = server.connect()) {
       for (OrphanedTail tail : find(client.admin(), names)) {
         for (long from = tail.from(); from < tail.to(); ) {
           List<ReadRecord> records = client.admin().readOrphans(tail, from).join();
           if (!printer.print(records)) {
-            throw new Problem("Not all the orphaned records were written: export them again.");
+            throw new CommandException(
+                "Not all the orphaned records were written: export them again.");
           }
           from += records.size();
         }
@@ -58,7 +59,7 @@ public final class OrphanCommands {
       }
     }
     output.print(
-        Map.of("discarded", records), "Discarded " + Output.count(records, "record") + ".");
+        Map.of("discarded", records), "Discarded " + ResultPrinter.count(records, "record") + ".");
   }
 
   private static List<OrphanedTail> find(Admin admin, List<String> names) {
@@ -71,6 +72,7 @@ public final class OrphanCommands {
         .filter(tail -> tail.name().equals(name))
         .findFirst()
         .orElseThrow(
-            () -> new Problem("keel cluster status lists no orphaned tail '" + name + "'."));
+            () ->
+                new CommandException("keel cluster status lists no orphaned tail '" + name + "'."));
   }
 }

@@ -1,9 +1,9 @@
 package dev.keel.cli.records;
 
-import dev.keel.cli.terminal.Interrupt;
-import dev.keel.cli.terminal.Output;
-import dev.keel.cli.terminal.Problem;
-import dev.keel.cli.terminal.Server;
+import dev.keel.cli.terminal.CommandException;
+import dev.keel.cli.terminal.ResultPrinter;
+import dev.keel.cli.terminal.ServerOption;
+import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.KeelClient;
 import dev.keel.client.produce.Producer;
 import dev.keel.client.produce.ProducerOptions;
@@ -41,41 +41,43 @@ public final class ProduceCommand implements Runnable {
       description = "How long each record is tried for. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
-  @Mixin Server server;
-  @Mixin Output output;
+  @Mixin ServerOption server;
+  @Mixin ResultPrinter output;
 
-  private final Receipts receipts = new Receipts();
+  private final ProduceResults results = new ProduceResults();
 
   @Override
   public void run() {
     var options = ProducerOptions.DEFAULT.withTimeout(timeout).withBufferBytes(BUFFER_BYTES);
     try (KeelClient client = server.connect()) {
       client.admin().describeTopic(topic.value()).join(); // Fail now, not at the first line.
-      Lines lines = new Lines(System.in, client.admin().view().join().map().maxRecordBytes());
+      RecordLineReader lines =
+          new RecordLineReader(System.in, client.admin().view().join().map().maxRecordBytes());
       Producer producer = client.producer(options);
 
       // Input may be silent for ever, and a failure or an interrupt must not wait for it.
-      var interrupt = Interrupt.watch();
+      var interrupt = SignalHandler.watch();
       var sending = CompletableFuture.runAsync(() -> send(lines, producer));
-      CompletableFuture.anyOf(sending, receipts.firstFailure(), interrupt).join();
+      CompletableFuture.anyOf(sending, results.firstFailure(), interrupt).join();
       boolean cutShort = !sending.isDone();
       producer.close();
       producer.flush().join();
 
-      long count = receipts.total();
-      String stored = Output.count(count, "record");
+      long count = results.total();
+      String stored = ResultPrinter.count(count, "record");
       if (cutShort) {
-        throw new Problem("Interrupted before the end of the input, with " + stored + " stored.");
+        throw new CommandException(
+            "Interrupted before the end of the input, with " + stored + " stored.");
       }
       output.print(Map.of("count", count), "Stored " + stored + ".");
     }
   }
 
-  private void send(Lines lines, Producer producer) {
+  private void send(RecordLineReader lines, Producer producer) {
     long line = 1;
     try {
       for (NewRecord record;
-          !receipts.firstFailure().isDone() && (record = lines.next()) != null;
+          !results.firstFailure().isDone() && (record = lines.next()) != null;
           line++) {
         if (!producer.hasRoom()) {
           producer.room().join();
@@ -83,9 +85,9 @@ public final class ProduceCommand implements Runnable {
         track(line, producer.send(topic.value(), record));
       }
     } catch (KeelException e) {
-      receipts.failed(line, e.failure());
+      results.failed(line, e.failure());
     } catch (IOException e) {
-      throw new Problem("Standard input cannot be read: " + e.getMessage() + ".");
+      throw new CommandException("Standard input cannot be read: " + e.getMessage() + ".");
     }
   }
 
@@ -94,9 +96,9 @@ public final class ProduceCommand implements Runnable {
         sent.whenComplete(
             (done, error) -> {
               if (error == null) {
-                receipts.stored();
+                results.stored();
               } else {
-                receipts.failed(line, ((KeelException) error).failure());
+                results.failed(line, ((KeelException) error).failure());
               }
             });
   }

@@ -29,7 +29,8 @@ class EndpointsTest {
       String advertised,
       String web,
       String advertisedWeb) {
-    Endpoints found = Endpoints.of(Address.parse(listen), given(advertise), given(http), SEEDS);
+    BrokerAddresses found =
+        BrokerAddresses.of(Address.parse(listen), given(advertise), given(http), SEEDS);
 
     assertThat(Stream.of(found.advertised(), found.http(), found.advertisedHttp()))
         .map(Address::toString)
@@ -40,7 +41,7 @@ class EndpointsTest {
   void aWildcardIsNeverAdvertised() {
     Address any = Address.parse("0.0.0.0:1");
 
-    assertThatThrownBy(() -> Endpoints.of(any, any, null, SEEDS))
+    assertThatThrownBy(() -> BrokerAddresses.of(any, any, null, SEEDS))
         .hasMessageContaining("--advertise");
   }
 

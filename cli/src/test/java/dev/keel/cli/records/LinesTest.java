@@ -42,11 +42,13 @@ class LinesTest {
           }
         };
 
-    assertThatThrownBy(new Lines(zeros, 1 << 20)::next).hasMessageContaining("within 1MiB");
+    assertThatThrownBy(new RecordLineReader(zeros, 1 << 20)::next)
+        .hasMessageContaining("within 1MiB");
   }
 
   private static List<NewRecord> read(String text, int maxRecordBytes) throws IOException {
-    Lines lines = new Lines(new ByteArrayInputStream(text.getBytes(UTF_8)), maxRecordBytes);
+    RecordLineReader lines =
+        new RecordLineReader(new ByteArrayInputStream(text.getBytes(UTF_8)), maxRecordBytes);
     List<NewRecord> records = new ArrayList<>();
     for (NewRecord record = lines.next(); record != null; record = lines.next()) {
       records.add(record);

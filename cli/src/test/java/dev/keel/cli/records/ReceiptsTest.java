@@ -7,15 +7,15 @@ import dev.keel.protocol.result.Failure;
 import org.junit.jupiter.api.Test;
 
 class ReceiptsTest {
-  private final Receipts receipts = new Receipts();
+  private final ProduceResults results = new ProduceResults();
 
   @Test
   void theEarliestFailureIsToldWithTheDoubtOfALaterOne() {
-    receipts.failed(3, Failure.unknown(ErrorCode.UNAVAILABLE, "No answer."));
-    receipts.failed(2, Failure.refused(ErrorCode.OVERLOADED, "Too busy."));
-    receipts.stored();
+    results.failed(3, Failure.unknown(ErrorCode.UNAVAILABLE, "No answer."));
+    results.failed(2, Failure.refused(ErrorCode.OVERLOADED, "Too busy."));
+    results.stored();
 
-    assertThatThrownBy(receipts::total)
+    assertThatThrownBy(results::total)
         .hasMessage(
             "Too busy (at line 2, with 1 record stored and the outcome of others unknown).");
   }

@@ -16,25 +16,25 @@ class UnitTest {
     "BYTES, 1023B, 1023",
     "BYTES, 10GiB, 10737418240"
   })
-  void anAmountIsShownAsItWasWritten(Unit unit, String text, long amount) {
+  void anAmountIsShownAsItWasWritten(HumanUnit unit, String text, long amount) {
     assertThat(unit.parse(text)).isEqualTo(amount);
     assertThat(unit.format(amount)).isEqualTo(text);
   }
 
   @Test
   void bytesAndZeroNeedNoUnit() {
-    assertThat(Unit.BYTES.parse("4096")).isEqualTo(4096);
-    assertThat(Unit.MILLIS.parse("0")).isZero();
+    assertThat(HumanUnit.BYTES.parse("4096")).isEqualTo(4096);
+    assertThat(HumanUnit.MILLIS.parse("0")).isZero();
   }
 
   @Test
   void anAmountBetweenUnitsHasADecimal() {
-    assertThat(Unit.BYTES.format(1536)).isEqualTo("1.5KiB");
+    assertThat(HumanUnit.BYTES.format(1536)).isEqualTo("1.5KiB");
   }
 
   @ParameterizedTest
   @CsvSource({"MILLIS, 5", "MILLIS, -1s", "MILLIS, 999999999999999d", "BYTES, 1GB", "BYTES, ''"})
-  void whatIsAmbiguousOrTooLargeIsRefused(Unit unit, String text) {
+  void whatIsAmbiguousOrTooLargeIsRefused(HumanUnit unit, String text) {
     assertThatThrownBy(() -> unit.parse(text)).hasMessageStartingWith("'" + text + "' is not a ");
   }
 }

@@ -3,7 +3,7 @@ package dev.keel.client.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.read.ReadRecord;
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
@@ -13,7 +13,7 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -57,10 +57,10 @@ public final class Admin {
 
   private static final int ATTEMPTS = 32;
 
-  private final Session session;
+  private final ClientSession session;
 
   /** Applications call {@code KeelClient.admin}. */
-  public Admin(Session session) {
+  public Admin(ClientSession session) {
     this.session = session;
   }
 
@@ -104,7 +104,7 @@ public final class Admin {
     return session.submit(
         done ->
             session.freshView(
-                done.after(view -> new Inspection(view, done).begin(session.router()))));
+                done.after(view -> new ClusterStatusQuery(view, done).begin(session.router()))));
   }
 
   /** Succeeds too if the topic exists with these very settings. */
@@ -228,7 +228,7 @@ public final class Admin {
 
   private void init(List<Address> seeds, ClusterRequest.Init request, Callback<ClusterView> done) {
     session
-        .links()
+        .connections()
         .call(
             seeds.getFirst(),
             request,
@@ -325,7 +325,7 @@ public final class Admin {
   }
 
   private void status(GroupDescription group, Callback<GroupStatus> done) {
-    Map<TopicId, Steps> committed = new LinkedHashMap<>();
+    Map<TopicId, StepFunction> committed = new LinkedHashMap<>();
     group.topics().forEach(topic -> committed.put(topic.id(), topic.positions()));
     Gather.all(
         group.topics(),

@@ -1,9 +1,9 @@
 package dev.keel.client.group;
 
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Gather;
@@ -22,11 +22,11 @@ final class AcknowledgedPositions {
   /** About 4 MiB. Beyond that all is forgotten, which costs only more requests. */
   private static final int MAX_STEPS = 1 << 18;
 
-  private final Session session;
-  private final Map<TopicId, Steps> known = new HashMap<>();
+  private final ClientSession session;
+  private final Map<TopicId, StepFunction> known = new HashMap<>();
   private int steps;
 
-  AcknowledgedPositions(Session session) {
+  AcknowledgedPositions(ClientSession session) {
     this.session = session;
   }
 
@@ -35,9 +35,9 @@ final class AcknowledgedPositions {
         .noneMatch(topic -> topic.getValue().exceeds(of(topic.getKey())));
   }
 
-  void add(TopicId topic, Steps positions) {
-    Steps before = known.get(topic);
-    Steps after = before == null ? positions : before.max(positions);
+  void add(TopicId topic, StepFunction positions) {
+    StepFunction before = known.get(topic);
+    StepFunction after = before == null ? positions : before.max(positions);
     steps += after.size() - (before == null ? 0 : before.size());
     known.put(topic, after);
     if (steps > MAX_STEPS) {
@@ -51,19 +51,20 @@ final class AcknowledgedPositions {
     Gather.<Assignment.Share, Done>all(
         assignment.shares(),
         (share, checked) ->
-            check(share, cursor.positions().getOrDefault(share.topic(), Steps.NONE), checked),
+            check(
+                share, cursor.positions().getOrDefault(share.topic(), StepFunction.NONE), checked),
         done.after(shares -> done.ok(Done.DONE)));
   }
 
-  private void check(Assignment.Share share, Steps positions, Callback<Done> done) {
-    Steps doubtful =
+  private void check(Assignment.Share share, StepFunction positions, Callback<Done> done) {
+    StepFunction doubtful =
         share
             .holding()
             .keys()
             .select(positions)
             .combine(
                 of(share.topic()).max(share.committed()),
-                (position, certain) -> position > certain ? position : Steps.ABSENT);
+                (position, certain) -> position > certain ? position : StepFunction.ABSENT);
     if (doubtful.isEmpty()) {
       done.ok(Done.DONE);
       return;
@@ -78,7 +79,7 @@ final class AcknowledgedPositions {
             failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));
   }
 
-  private Steps of(TopicId topic) {
-    return known.getOrDefault(topic, Steps.NONE);
+  private StepFunction of(TopicId topic) {
+    return known.getOrDefault(topic, StepFunction.NONE);
   }
 }

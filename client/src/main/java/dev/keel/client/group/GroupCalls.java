@@ -2,14 +2,14 @@ package dev.keel.client.group;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.read.Streams;
-import dev.keel.client.session.Session;
+import dev.keel.client.read.RecordStreams;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -31,12 +31,12 @@ import org.jspecify.annotations.Nullable;
  * caller.
  */
 public final class GroupCalls {
-  private final Session session;
-  private final Streams streams;
+  private final ClientSession session;
+  private final RecordStreams streams;
   private final AcknowledgedPositions acknowledged;
 
   /** Applications call {@code KeelClient.groupCalls}. */
-  public GroupCalls(Session session, Streams streams) {
+  public GroupCalls(ClientSession session, RecordStreams streams) {
     this.session = session;
     this.streams = streams;
     this.acknowledged = new AcknowledgedPositions(session);
@@ -50,24 +50,26 @@ public final class GroupCalls {
   }
 
   /** Keeps the member's place for another ten seconds, and gives its current token. */
-  public CompletableFuture<Assignment> heartbeat(Seat seat) {
-    requireNonNull(seat);
-    return session.submit(done -> session.call(new Sync(seat.group(), seat.member(), false), done));
+  public CompletableFuture<Assignment> heartbeat(MemberRef memberRef) {
+    requireNonNull(memberRef);
+    return session.submit(
+        done -> session.call(new Sync(memberRef.group(), memberRef.member(), false), done));
   }
 
   /**
    * Reads the member's keys. It counts as a heartbeat for as long as it waits, so cancel the future
    * once the member has gone.
    */
-  public CompletableFuture<Delivery> fetch(Fetch fetch) {
+  public CompletableFuture<Delivery> fetch(FetchRequest fetch) {
     requireNonNull(fetch);
     CompletableFuture<Done> unwanted = new CompletableFuture<>();
     CompletableFuture<Delivery> delivery =
         session.submit(
             done -> {
-              Fetching fetching = new Fetching(session, streams, acknowledged, fetch, done);
-              var unused = unwanted.thenRun(fetching::abandon);
-              fetching.start();
+              FetchOperation fetchOperation =
+                  new FetchOperation(session, streams, acknowledged, fetch, done);
+              var unused = unwanted.thenRun(fetchOperation::abandon);
+              fetchOperation.start();
             });
     var unused =
         delivery.whenComplete(
@@ -84,12 +86,14 @@ public final class GroupCalls {
    * fails with {@code NOT_OWNER} unless it can cover all that was handed out under the cursor.
    */
   public CompletableFuture<Done> commit(
-      Seat seat, Token token, @Nullable Cursor cursor, boolean release) {
-    requireNonNull(seat);
+      MemberRef memberRef, FencingToken token, @Nullable Cursor cursor, boolean release) {
+    requireNonNull(memberRef);
     requireNonNull(token);
     Cursor given =
-        cursor != null ? cursor : new Cursor(Map.of(), Cursor.Issuer.of(seat, token.generation()));
-    Commit commit = new Commit(seat.group(), seat.member(), token, given, release);
+        cursor != null
+            ? cursor
+            : new Cursor(Map.of(), Cursor.Issuer.of(memberRef, token.generation()));
+    Commit commit = new Commit(memberRef.group(), memberRef.member(), token, given, release);
     return session.submit(
         done -> {
           if (acknowledged.cover(given)) {
@@ -100,9 +104,10 @@ public final class GroupCalls {
         });
   }
 
-  public CompletableFuture<Done> leave(Seat seat) {
-    requireNonNull(seat);
-    return session.submit(done -> session.call(new Leave(seat.group(), seat.member()), done));
+  public CompletableFuture<Done> leave(MemberRef memberRef) {
+    requireNonNull(memberRef);
+    return session.submit(
+        done -> session.call(new Leave(memberRef.group(), memberRef.member()), done));
   }
 
   private void checkAndCommit(Commit commit, Callback<Done> done) {
@@ -120,14 +125,14 @@ public final class GroupCalls {
             },
             failure -> {
               if (failure.code() == ErrorCode.UNKNOWN_MEMBER) {
-                Commits.failAsLost(session, commit.group(), commit.cursor(), done);
+                MemberCommits.failAsLost(session, commit.group(), commit.cursor(), done);
               } else {
                 done.fail(failure.withOutcome(Outcome.REFUSED));
               }
             }));
   }
 
-  static Join joinRequest(Session session, String group, List<String> topics, Start start) {
+  static Join joinRequest(ClientSession session, String group, List<String> topics, Start start) {
     return new Join(
         new GroupName(group),
         session.loop().random().nextLong(),

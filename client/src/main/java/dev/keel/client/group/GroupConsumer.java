@@ -2,8 +2,8 @@ package dev.keel.client.group;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.read.Streams;
-import dev.keel.client.session.Session;
+import dev.keel.client.read.RecordStreams;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
@@ -24,18 +24,18 @@ import java.util.function.Function;
  * not committed may be delivered again, to this member or another.
  */
 public final class GroupConsumer implements AutoCloseable {
-  private final Session session;
-  private final Participant participant;
+  private final ClientSession session;
+  private final ConsumerMembership membership;
 
-  private GroupConsumer(Session session, Participant participant) {
+  private GroupConsumer(ClientSession session, ConsumerMembership membership) {
     this.session = session;
-    this.participant = participant;
+    this.membership = membership;
   }
 
   /** Applications call {@code KeelClient.join}. */
   public static CompletableFuture<GroupConsumer> join(
-      Session session,
-      Streams streams,
+      ClientSession session,
+      RecordStreams streams,
       Heartbeats heartbeats,
       String group,
       List<String> topics,
@@ -45,18 +45,18 @@ public final class GroupConsumer implements AutoCloseable {
     List<String> names = List.copyOf(topics);
     return session.submit(
         done -> {
-          Participant participant =
-              new Participant(
+          ConsumerMembership membership =
+              new ConsumerMembership(
                   session,
                   streams,
                   heartbeats,
                   GroupCalls.joinRequest(session, group, names, start));
-          participant.join(
+          membership.join(
               done.after(
                   joined -> {
-                    done.ok(new GroupConsumer(session, participant));
+                    done.ok(new GroupConsumer(session, membership));
                     if (done.isAbandoned()) {
-                      participant.finish(Callback.ignore());
+                      membership.finish(Callback.ignore());
                     }
                   }));
         });
@@ -69,7 +69,7 @@ public final class GroupConsumer implements AutoCloseable {
    */
   public CompletableFuture<Delivery> poll(int max, Duration wait) {
     requireNonNull(wait);
-    return session.submitPoll(done -> participant.poll(max, wait, done));
+    return session.submitPoll(done -> membership.poll(max, wait, done));
   }
 
   /**
@@ -85,7 +85,8 @@ public final class GroupConsumer implements AutoCloseable {
     requireNonNull(firstWait);
     requireNonNull(handler);
     return session.submit(
-        over -> participant.poll(max, firstWait, new Following(participant, max, handler, over)));
+        over ->
+            membership.poll(max, firstWait, new ContinuousPoll(membership, max, handler, over)));
   }
 
   /**
@@ -95,24 +96,24 @@ public final class GroupConsumer implements AutoCloseable {
    */
   public CompletableFuture<Done> commit(Cursor cursor) {
     requireNonNull(cursor);
-    return session.submit(done -> participant.commit(cursor, done));
+    return session.submit(done -> membership.commit(cursor, done));
   }
 
   /**
    * Carries on from the oldest records that are kept, wherever retention has overtaken the group.
    */
   public CompletableFuture<Done> skipExpired() {
-    return session.submit(participant::skipExpired);
+    return session.submit(membership::skipExpired);
   }
 
   /** The member's id, token and keys as it last heard them; empty while it is joining again. */
   public CompletableFuture<Optional<Assignment>> assignment() {
-    return session.submit(done -> done.ok(participant.assignment()));
+    return session.submit(done -> done.ok(membership.assignment()));
   }
 
   /** Leaves the group, so that others get its keys at once. Commit first. */
   public CompletableFuture<Done> leave() {
-    return session.submit(participant::finish);
+    return session.submit(membership::finish);
   }
 
   /** Begins to {@link #leave}. Closing the client waits for that. */

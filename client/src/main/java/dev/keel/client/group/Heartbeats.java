@@ -2,16 +2,16 @@ package dev.keel.client.group;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Timer;
-import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * While they stay the same, one message to the {@link Lookout} does for all coordinators, and any
  * that it fails to do for is sent its own.
  */
-public final class Heartbeats implements Links.Listener {
+public final class Heartbeats implements ConnectionPool.Listener {
   private static final Duration PERIOD = Member.HEARTBEAT_PERIOD;
 
   /** By then other requests have mostly found the new coordinators, and no member need ask. */
@@ -37,15 +37,15 @@ public final class Heartbeats implements Links.Listener {
   /** What a coordinator was last sent, and the ticket that will say so again. */
   private record Standing(List<Heartbeat.Beat> beats, long ticket) {}
 
-  private final Session session;
+  private final ClientSession session;
   private final Lookout lookout;
-  private final Map<Seat, Stay> members = new LinkedHashMap<>();
+  private final Map<MemberRef, MemberSession> members = new LinkedHashMap<>();
   private final Map<DiskId, Standing> standings = new HashMap<>();
 
   /**
    * Members whose coordinator has just been found. It can nudge them once it has heard from them.
    */
-  private final Set<Stay> rehomed = new LinkedHashSet<>();
+  private final Set<MemberSession> rehomed = new LinkedHashSet<>();
 
   private final Deferred following;
   private final Deferred greeting;
@@ -55,24 +55,24 @@ public final class Heartbeats implements Links.Listener {
 
   private @Nullable Timer timer;
 
-  public Heartbeats(Session session) {
+  public Heartbeats(ClientSession session) {
     this.session = session;
     this.lookout = new Lookout(session);
     this.following = new Deferred(session.loop(), this::followTerms);
     this.greeting = new Deferred(session.loop(), this::greetCoordinators);
-    session.links().listen(this);
+    session.connections().listen(this);
     session.router().onNewTerm(following::request);
   }
 
-  void add(Stay member) {
-    members.put(member.seat(), member);
+  void add(MemberSession member) {
+    members.put(member.memberRef(), member);
     if (timer == null) {
       timer = session.loop().every(PERIOD, this::beatAll);
     }
   }
 
-  void remove(Stay member) {
-    members.remove(member.seat());
+  void remove(MemberSession member) {
+    members.remove(member.memberRef());
     rehomed.remove(member);
     if (members.isEmpty() && timer != null) {
       timer.cancel();
@@ -85,18 +85,18 @@ public final class Heartbeats implements Links.Listener {
 
   @Override
   public void hear(DiskId peer, Notice notice) {
-    if (notice instanceof Notice.Nudge(var seat, var successor)) {
+    if (notice instanceof Notice.AssignmentChanged(var memberRef, var successor)) {
       if (successor != null) {
         session.router().learn(successor);
       }
-      sync(seat);
+      sync(memberRef);
     }
   }
 
   @Override
   public void down(DiskId peer) {
     standings.remove(peer);
-    List<Stay> orphans =
+    List<MemberSession> orphans =
         members.values().stream().filter(member -> peer.equals(member.lastCoordinator())).toList();
     if (!orphans.isEmpty()) {
       session
@@ -111,22 +111,22 @@ public final class Heartbeats implements Links.Listener {
   }
 
   private void followTerms() {
-    members.values().stream().filter(Stay::followTerm).forEach(this::rehome);
+    members.values().stream().filter(MemberSession::followTerm).forEach(this::rehome);
   }
 
-  private void findCoordinator(Stay member) {
+  private void findCoordinator(MemberSession member) {
     session.router().find(member.vnode(), PERIOD, () -> rehome(member));
   }
 
-  private void rehome(Stay member) {
-    if (member.equals(members.get(member.seat()))) {
+  private void rehome(MemberSession member) {
+    if (member.equals(members.get(member.memberRef()))) {
       rehomed.add(member);
       greeting.request();
     }
   }
 
   private void greetCoordinators() {
-    List<Stay> these = List.copyOf(rehomed);
+    List<MemberSession> these = List.copyOf(rehomed);
     rehomed.clear();
     byCoordinator(these)
         .forEach((coordinator, beats) -> send(coordinator, beats, Heartbeat.NO_TICKET));
@@ -151,15 +151,15 @@ public final class Heartbeats implements Links.Listener {
   }
 
   private void watch(List<DiskId> coordinators) {
-    coordinators.forEach(session.links()::watch);
-    watched.forEach(session.links()::unwatch);
+    coordinators.forEach(session.connections()::watch);
+    watched.forEach(session.connections()::unwatch);
     watched = coordinators;
   }
 
   /** A member whose coordinator is not known has its heartbeat once that has been found. */
-  private Map<DiskId, List<Heartbeat.Beat>> byCoordinator(Collection<Stay> these) {
+  private Map<DiskId, List<Heartbeat.Beat>> byCoordinator(Collection<MemberSession> these) {
     Map<DiskId, List<Heartbeat.Beat>> byCoordinator = new LinkedHashMap<>();
-    for (Stay member : these) {
+    for (MemberSession member : these) {
       DiskId coordinator = session.router().leaderOf(member.vnode());
       if (coordinator == null) {
         findCoordinator(member);
@@ -178,24 +178,24 @@ public final class Heartbeats implements Links.Listener {
 
   private void send(DiskId coordinator, List<Heartbeat.Beat> beats, long ticket) {
     session
-        .links()
+        .connections()
         .call(
             coordinator,
             new Heartbeat(beats, ticket),
             Callback.of(
-                behind -> behind.seats().forEach(this::sync),
+                behind -> behind.memberRefs().forEach(this::sync),
                 failure -> unanswered(coordinator, beats)));
   }
 
   /** The loss of a link is seen to for all its members together. */
   private void unanswered(DiskId coordinator, List<Heartbeat.Beat> beats) {
-    if (!session.links().isDown(coordinator)) {
-      beats.forEach(beat -> sync(beat.seat()));
+    if (!session.connections().isDown(coordinator)) {
+      beats.forEach(beat -> sync(beat.memberRef()));
     }
   }
 
-  private void sync(Seat seat) {
-    Stay member = members.get(seat);
+  private void sync(MemberRef memberRef) {
+    MemberSession member = members.get(memberRef);
     if (member != null) {
       member.sync();
     }

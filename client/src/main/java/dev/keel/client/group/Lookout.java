@@ -1,13 +1,13 @@
 package dev.keel.client.group;
 
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.runtime.Timer;
-import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -22,22 +22,22 @@ import org.jspecify.annotations.Nullable;
  * The one broker through which a client repeats its heartbeats, and which watches the client's
  * other brokers for it. Only the lookout itself need then send signs of life.
  */
-final class Lookout implements Links.Listener {
+final class Lookout implements ConnectionPool.Listener {
   /** The fewer brokers serve, the less they have to say to each other. */
   private static final int CANDIDATES = 4;
 
   /** Short enough that no coordinator takes a member to have missed a heartbeat. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  private final Session session;
-  private final Links links;
+  private final ClientSession session;
+  private final ConnectionPool connections;
   private @Nullable DiskId chosen;
   private List<DiskId> vouchedFor = List.of();
 
-  Lookout(Session session) {
+  Lookout(ClientSession session) {
     this.session = session;
-    this.links = session.links();
-    links.listen(this);
+    this.connections = session.connections();
+    connections.listen(this);
   }
 
   /** Has coordinators renew their tickets. {@code missed} soon hears of each that may not have. */
@@ -48,7 +48,7 @@ final class Lookout implements Links.Listener {
           unsure.forEach(missed);
           unsure.clear();
         };
-    List<DiskId> watched = links.watched();
+    List<DiskId> watched = connections.watched();
     DiskId lookout = chooseAmong(watched);
     if (lookout == null) {
       fallBack.run();
@@ -57,7 +57,7 @@ final class Lookout implements Links.Listener {
     Map<DiskId, Long> all = new LinkedHashMap<>(tickets);
     watched.forEach(broker -> all.putIfAbsent(broker, Heartbeat.NO_TICKET));
     Timer limit = session.loop().schedule(PATIENCE, fallBack);
-    links.call(
+    connections.call(
         lookout,
         new DataRequest.Pulse(all),
         result -> {
@@ -73,7 +73,7 @@ final class Lookout implements Links.Listener {
 
   void dismiss() {
     if (chosen != null) {
-      links.unwatch(chosen);
+      connections.unwatch(chosen);
       chosen = null;
       rely(List.of());
     }
@@ -89,7 +89,7 @@ final class Lookout implements Links.Listener {
   @Override
   public void hear(DiskId peer, Notice notice) {
     if (notice instanceof Notice.Late(var broker)) {
-      links.doubt(broker);
+      connections.doubt(broker);
     }
   }
 
@@ -102,7 +102,7 @@ final class Lookout implements Links.Listener {
               .limit(CANDIDATES)
               .toList();
       chosen = candidates.get(session.loop().random().nextInt(candidates.size()));
-      links.watch(chosen);
+      connections.watch(chosen);
     }
     return chosen;
   }
@@ -110,8 +110,8 @@ final class Lookout implements Links.Listener {
   private void rely(List<DiskId> alive) {
     vouchedFor.stream()
         .filter(broker -> !alive.contains(broker))
-        .forEach(broker -> links.vouchFor(broker, Duration.ZERO));
+        .forEach(broker -> connections.vouchFor(broker, Duration.ZERO));
     vouchedFor = alive;
-    vouchedFor.forEach(broker -> links.vouchFor(broker, DataRequest.Pulse.VOUCHER));
+    vouchedFor.forEach(broker -> connections.vouchFor(broker, DataRequest.Pulse.VOUCHER));
   }
 }

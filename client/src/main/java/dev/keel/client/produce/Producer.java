@@ -2,7 +2,7 @@ package dev.keel.client.produce;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
 import java.util.concurrent.CompletableFuture;
@@ -14,16 +14,17 @@ import java.util.concurrent.atomic.AtomicLong;
  * sent.
  */
 public final class Producer implements AutoCloseable {
-  private final Session session;
+  private final ClientSession session;
   private final long bufferBytes;
   private final AtomicLong bufferedBytes = new AtomicLong();
-  private final Outboxes outboxes;
+  private final RecordAccumulator recordAccumulator;
 
   /** Applications call {@code KeelClient.producer}. */
-  public Producer(Session session, Throttles throttles, ProducerOptions options) {
+  public Producer(ClientSession session, InFlightWindows inFlightWindows, ProducerOptions options) {
     this.session = session;
     this.bufferBytes = options.bufferBytes();
-    this.outboxes = new Outboxes(session, throttles, options, bufferedBytes);
+    this.recordAccumulator =
+        new RecordAccumulator(session, inFlightWindows, options, bufferedBytes);
   }
 
   public CompletableFuture<Done> send(String topic, String key, String value) {
@@ -33,9 +34,9 @@ public final class Producer implements AutoCloseable {
   /** Completes once a majority of replicas has flushed the record. It never blocks. */
   public CompletableFuture<Done> send(String topic, NewRecord record) {
     requireNonNull(topic);
-    Outgoing outgoing = new Outgoing(record);
+    PendingRecord outgoing = new PendingRecord(record);
     boolean fits = bufferedBytes.getAndAdd(outgoing.weight()) < bufferBytes;
-    session.execute(outgoing.future, () -> outboxes.add(topic, outgoing, fits));
+    session.execute(outgoing.future, () -> recordAccumulator.add(topic, outgoing, fits));
     return outgoing.future;
   }
 
@@ -48,17 +49,17 @@ public final class Producer implements AutoCloseable {
 
   /** Completes once at least half of the buffer is free. */
   public CompletableFuture<Done> room() {
-    return session.submit(outboxes::awaitRoom);
+    return session.submit(recordAccumulator::awaitRoom);
   }
 
   /** Completes once every record sent so far has succeeded or failed. Their futures say which. */
   public CompletableFuture<Done> flush() {
-    return session.submit(outboxes::flush);
+    return session.submit(recordAccumulator::flush);
   }
 
   /** Takes no more records. Those already sent carry on. */
   @Override
   public void close() {
-    var unused = session.submit(outboxes::finish);
+    var unused = session.submit(recordAccumulator::finish);
   }
 }

@@ -2,13 +2,13 @@ package dev.keel.client.read;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Done;
-import dev.keel.protocol.topic.Origin;
+import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
 import java.time.Duration;
@@ -16,10 +16,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads one topic from a cursor, outside any group. Each key's records come in their order. */
 public final class Reader implements AutoCloseable {
-  private final Session session;
-  private final Inbox inbox;
-  private final Session.Part part =
-      new Session.Part() {
+  private final ClientSession session;
+  private final PollDispatcher dispatcher;
+  private final ClientSession.Part part =
+      new ClientSession.Part() {
         @Override
         public void finish(Callback<Done> done) {
           abort();
@@ -28,21 +28,25 @@ public final class Reader implements AutoCloseable {
 
         @Override
         public void abort() {
-          inbox.close();
+          dispatcher.close();
           session.remove(this);
         }
       };
 
-  private Reader(Session session, Streams streams, Origin origin) {
+  private Reader(ClientSession session, RecordStreams streams, ResolvedStart resolvedStart) {
     this.session = session;
-    this.inbox = new Inbox(session, streams, Inbox.Owner.NONE);
-    inbox.read(origin.layout().topic(), origin.layout().id(), origin.positions(), KeySet.ALL);
+    this.dispatcher = new PollDispatcher(session, streams, PollDispatcher.Owner.NONE);
+    dispatcher.read(
+        resolvedStart.layout().topic(),
+        resolvedStart.layout().id(),
+        resolvedStart.positions(),
+        KeySet.ALL);
     session.add(part);
   }
 
   /** Applications call {@code KeelClient.read}. */
   public static CompletableFuture<Reader> open(
-      Session session, Streams streams, String topic, Start start) {
+      ClientSession session, RecordStreams streams, String topic, Start start) {
     requireNonNull(topic);
     requireNonNull(start);
     return session.submit(
@@ -50,8 +54,8 @@ public final class Reader implements AutoCloseable {
             session.call(
                 new Resolve(new TopicName(topic), start),
                 done.after(
-                    origin -> {
-                      Reader reader = new Reader(session, streams, origin);
+                    resolvedStart -> {
+                      Reader reader = new Reader(session, streams, resolvedStart);
                       done.ok(reader);
                       if (done.isAbandoned()) {
                         reader.close();
@@ -72,17 +76,17 @@ public final class Reader implements AutoCloseable {
     requireNonNull(wait);
     return session.submitPoll(
         done ->
-            inbox.poll(
+            dispatcher.poll(
                 max,
                 wait,
-                done.from(records -> new Page(records, new Cursor(inbox.positions(), null)))));
+                done.from(records -> new Page(records, new Cursor(dispatcher.positions(), null)))));
   }
 
   /**
    * Carries on from the oldest records that are kept, wherever retention has overtaken the reader.
    */
   public CompletableFuture<Done> skipExpired() {
-    return session.submit(inbox::skipExpired);
+    return session.submit(dispatcher::skipExpired);
   }
 
   @Override

@@ -28,20 +28,20 @@ public final class HttpServer {
   /** More than one read from a socket can bring; a conversation reads no more while any wait. */
   private static final int MAX_PIPELINED = 8192;
 
-  private final Routes routes;
-  private final Limits limits;
-  private final Allowance allowance;
+  private final HttpRouter router;
+  private final HttpLimits limits;
+  private final MemoryBudget memoryBudget;
 
   /** Work outlives a caller that hangs up or is told "late", so connections do not bound it. */
   private final Semaphore workUnderWay;
 
   private int connections;
 
-  public HttpServer(List<Route> routes, Limits limits) {
-    this.routes = new Routes(routes);
+  public HttpServer(List<HttpRoute> routes, HttpLimits limits) {
+    this.router = new HttpRouter(routes);
     this.limits = limits;
     this.workUnderWay = new Semaphore(2 * limits.connections());
-    this.allowance = new Allowance(limits.bytesInFlight());
+    this.memoryBudget = new MemoryBudget(limits.bytesInFlight());
   }
 
   /** Serves on {@code thread}, which must be a single one, until that is shut down. */
@@ -84,8 +84,8 @@ public final class HttpServer {
         .pipeline()
         .addLast(
             new HttpServerCodec(decoding, MAX_PIPELINED),
-            new Assembler(limits.bodyBytes(), allowance),
-            new Conversation(channel, routes, limits, allowance, workUnderWay));
+            new RequestAssembler(limits.bodyBytes(), memoryBudget),
+            new HttpConnection(channel, router, limits, memoryBudget, workUnderWay));
   }
 
   private static UncheckedIOException cannotListen(Address address, Throwable cause) {

@@ -4,10 +4,10 @@ import dev.keel.client.admin.ClusterStatus;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Presence;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.topic.OrphanedTail;
@@ -47,8 +47,8 @@ public record ClusterJson(
       return new BrokerJson(
           broker.id().value(),
           view.addressOf(disk).orElse(broker.address()).toString(),
-          Optional.ofNullable(view.presence().get(disk))
-              .map(Presence::http)
+          Optional.ofNullable(view.liveness().get(disk))
+              .map(BrokerLiveness::http)
               .map(Address::toString)
               .orElse(null),
           view.isUp(disk),

@@ -18,7 +18,7 @@ class VerdictTest {
 
   @Test
   void aRequestIsRefusedOnlyIfAllItsRecordsAre() {
-    assertThat(Verdict.on(List.of(stored, stored))).isCompletedWithValue(Done.DONE);
+    assertThat(PublishOutcome.on(List.of(stored, stored))).isCompletedWithValue(Done.DONE);
     assertThat(outcomeOf(List.of(refused, refused))).isEqualTo(Outcome.REFUSED);
     assertThat(outcomeOf(List.of(refused, stored))).isEqualTo(Outcome.UNKNOWN);
     assertThat(outcomeOf(List.of(refused, failed(Outcome.UNKNOWN)))).isEqualTo(Outcome.UNKNOWN);
@@ -26,11 +26,11 @@ class VerdictTest {
 
   @Test
   void thereIsNoVerdictWhileARecordIsOnItsWay() {
-    assertThat(Verdict.on(List.of(refused, new CompletableFuture<>()))).isNotDone();
+    assertThat(PublishOutcome.on(List.of(refused, new CompletableFuture<>()))).isNotDone();
   }
 
   private static Outcome outcomeOf(List<CompletableFuture<Done>> sends) {
-    return ((KeelException) Verdict.on(sends).exceptionNow()).outcome();
+    return ((KeelException) PublishOutcome.on(sends).exceptionNow()).outcome();
   }
 
   private static CompletableFuture<Done> failed(Outcome outcome) {

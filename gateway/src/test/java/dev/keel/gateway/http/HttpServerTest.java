@@ -29,8 +29,8 @@ class HttpServerTest {
   private static final Duration NEVER = Duration.ofHours(1);
   private static final Duration SOON = Duration.ofMillis(50);
   private static final int BODY_BYTES = 100_000;
-  private static final Limits PATIENT =
-      new Limits(100, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER);
+  private static final HttpLimits PATIENT =
+      new HttpLimits(100, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER);
   private static final String LARGE = "x".repeat(BODY_BYTES);
 
   private final EventLoopGroup thread =
@@ -134,7 +134,7 @@ class HttpServerTest {
 
   @Test
   void aLateReadIsRefusedAndALateChangeIsUnknown() throws IOException {
-    Dialler caller = serve(new Limits(100, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
+    Dialler caller = serve(new HttpLimits(100, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
 
     assertThat(caller.ask("POST /slow", "").problem()).isEqualTo("503 UNAVAILABLE refused");
     assertThat(slowCleanedUp).isDone();
@@ -150,7 +150,7 @@ class HttpServerTest {
 
   @Test
   void aRequestThatNeverEndsIsHungUpOn() throws IOException {
-    Dialler caller = serve(new Limits(100, BODY_BYTES, BODY_BYTES, NEVER, SOON, NEVER));
+    Dialler caller = serve(new HttpLimits(100, BODY_BYTES, BODY_BYTES, NEVER, SOON, NEVER));
 
     assertThat(caller.send("POST /echo/a HTTP/1.1\r\nContent-Length: 2\r\n\r\nb").isHungUpOn())
         .isTrue();
@@ -158,7 +158,7 @@ class HttpServerTest {
 
   @Test
   void connectionsBeyondTheLimitAreTurnedAway() throws IOException {
-    Dialler first = serve(new Limits(1, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER));
+    Dialler first = serve(new HttpLimits(1, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER));
 
     assertThat(new Dialler(address).isHungUpOn()).isTrue();
     assertThat(first.ask("POST /echo/a", "").status()).isEqualTo(200);
@@ -166,7 +166,7 @@ class HttpServerTest {
 
   @Test
   void workThatNobodyWaitsForAnyMoreIsBounded() throws IOException {
-    Dialler caller = serve(new Limits(1, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
+    Dialler caller = serve(new HttpLimits(1, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
     caller.ask("POST /stuck", "");
     caller.ask("POST /slow", "");
 
@@ -175,25 +175,28 @@ class HttpServerTest {
     assertThat(caller.ask("POST /echo/a", "").status()).isEqualTo(200);
   }
 
-  private Dialler serve(Limits limits) throws IOException {
+  private Dialler serve(HttpLimits limits) throws IOException {
     var moved = new KeelException(Failure.unknown(ErrorCode.MOVED, "It has moved."));
-    List<Route> routes =
+    List<HttpRoute> routes =
         List.of(
-            new Route(
+            new HttpRoute(
                 "POST",
                 "/echo/{word}",
                 request ->
-                    Work.changing(
+                    PendingResponse.changing(
                         completedFuture(request.name("word") + ":" + request.body().toUtf8()))),
-            new Route("GET", "/large", request -> Work.reading(completedFuture(LARGE))),
-            new Route("POST", "/moved", request -> Work.changing(failedFuture(moved))),
-            new Route("POST", "/stuck", request -> Work.changing(new CompletableFuture<>())),
-            new Route(
+            new HttpRoute(
+                "GET", "/large", request -> PendingResponse.reading(completedFuture(LARGE))),
+            new HttpRoute(
+                "POST", "/moved", request -> PendingResponse.changing(failedFuture(moved))),
+            new HttpRoute(
+                "POST", "/stuck", request -> PendingResponse.changing(new CompletableFuture<>())),
+            new HttpRoute(
                 "POST",
                 "/slow",
                 request -> {
                   slowBegun.complete(Done.DONE);
-                  return Work.waiting(
+                  return PendingResponse.waiting(
                       slowAnswer, Duration.ZERO, () -> slowCleanedUp.complete(Done.DONE));
                 }));
     new HttpServer(routes, limits).listen(thread, address);

@@ -5,7 +5,7 @@ import dev.keel.lab.history.Operation.InGroup;
 import dev.keel.lab.history.Operation.Join;
 import dev.keel.lab.history.Operation.Open;
 import dev.keel.lab.rules.Fate;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import java.util.HashMap;
@@ -97,7 +97,9 @@ final class AnswerPromises {
   }
 
   private static boolean wasCurrent(
-      Operation failed, Function<String, Sightings.Series> series, ToLongFunction<Token> part) {
+      Operation failed,
+      Function<String, Sightings.Series> series,
+      ToLongFunction<FencingToken> part) {
     return failed instanceof Fenced request
         && request.token() != null
         && series

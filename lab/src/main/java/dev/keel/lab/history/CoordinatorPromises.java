@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Serving;
 import dev.keel.lab.history.Operation.Standing;
-import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +88,7 @@ final class CoordinatorPromises {
         && one.holdings().stream()
             .anyMatch(
                 holding -> {
-                  Holding rival = other.holding(holding.topic());
+                  OwnedKeys rival = other.holding(holding.topic());
                   KeySet theirs = rival == null ? KeySet.NONE : rival.keys();
                   return one.id().equals(other.id())
                       ? !holding.keys().equals(theirs)

@@ -7,7 +7,7 @@ import dev.keel.lab.history.Operation.Fenced;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Leave;
 import dev.keel.lab.history.Operation.Linger;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.result.ErrorCode;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +52,7 @@ record FencingPromises(
   }
 
   private void checkToken(Fenced request) {
-    Token token = request.token();
+    FencingToken token = request.token();
     if (token == null) {
       return;
     }
@@ -78,7 +78,7 @@ record FencingPromises(
     checkOvertaken(stream.call(), stream.token(), stream.events(), stale);
   }
 
-  private void checkOvertaken(Call call, Token token, List<Event> events, long stale) {
+  private void checkOvertaken(Call call, FencingToken token, List<Event> events, long stale) {
     for (Event event : events) {
       Sent record = logs.find(event);
       if (record != null && stale < record.offeredNanos()) {

@@ -1,8 +1,8 @@
 package dev.keel.lab.history;
 
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Token;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public sealed interface Operation {
     String group();
 
     /** The token that it carried or was told, unless it had none or a library kept that. */
-    default @Nullable Token token() {
+    default @Nullable FencingToken token() {
       return null;
     }
 
@@ -53,16 +53,22 @@ public sealed interface Operation {
 
   /** A member reads on from its last cursor, holding its keys under {@code generation}. */
   record Fetch(
-      Call call, String group, @Nullable Token token, Generation generation, List<Event> events)
+      Call call,
+      String group,
+      @Nullable FencingToken token,
+      Generation generation,
+      List<Event> events)
       implements Receiving, Fenced {}
 
   /**
    * A probe keeps a stream open under one token. The call begins with the first delivery. It moves
    * no cursor, and says nothing of when the token was current.
    */
-  record Linger(Call call, String group, Token token, List<Event> events) implements Operation {}
+  record Linger(Call call, String group, FencingToken token, List<Event> events)
+      implements Operation {}
 
-  record Commit(Call call, String group, @Nullable Token token, Mark cursor) implements Fenced {}
+  record Commit(Call call, String group, @Nullable FencingToken token, Mark cursor)
+      implements Fenced {}
 
   /**
    * A member fetched on from a cursor of its earlier stay. If that was ok, its commits stand for
@@ -85,7 +91,7 @@ public sealed interface Operation {
   /** A join, a heartbeat or a description, with its answer if the client was shown one. */
   record Ask(Call call, String group, @Nullable Standing answer) implements InGroup {
     @Override
-    public @Nullable Token token() {
+    public @Nullable FencingToken token() {
       return answer == null ? null : answer.token();
     }
 
@@ -100,7 +106,7 @@ public sealed interface Operation {
    *
    * @param coordinator named only by a description, which also lists all members, not just one
    */
-  record Standing(Token token, @Nullable String coordinator, List<Member> members) {}
+  record Standing(FencingToken token, @Nullable String coordinator, List<Member> members) {}
 
   /** A split or a merge. */
   record Reshape(Call call, String topic) implements Operation {}

@@ -3,7 +3,7 @@ package dev.keel.lab.history;
 import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.InGroup;
 import dev.keel.lab.rules.Fate;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.FencingToken;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -69,14 +69,14 @@ final class Sightings {
   }
 
   /** When a later term or generation was first seen, or {@link Fate#NEVER}. */
-  long staleSince(String group, Token token) {
+  long staleSince(String group, FencingToken token) {
     return Math.min(
         terms(group).staleSince(token.term().value()),
         generations(group).staleSince(token.generation().value()));
   }
 
   private void add(InGroup operation) {
-    Token token = operation.token();
+    FencingToken token = operation.token();
     if (token != null) {
       terms(operation.group()).confirm(token.term().value(), operation.call());
       generations(operation.group()).confirm(token.generation().value(), operation.call());

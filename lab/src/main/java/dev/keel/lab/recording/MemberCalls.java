@@ -1,13 +1,13 @@
 package dev.keel.lab.recording;
 
 import dev.keel.client.group.Delivery;
-import dev.keel.client.group.Fetch;
+import dev.keel.client.group.FetchRequest;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Done;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,13 +17,14 @@ public interface MemberCalls {
   /** A group that is new begins at the earliest records. */
   CompletableFuture<Assignment> join(String group, List<String> topics);
 
-  CompletableFuture<Assignment> heartbeat(Seat seat);
+  CompletableFuture<Assignment> heartbeat(MemberRef memberRef);
 
-  CompletableFuture<Delivery> fetch(Fetch fetch);
+  CompletableFuture<Delivery> fetch(FetchRequest fetch);
 
-  CompletableFuture<Done> commit(Seat seat, Token token, Cursor cursor, boolean release);
+  CompletableFuture<Done> commit(
+      MemberRef memberRef, FencingToken token, Cursor cursor, boolean release);
 
-  CompletableFuture<Done> leave(Seat seat);
+  CompletableFuture<Done> leave(MemberRef memberRef);
 
   /** Through the Java client. */
   record Native(GroupCalls calls) implements MemberCalls {
@@ -33,23 +34,24 @@ public interface MemberCalls {
     }
 
     @Override
-    public CompletableFuture<Assignment> heartbeat(Seat seat) {
-      return calls.heartbeat(seat);
+    public CompletableFuture<Assignment> heartbeat(MemberRef memberRef) {
+      return calls.heartbeat(memberRef);
     }
 
     @Override
-    public CompletableFuture<Delivery> fetch(Fetch fetch) {
+    public CompletableFuture<Delivery> fetch(FetchRequest fetch) {
       return calls.fetch(fetch);
     }
 
     @Override
-    public CompletableFuture<Done> commit(Seat seat, Token token, Cursor cursor, boolean release) {
-      return calls.commit(seat, token, cursor, release);
+    public CompletableFuture<Done> commit(
+        MemberRef memberRef, FencingToken token, Cursor cursor, boolean release) {
+      return calls.commit(memberRef, token, cursor, release);
     }
 
     @Override
-    public CompletableFuture<Done> leave(Seat seat) {
-      return calls.leave(seat);
+    public CompletableFuture<Done> leave(MemberRef memberRef) {
+      return calls.leave(memberRef);
     }
   }
 }

@@ -1,14 +1,14 @@
 package dev.keel.lab.recording;
 
 import dev.keel.client.group.Delivery;
-import dev.keel.client.group.Fetch;
+import dev.keel.client.group.FetchRequest;
 import dev.keel.lab.history.Call;
 import dev.keel.lab.history.Mark;
 import dev.keel.lab.history.Operation;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
@@ -23,16 +23,16 @@ import org.jspecify.annotations.Nullable;
 public final class RecordedMember {
   private final Recorder recorder;
   private final MemberCalls calls;
-  private final Seat seat;
+  private final MemberRef memberRef;
   private final String group;
   private final String name;
-  private Token token;
+  private FencingToken token;
   private @Nullable Received last;
 
   private RecordedMember(Recorder recorder, MemberCalls calls, String group, Assignment joined) {
     this.recorder = recorder;
     this.calls = calls;
-    this.seat = new Seat(new GroupName(group), joined.member());
+    this.memberRef = new MemberRef(new GroupName(group), joined.member());
     this.group = group;
     this.name = nameOf(group, joined);
     this.token = joined.token();
@@ -57,36 +57,36 @@ public final class RecordedMember {
     return name;
   }
 
-  public Seat seat() {
-    return seat;
+  public MemberRef memberRef() {
+    return memberRef;
   }
 
   /** The token that its last heartbeat gave. */
-  public Token token() {
+  public FencingToken token() {
     return token;
   }
 
   public CompletableFuture<Result<Assignment>> heartbeat() {
     return recorder.record(
         name,
-        () -> calls.heartbeat(seat).thenApply(this::adopt),
+        () -> calls.heartbeat(memberRef).thenApply(this::adopt),
         (call, answer) ->
             new Operation.Ask(call, group, answer.map(Recorder::standing).orElse(null)));
   }
 
   /** Reads on from its last cursor. One fetch may be outstanding at a time. */
-  public CompletableFuture<Result<Received>> fetch(Token carried, int max, Duration wait) {
+  public CompletableFuture<Result<Received>> fetch(FencingToken carried, int max, Duration wait) {
     return recorder.record(name, () -> fetch(carried, max, wait, false), fetchUnder(carried));
   }
 
   /** Makes its first fetch from a cursor of its earlier stay. */
   public CompletableFuture<Result<Received>> fetchFrom(Received former, int max, Duration wait) {
-    Token carried = token;
+    FencingToken carried = token;
     return recorder.recordAll(
         name,
         () ->
             calls
-                .fetch(new Fetch(seat, carried, former.cursor(), max, wait, false))
+                .fetch(new FetchRequest(memberRef, carried, former.cursor(), max, wait, false))
                 .thenApply(this::take),
         (call, delivery) ->
             List.of(
@@ -96,7 +96,7 @@ public final class RecordedMember {
 
   /** Reads on, carrying on past whatever retention has deleted. */
   public CompletableFuture<Result<Received>> fetchSkippingExpired(
-      Token carried, int max, Duration wait) {
+      FencingToken carried, int max, Duration wait) {
     return recorder.recordAll(
         name,
         () -> fetch(carried, max, wait, true),
@@ -107,13 +107,16 @@ public final class RecordedMember {
                 .toList());
   }
 
-  private CompletableFuture<Received> fetch(Token carried, int max, Duration wait, boolean skips) {
+  private CompletableFuture<Received> fetch(
+      FencingToken carried, int max, Duration wait, boolean skips) {
     return calls
-        .fetch(new Fetch(seat, carried, last == null ? null : last.cursor(), max, wait, skips))
+        .fetch(
+            new FetchRequest(
+                memberRef, carried, last == null ? null : last.cursor(), max, wait, skips))
         .thenApply(this::take);
   }
 
-  private BiFunction<Call, Optional<Received>, Operation> fetchUnder(Token carried) {
+  private BiFunction<Call, Optional<Received>, Operation> fetchUnder(FencingToken carried) {
     return (call, delivery) ->
         new Operation.Fetch(
             call,
@@ -123,16 +126,17 @@ public final class RecordedMember {
             delivery.map(Received::events).orElse(List.of()));
   }
 
-  public CompletableFuture<Result<Done>> commit(Token carried, Received delivery, boolean release) {
+  public CompletableFuture<Result<Done>> commit(
+      FencingToken carried, Received delivery, boolean release) {
     return recorder.record(
         name,
-        () -> calls.commit(seat, carried, delivery.cursor(), release),
+        () -> calls.commit(memberRef, carried, delivery.cursor(), release),
         (call, done) -> new Operation.Commit(call, group, carried, delivery.mark()));
   }
 
   public CompletableFuture<Result<Done>> leave() {
     return recorder.record(
-        name, () -> calls.leave(seat), (call, done) -> new Operation.Leave(call, group));
+        name, () -> calls.leave(memberRef), (call, done) -> new Operation.Leave(call, group));
   }
 
   private static List<Operation> arrival(

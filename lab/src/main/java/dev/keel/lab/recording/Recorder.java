@@ -19,8 +19,8 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupDescription;
-import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -227,7 +227,7 @@ public final class Recorder {
   }
 
   static Standing standing(Assignment assignment) {
-    List<Holding> holdings = assignment.shares().stream().map(Assignment.Share::holding).toList();
+    List<OwnedKeys> holdings = assignment.shares().stream().map(Assignment.Share::holding).toList();
     return new Standing(
         assignment.token(),
         null,

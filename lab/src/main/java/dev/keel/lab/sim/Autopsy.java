@@ -1,8 +1,8 @@
 package dev.keel.lab.sim;
 
 import dev.keel.broker.identity.DataDirectory;
-import dev.keel.broker.identity.Identity;
-import dev.keel.broker.identity.MarkFiles;
+import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.WatermarkFiles;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -41,11 +41,11 @@ final class Autopsy {
     } catch (DamageException seenByItself) {
       return true;
     }
-    Identity identity = directory.identity();
+    DiskIdentity identity = directory.identity();
     return identity.isNew()
-        || new MarkFiles(witness.machine().disk())
-            .marks().stream()
-                .filter(mark -> mark.disk().equals(identity.disk()))
+        || new WatermarkFiles(witness.machine().disk())
+            .watermarks().stream()
+                .filter(watermark -> watermark.disk().equals(identity.disk()))
                 .anyMatch(identity::isBehind);
   }
 

@@ -2,8 +2,8 @@ package dev.keel.lab.sim;
 
 import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
-import dev.keel.broker.Supervisor;
-import dev.keel.broker.identity.DisownedException;
+import dev.keel.broker.ProcessSupervisor;
+import dev.keel.broker.identity.DiskQuarantinedException;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.runtime.DiskFullException;
@@ -19,7 +19,7 @@ public final class SimBroker {
   public static final Duration LOST_AFTER = Duration.ofSeconds(10);
 
   /** Stands by one process, and does nothing once another has taken its place. */
-  private final class Life implements Supervisor {
+  private final class Life implements ProcessSupervisor {
     @Override
     public void stop(String reason) {
       throw new AssertionError(id() + " had to stop: " + reason);
@@ -81,7 +81,7 @@ public final class SimBroker {
     life = new Life();
     try {
       node = BrokerNode.start(machine.start(), machine.disk(), settings, life);
-    } catch (DisownedException damaged) {
+    } catch (DiskQuarantinedException damaged) {
       restart();
     } catch (DiskFullException full) {
       node = null;

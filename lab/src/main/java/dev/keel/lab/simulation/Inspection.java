@@ -1,6 +1,6 @@
 package dev.keel.lab.simulation;
 
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.lab.sim.SimClient;
 import dev.keel.lab.sim.SimCluster;
 import dev.keel.lab.traffic.BareLine;
@@ -10,13 +10,13 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.TopicRequest;
@@ -51,14 +51,14 @@ final class Inspection {
   }
 
   private final SimCluster cluster;
-  private final Session session;
+  private final ClientSession session;
   private final Map<Address, BareLine> lines = new HashMap<>();
   private final SimClient client;
 
   Inspection(SimCluster cluster) {
     this.cluster = cluster;
     this.client = cluster.newClient();
-    this.session = new Session(client.loop(), client.network(), cluster.seeds());
+    this.session = new ClientSession(client.loop(), client.network(), cluster.seeds());
   }
 
   /** A segment that was sealed a moment ago may still be being filled in, so it tries again. */
@@ -81,7 +81,7 @@ final class Inspection {
 
   private List<Stretch> stretchesOf(TopicName topic) {
     Map<SegmentId, Stretch> stretches = new LinkedHashMap<>();
-    Steps ends = ask(new TopicRequest.Resolve(topic, Start.LATEST)).positions();
+    StepFunction ends = ask(new TopicRequest.Resolve(topic, Start.LATEST)).positions();
     for (Segment active : ask(new TopicRequest.DescribeTopic(topic)).ranges()) {
       long end = ends.at(active.keys().from());
       stretches.put(
@@ -89,16 +89,22 @@ final class Inspection {
           new Stretch(
               active.id(), active.keys(), active.start(), end, active.placement().replicas()));
     }
-    Steps from = ask(new TopicRequest.Resolve(topic, Start.EARLIEST)).positions();
+    StepFunction from = ask(new TopicRequest.Resolve(topic, Start.EARLIEST)).positions();
     while (!from.isEmpty()) {
-      for (Leg leg : ask(new TopicRequest.Locate(topic, null, from, List.of())).legs()) {
-        if (leg.isActive()) {
-          from = new KeySet(from).minus(leg.keys()).select(from);
+      for (SegmentLocation location :
+          ask(new TopicRequest.Locate(topic, null, from, List.of())).locations()) {
+        if (location.isActive()) {
+          from = new KeySet(from).minus(location.keys()).select(from);
         } else {
           stretches.put(
-              leg.segment(),
-              new Stretch(leg.segment(), leg.range(), leg.start(), leg.end(), leg.sources()));
-          from = from.max(leg.keys().at(leg.end()));
+              location.segment(),
+              new Stretch(
+                  location.segment(),
+                  location.range(),
+                  location.start(),
+                  location.end(),
+                  location.sources()));
+          from = from.max(location.keys().at(location.end()));
         }
       }
     }
@@ -150,7 +156,7 @@ final class Inspection {
             cluster
                 .await(
                     line.call(
-                        new DataRequest.Copy(
+                        new DataRequest.ReadCopy(
                             stretch.segment(), from, stretch.end(), READ_BYTES, true)))
                 .batches());
       } catch (KeelException e) {

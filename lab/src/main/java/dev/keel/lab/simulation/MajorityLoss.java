@@ -11,7 +11,7 @@ import dev.keel.lab.simulation.faults.Chronicle;
 import dev.keel.lab.traffic.Dice;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.segment.Placement;
@@ -61,7 +61,7 @@ final class MajorityLoss {
     ClusterMap now = cluster.awaitStatus(ClusterStatus::isServing).view().map();
     Placement placement = cluster.describe(TOPIC).ranges().getFirst().placement();
     List<DiskId> lost = dice.some(2, placement.replicas());
-    if (now.lineups().values().stream().allMatch(lineup -> outlives(lineup, lost))) {
+    if (now.replicaSets().values().stream().allMatch(replicaSet -> outlives(replicaSet, lost))) {
       chronicle.note("lose " + lost + " for good");
       lost.stream().map(cluster::withDisk).toList().forEach(broker -> broker.machine().cutPower());
       cluster.awaitStatus(status -> lost.stream().noneMatch(status.view().map()::isServing));
@@ -93,9 +93,10 @@ final class MajorityLoss {
     }
   }
 
-  private static boolean outlives(Lineup lineup, List<DiskId> lost) {
-    return lineup.move() == null
-        && 2 * lineup.disks().stream().filter(lost::contains).count() < lineup.disks().size();
+  private static boolean outlives(ReplicaSet replicaSet, List<DiskId> lost) {
+    return replicaSet.move() == null
+        && 2 * replicaSet.disks().stream().filter(lost::contains).count()
+            < replicaSet.disks().size();
   }
 
   private GroupConsumer join() {

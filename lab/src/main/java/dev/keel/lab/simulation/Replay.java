@@ -2,7 +2,7 @@ package dev.keel.lab.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keel.broker.raft.Envelope;
+import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
@@ -66,7 +66,7 @@ public final class Replay {
                               request.getClass().getSimpleName(),
                               request.replyCodec().decode(reply)));
       case Notice.Raft raft ->
-          Optional.of("Raft " + raft.group() + " " + Envelope.CODEC.decode(raft.message()));
+          Optional.of("Raft " + raft.group() + " " + RaftEnvelope.CODEC.decode(raft.message()));
       case Frame other -> Optional.of(other.toString());
     };
   }

@@ -2,19 +2,19 @@ package dev.keel.lab.traffic;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -64,25 +64,25 @@ public final class BareLine implements Connection.Handler {
 
   /** Opens a stream of some of a segment's keys, and closes it as soon as anything is released. */
   public CompletableFuture<Bytes> peek(
-      Segment segment, KeyRange keys, long until, Notice.Subscribe.Pass pass) {
-    Steps from = Steps.over(keys, segment.start());
-    return ask(id -> new Notice.Subscribe(id, segment.id(), from, until, pass, 1));
+      Segment segment, KeyRange keys, long until, Notice.Subscribe.MemberToken memberToken) {
+    StepFunction from = StepFunction.over(keys, segment.start());
+    return ask(id -> new Notice.Subscribe(id, segment.id(), from, until, memberToken, 1));
   }
 
   /** Follows an active segment, until the stream ends or has been open for {@code limit}. */
   CompletableFuture<Bytes> follow(
       Segment segment,
       long from,
-      Notice.Subscribe.Pass pass,
+      Notice.Subscribe.MemberToken memberToken,
       Duration limit,
       Consumer<Notice.Deliver> listener) {
-    Steps positions = Steps.over(segment.keys(), from);
+    StepFunction positions = StepFunction.over(segment.keys(), from);
     return ask(
         id -> {
           following.put(id, listener);
           loop.schedule(limit, () -> close(id));
           return new Notice.Subscribe(
-              id, segment.id(), positions, Leg.OPEN, pass, Integer.MAX_VALUE);
+              id, segment.id(), positions, SegmentLocation.OPEN, memberToken, Integer.MAX_VALUE);
         });
   }
 
@@ -113,7 +113,7 @@ public final class BareLine implements Connection.Handler {
       return CompletableFuture.failedFuture(new KeelException(CROWDED));
     }
     CompletableFuture<Bytes> answer = new CompletableFuture<>();
-    waiting.put(++lastId, result -> Session.complete(answer, result));
+    waiting.put(++lastId, result -> ClientSession.complete(answer, result));
     send(frame.apply(lastId));
     return answer;
   }

@@ -4,8 +4,8 @@ import dev.keel.lab.history.Event;
 import dev.keel.lab.history.Operation;
 import dev.keel.lab.recording.Recorder;
 import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.record.RecordScanner;
-import dev.keel.protocol.record.Run;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicName;
@@ -26,7 +26,7 @@ final class Lingerer {
 
   private final Recorder recorder;
   private final TopicName topic;
-  private final Notice.Subscribe.Pass pass;
+  private final Notice.Subscribe.MemberToken memberToken;
   private final CompletableFuture<Done> ended = new CompletableFuture<>();
 
   /** Another thread may take the history while the stream is open. */
@@ -34,22 +34,22 @@ final class Lingerer {
 
   private boolean served;
 
-  Lingerer(Recorder recorder, TopicName topic, Notice.Subscribe.Pass pass) {
+  Lingerer(Recorder recorder, TopicName topic, Notice.Subscribe.MemberToken memberToken) {
     this.recorder = recorder;
     this.topic = topic;
-    this.pass = pass;
+    this.memberToken = memberToken;
   }
 
   /** The future completes when the stream is over, for whatever reason. */
   CompletableFuture<Done> follow(BareLine line, Segment segment, long from) {
     var unused =
-        line.follow(segment, from, pass, LIMIT, this::take)
+        line.follow(segment, from, memberToken, LIMIT, this::take)
             .whenComplete((closed, thrown) -> ended.complete(Done.DONE));
     return ended;
   }
 
   private void take(Notice.Deliver delivery) {
-    for (Run run : delivery.runs()) {
+    for (RecordRun run : delivery.runs()) {
       for (RecordScanner scanner = new RecordScanner(run.records()); scanner.next(); ) {
         events.add(
             recorder.eventOf(
@@ -58,12 +58,13 @@ final class Lingerer {
     }
     if (!served) {
       served = true;
-      String group = pass.seat().group().value();
+      String group = memberToken.memberRef().group().value();
       var unused =
           recorder.record(
               "lingerer",
               () -> ended,
-              (call, done) -> new Operation.Linger(call, group, pass.token(), List.copyOf(events)));
+              (call, done) ->
+                  new Operation.Linger(call, group, memberToken.token(), List.copyOf(events)));
     }
   }
 }

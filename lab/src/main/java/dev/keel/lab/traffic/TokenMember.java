@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.lab.history.Event;
 import dev.keel.lab.recording.Received;
 import dev.keel.lab.recording.RecordedMember;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.util.ArrayList;
@@ -163,7 +163,7 @@ final class TokenMember {
   }
 
   private void refresh() {
-    Token old = member.token();
+    FencingToken old = member.token();
     station.then(
         member.heartbeat(),
         result -> {

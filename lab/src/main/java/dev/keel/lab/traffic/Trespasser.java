@@ -7,15 +7,15 @@ import dev.keel.lab.recording.Received;
 import dev.keel.lab.recording.RecordedMember;
 import dev.keel.lab.recording.Recorder;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupDescription;
-import dev.keel.protocol.group.Holding;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
@@ -35,13 +35,13 @@ final class Trespasser {
 
   /** What was true at one moment. */
   private static final class Memory {
-    final Token token;
+    final FencingToken token;
     final Address coordinator;
     @Nullable Received received;
     @Nullable Segment segment;
     boolean lingering;
 
-    Memory(Token token, Address coordinator) {
+    Memory(FencingToken token, Address coordinator) {
       this.token = token;
       this.coordinator = coordinator;
     }
@@ -50,7 +50,7 @@ final class Trespasser {
   private final Stage stage;
   private final Station station;
   private final Lines lines;
-  private final Seat seat;
+  private final MemberRef memberRef;
   private final String group;
   private final String name;
   private final Deque<Memory> memories = new ArrayDeque<>();
@@ -60,8 +60,8 @@ final class Trespasser {
     this.stage = stage;
     this.station = station;
     this.lines = lines;
-    this.seat = member.seat();
-    this.group = seat.group().value();
+    this.memberRef = member.memberRef();
+    this.group = memberRef.group().value();
     this.name = member.name();
   }
 
@@ -118,11 +118,11 @@ final class Trespasser {
     }
     Memory memory = memories.getLast();
     description.members().stream()
-        .filter(member -> member.id().equals(seat.member()))
+        .filter(member -> member.id().equals(memberRef.member()))
         .forEach(member -> findSegment(memory, station.dice.any(member.holdings())));
   }
 
-  private void findSegment(Memory memory, Holding holding) {
+  private void findSegment(Memory memory, OwnedKeys holding) {
     station.look(
         station.keel.admin().describeTopic(holding.topic().value()),
         topic ->
@@ -144,13 +144,14 @@ final class Trespasser {
       return;
     }
     memory.lingering = true;
-    Steps reached =
+    StepFunction reached =
         memory.received == null
             ? null
             : memory.received.cursor().positions().get(segment.id().topic());
     long from = reached == null ? segment.start() : Math.max(segment.start(), reached.lowest());
     var lingerer =
-        new Lingerer(station.probes, topic, new Notice.Subscribe.Pass(seat, memory.token));
+        new Lingerer(
+            station.probes, topic, new Notice.Subscribe.MemberToken(memberRef, memory.token));
     station.then(
         lingerer.follow(lines.to(writer), segment, from), ended -> memory.lingering = false);
   }
@@ -159,7 +160,10 @@ final class Trespasser {
     station.abandon(
         station.probes.record(
             "onlooker",
-            () -> lines.to(memory.coordinator).call(new GroupRequest.DescribeGroup(seat.group())),
+            () ->
+                lines
+                    .to(memory.coordinator)
+                    .call(new GroupRequest.DescribeGroup(memberRef.group())),
             (call, answer) ->
                 new Operation.Ask(call, group, answer.map(Recorder::standing).orElse(null))));
   }
@@ -170,7 +174,7 @@ final class Trespasser {
     if (received != null) {
       var commit =
           new GroupRequest.Commit(
-              seat.group(), seat.member(), memory.token, received.cursor(), false);
+              memberRef.group(), memberRef.member(), memory.token, received.cursor(), false);
       station.abandon(
           station.probes.record(
               received.mark().client(),
@@ -187,7 +191,7 @@ final class Trespasser {
   }
 
   /** What it is given is dropped: only whether it was served counts. */
-  private void fetch(Token token, Segment segment, Address writer) {
+  private void fetch(FencingToken token, Segment segment, Address writer) {
     station.abandon(
         station.probes.record(
             name,
@@ -195,7 +199,10 @@ final class Trespasser {
                 lines
                     .to(writer)
                     .peek(
-                        segment, segment.keys(), Leg.OPEN, new Notice.Subscribe.Pass(seat, token)),
+                        segment,
+                        segment.keys(),
+                        SegmentLocation.OPEN,
+                        new Notice.Subscribe.MemberToken(memberRef, token)),
             (call, done) ->
                 new Operation.Fetch(call, group, token, token.generation(), List.of())));
   }

@@ -4,24 +4,24 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.admin.GroupStatus;
-import dev.keel.client.group.Fetch;
+import dev.keel.client.group.FetchRequest;
 import dev.keel.lab.chaos.http.Caller;
 import dev.keel.lab.chaos.http.HttpMemberCalls;
 import dev.keel.lab.recording.MemberCalls;
 import dev.keel.lab.traffic.BareLine;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Loop;
@@ -93,11 +93,11 @@ final class OldRoute implements AutoCloseable {
   }
 
   private void send(BareLine line, Member member, List<Probe> probes) {
-    Seat seat = new Seat(group.name(), member.id());
-    Token token = group.token();
-    Map<TopicId, Steps> own = new HashMap<>(committed.positions());
+    MemberRef memberRef = new MemberRef(group.name(), member.id());
+    FencingToken token = group.token();
+    Map<TopicId, StepFunction> own = new HashMap<>(committed.positions());
     own.replaceAll((topic, positions) -> member.holdings().getFirst().keys().select(positions));
-    Cursor cursor = new Cursor(own, Cursor.Issuer.of(seat, token.generation()));
+    Cursor cursor = new Cursor(own, Cursor.Issuer.of(memberRef, token.generation()));
     probes.add(
         new Probe(
             "commit",
@@ -106,17 +106,18 @@ final class OldRoute implements AutoCloseable {
       if (member.holdings().getFirst().holdsAll(KeySet.of(source.keys()))) {
         probes.add(
             new Probe(
-                source.until() == Leg.OPEN ? "active fetch" : "sealed fetch",
+                source.until() == SegmentLocation.OPEN ? "active fetch" : "sealed fetch",
                 line.peek(
                     source.segment(),
                     source.keys(),
                     source.until(),
-                    new Notice.Subscribe.Pass(seat, token))));
+                    new Notice.Subscribe.MemberToken(memberRef, token))));
       }
     }
-    probes.add(new Probe("HTTP commit", http.commit(seat, token, cursor, false)));
+    probes.add(new Probe("HTTP commit", http.commit(memberRef, token, cursor, false)));
     probes.add(
         new Probe(
-            "HTTP fetch", http.fetch(new Fetch(seat, token, cursor, 500, Duration.ZERO, false))));
+            "HTTP fetch",
+            http.fetch(new FetchRequest(memberRef, token, cursor, 500, Duration.ZERO, false))));
   }
 }

@@ -19,7 +19,7 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
@@ -118,7 +118,7 @@ class WokenCoordinatorIT {
   private static List<Source> writtenByCoordinator(Admin admin, GroupStatus group) {
     return admin.describeTopic(TOPIC).join().ranges().stream()
         .filter(segment -> segment.placement().writer().equals(group.description().coordinator()))
-        .map(segment -> new Source(segment, segment.keys(), Leg.OPEN))
+        .map(segment -> new Source(segment, segment.keys(), SegmentLocation.OPEN))
         .toList();
   }
 

@@ -4,11 +4,11 @@ import static dev.keel.lab.history.Story.token;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.history.Operation.Pinned;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.FencingToken;
 import org.junit.jupiter.api.Test;
 
 class FencingPromisesTest {
-  private static final Token OLD = token(1, 1);
+  private static final FencingToken OLD = token(1, 1);
 
   private final Story story = new Story();
 

@@ -6,9 +6,9 @@ import dev.keel.lab.history.Operation.Ask;
 import dev.keel.lab.history.Operation.Join;
 import dev.keel.lab.history.Operation.Leave;
 import dev.keel.lab.history.Operation.Standing;
-import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.ErrorCode;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ann has just joined. */
 class MemberPromisesTest {
-  private static final Token TOKEN = Story.token(1, 1);
+  private static final FencingToken TOKEN = Story.token(1, 1);
 
   private final Story story = new Story();
 
@@ -52,9 +52,9 @@ class MemberPromisesTest {
   @Test
   void heartbeatsDoNotSaveAMemberThatWillNotRelease() {
     Member member = Story.member(1, KeyRange.ALL);
-    Holding all = member.holdings().getFirst();
+    OwnedKeys all = member.holdings().getFirst();
     story.pass(8);
-    beat(new Member(member.id(), List.of(new Holding(all.topic(), all.since(), KeySet.ALL))));
+    beat(new Member(member.id(), List.of(new OwnedKeys(all.topic(), all.since(), KeySet.ALL))));
     story.pass(3);
     deny();
     assertThat(story.broken("")).isEmpty();

@@ -7,7 +7,7 @@ import dev.keel.lab.history.Operation.Fetch;
 import dev.keel.lab.history.Operation.Hasty;
 import dev.keel.lab.history.Operation.Pinned;
 import dev.keel.lab.history.Operation.Reshape;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.FencingToken;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ProgressPromisesTest {
-  private static final Token TOKEN = Story.token(1, 1);
+  private static final FencingToken TOKEN = Story.token(1, 1);
 
   private final Story story = new Story();
 

@@ -12,14 +12,14 @@ import dev.keel.lab.history.Operation.Serving;
 import dev.keel.lab.history.Operation.Standing;
 import dev.keel.lab.history.Verdict.Violation;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
@@ -55,12 +55,13 @@ final class Story {
         .toList();
   }
 
-  static Token token(long term, long generation) {
-    return new Token(new Term(term), new Generation(generation));
+  static FencingToken token(long term, long generation) {
+    return new FencingToken(new Term(term), new Generation(generation));
   }
 
   static Member member(long id, KeyRange keys) {
-    Holding holding = new Holding(new TopicName(TOPIC), Steps.over(keys, 1), KeySet.NONE);
+    OwnedKeys holding =
+        new OwnedKeys(new TopicName(TOPIC), StepFunction.over(keys, 1), KeySet.NONE);
     return new Member(new MemberId(new Generation(1), id), List.of(holding));
   }
 
@@ -136,7 +137,7 @@ final class Story {
     return mark(member, values);
   }
 
-  Mark fetch(Call call, Token token, String values) {
+  Mark fetch(Call call, FencingToken token, String values) {
     add(new Fetch(call, GROUP, token, token.generation(), events(values)));
     return mark(call.client(), values);
   }
@@ -149,7 +150,7 @@ final class Story {
     add(new Commit(call, GROUP, null, cursor));
   }
 
-  void answer(Token token, @Nullable String coordinator, Member... members) {
+  void answer(FencingToken token, @Nullable String coordinator, Member... members) {
     add(new Ask(ok("operator"), GROUP, new Standing(token, coordinator, List.of(members))));
   }
 

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.keel.cli.admin.Founding;
+import dev.keel.cli.admin.InitRetryLoop;
 import dev.keel.cli.broker.BrokerCommand;
 import dev.keel.cli.dev.ClusterFile;
 import dev.keel.cli.terminal.Deadline;
@@ -94,7 +94,7 @@ public final class DevCluster implements AutoCloseable {
     try (KeelClient client = KeelClient.connect(servers())) {
       assertThat(
               Deadline.after(Child.PATIENCE)
-                  .await(() -> Founding.serving(client.admin()).isPresent()))
+                  .await(() -> InitRetryLoop.serving(client.admin()).isPresent()))
           .as("the cluster serves")
           .isTrue();
     }

@@ -2,9 +2,9 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.gateway.api.Api;
-import dev.keel.gateway.http.Request;
-import dev.keel.gateway.http.Route;
+import dev.keel.gateway.api.HttpApi;
+import dev.keel.gateway.http.HttpRoute;
+import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -71,15 +71,15 @@ class AlteringTest {
   void anHttpPutThatMadeItsTopicIsNotCalledRefused() {
     SimClient gateway = cluster.newClient();
     cluster.awaitFailure(gateway.keel().admin().describeTopic("arrivals"));
-    Route put =
-        Api.routes(gateway.keel(), () -> true, Runnable::run).stream()
+    HttpRoute put =
+        HttpApi.routes(gateway.keel(), () -> true, Runnable::run).stream()
             .filter(route -> route.method().equals("PUT"))
             .findFirst()
             .orElseThrow();
     ResentAdminCallsTest.loseAnswerTo(CreateTopic.class, cluster, gateway);
     var answer =
         put.handler()
-            .apply(new Request(Map.of("topic", "arrivals"), Map.of(), Bytes.EMPTY))
+            .apply(new RoutedRequest(Map.of("topic", "arrivals"), Map.of(), Bytes.EMPTY))
             .answer();
     cluster.runFor(Duration.ofSeconds(2));
     cluster.await(cluster.admin().alterTopic("arrivals", old -> old.withSegments(1024, 1000)));

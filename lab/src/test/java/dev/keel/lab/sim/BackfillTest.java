@@ -14,9 +14,9 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest;
-import dev.keel.protocol.wire.DataRequest.Fill;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
+import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.DataRequest.Replicate;
-import dev.keel.protocol.wire.DataRequest.Settle;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,38 +37,41 @@ class BackfillTest {
   private final List<DiskId> disks =
       cluster.await(cluster.admin().view()).map().roster().stream().map(Broker::disk).toList();
   private final SegmentId segment = new SegmentId(new TopicId(1), 1);
-  private final Settle settle = new Settle(segment, 0, BATCHES, disks);
+  private final CompleteCopy completeCopy = new CompleteCopy(segment, 0, BATCHES, disks);
 
   @Test
   void aFillerKeepsToItsPaceHoweverManySourcesItHas() {
     store(brokers.get(0));
     store(brokers.get(1));
 
-    assertThat(timeOf(settle, List.of(brokers.get(2)))).isGreaterThan(ONE_COPY);
+    assertThat(timeOf(completeCopy, List.of(brokers.get(2)))).isGreaterThan(ONE_COPY);
   }
 
   @Test
   void aSourceKeepsToItsPaceHoweverManyCopyFromIt() {
     store(brokers.get(0));
-    var fromOne = new Settle(segment, 0, BATCHES, List.of(diskOf(brokers.get(0))));
+    var fromOne = new CompleteCopy(segment, 0, BATCHES, List.of(diskOf(brokers.get(0))));
 
     assertThat(timeOf(fromOne, brokers.subList(1, 3))).isGreaterThan(ONE_COPY.multipliedBy(2));
   }
 
   @Test
   void tinySegmentsAreCopiedAtAPaceToo() {
-    List<Settle> settles = new ArrayList<>();
+    List<CompleteCopy> completeCopies = new ArrayList<>();
     for (int number = 1; number <= 100; number++) {
       var tiny = new SegmentId(new TopicId(2), number);
       var append =
           new Replicate.Append(
               tiny, 0, List.of(new Batch(0, 1, 0, new ProducerId(1), 0, Bytes.utf8("a"))));
       cluster.await(probe.send(brokers.get(0), new Replicate(List.of(append))));
-      settles.add(new Settle(tiny, 0, 1, List.of(diskOf(brokers.get(0)))));
+      completeCopies.add(new CompleteCopy(tiny, 0, 1, List.of(diskOf(brokers.get(0)))));
     }
     Duration began = cluster.world().now();
 
-    settles.stream().map(each -> probe.send(brokers.get(1), each)).toList().forEach(cluster::await);
+    completeCopies.stream()
+        .map(each -> probe.send(brokers.get(1), each))
+        .toList()
+        .forEach(cluster::await);
 
     assertThat(cluster.world().now().minus(began)).isGreaterThan(Duration.ofMillis(700));
   }
@@ -78,7 +81,8 @@ class BackfillTest {
     store(brokers.get(0));
     var placement = new Placement(disks.getFirst(), new Boot(0), disks.subList(1, 3));
     var fill =
-        new Fill(new Segment(segment, KeyRange.ALL, 0, placement), BATCHES, diskOf(brokers.get(0)));
+        new FillCopy(
+            new Segment(segment, KeyRange.ALL, 0, placement), BATCHES, diskOf(brokers.get(0)));
 
     assertThat(timeOf(fill, List.of(brokers.get(1)))).isLessThan(ONE_COPY);
   }
@@ -89,9 +93,9 @@ class BackfillTest {
     SimBroker filler = brokers.get(1);
     long sentBefore = brokers.get(0).machine().bytesSent();
 
-    var first = probe.send(filler, settle);
+    var first = probe.send(filler, completeCopy);
     cluster.runFor(ONE_COPY.dividedBy(4));
-    cluster.await(probe.send(filler, settle));
+    cluster.await(probe.send(filler, completeCopy));
 
     assertThat(cluster.awaitFailure(first).isTransient()).isTrue();
     assertThat(brokers.get(0).machine().bytesSent() - sentBefore).isLessThan(17 << 20);

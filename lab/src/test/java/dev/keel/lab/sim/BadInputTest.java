@@ -14,7 +14,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.wire.DataRequest.Discard;
+import dev.keel.protocol.wire.DataRequest.DeleteCopy;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Connection;
@@ -71,7 +71,7 @@ class BadInputTest {
   void aRequestThatOnlyBrokersMayMake() {
     var answer =
         new Probe(cluster)
-            .send(cluster.writerOf("arrivals"), new Discard(segment.id(), Long.MAX_VALUE));
+            .send(cluster.writerOf("arrivals"), new DeleteCopy(segment.id(), Long.MAX_VALUE));
 
     assertThat(cluster.awaitFailure(answer).code()).isEqualTo(ErrorCode.UNAVAILABLE);
   }

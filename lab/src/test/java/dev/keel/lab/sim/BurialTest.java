@@ -65,7 +65,7 @@ class BurialTest {
   @Test
   void theChoresWaitUntilClientsHaveBeenServed() {
     List<Transmission> settled = new ArrayList<>();
-    new Answers(cluster).onEachTo(DataRequest.Settle.class, settled::add);
+    new Answers(cluster).onEachTo(DataRequest.CompleteCopy.class, settled::add);
     SimBroker leader = cluster.leaderFor(topics.getFirst());
     int segments = writtenBy(leader).size();
 

@@ -22,12 +22,12 @@ import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Caller;
-import dev.keel.runtime.rpc.Links;
-import dev.keel.runtime.rpc.Marks;
-import dev.keel.runtime.rpc.Server;
-import dev.keel.runtime.rpc.Service;
-import dev.keel.runtime.rpc.Turnstile;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.FairQueue;
+import dev.keel.runtime.rpc.RpcHandler;
+import dev.keel.runtime.rpc.RpcServer;
+import dev.keel.runtime.rpc.ServerConnection;
+import dev.keel.runtime.rpc.WatermarkExchange;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import java.time.Duration;
@@ -61,14 +61,14 @@ class BusyServerTest {
   void serveOnePieceOfWorkATurn() {
     Host host = server.start();
     Loop loop = host.newLoop("server");
-    Turnstile turnstile = new Turnstile(loop, 1, Duration.ofMillis(500));
-    Service service =
-        new Service() {
+    FairQueue fairQueue = new FairQueue(loop, 1, Duration.ofMillis(500));
+    RpcHandler handler =
+        new RpcHandler() {
           @Override
-          public <R> void handle(Caller caller, Request<R> request, Callback<R> done) {
+          public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
             Runnable answer = () -> WORK.replyTo(done).ok(new Listing(List.of()));
             if (request.equals(WORK)) {
-              turnstile.pass(caller, 1, done, answer);
+              fairQueue.pass(caller, 1, done, answer);
             } else if (request.equals(URGENT)) {
               answer.run();
             }
@@ -76,7 +76,7 @@ class BusyServerTest {
         };
     loop.execute(
         () -> {
-          Server accepting = new Server(loop, new DiskId(1), Marks.NONE, service);
+          RpcServer accepting = new RpcServer(loop, new DiskId(1), WatermarkExchange.NONE, handler);
           host.network()
               .listen(ADDRESS, Map.of(Plane.DATA, new Network.Acceptor(loop, accepting::accept)));
         });
@@ -153,12 +153,12 @@ class BusyServerTest {
   private final class Client {
     private final Host host = world.addMachine("client-" + clients++).start();
     private final Loop loop = host.newLoop("client");
-    private final Links links =
-        new Links(loop, host.network(), Plane.DATA, null, disk -> Optional.empty());
+    private final ConnectionPool connections =
+        new ConnectionPool(loop, host.network(), Plane.DATA, null, disk -> Optional.empty());
 
     <R> CompletableFuture<Result<R>> call(Request<R> request) {
       CompletableFuture<Result<R>> result = new CompletableFuture<>();
-      loop.execute(() -> links.call(ADDRESS, request, result::complete));
+      loop.execute(() -> connections.call(ADDRESS, request, result::complete));
       return result;
     }
   }

@@ -6,7 +6,7 @@ import dev.keel.client.admin.ClusterStatus;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicSettings;
-import dev.keel.protocol.wire.DataRequest.Copy;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.VnodeStatus;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
@@ -41,7 +41,7 @@ class CensusTest {
     follower.start();
     cluster.awaitStatus(status -> status.underReplicated() == 0);
 
-    var last = new Copy(segment.id(), 79, 80, 1, true);
+    var last = new ReadCopy(segment.id(), 79, 80, 1, true);
     assertThat(cluster.await(Probe.posingAsBroker(cluster).send(follower, last)).batches())
         .hasSize(1);
   }
@@ -52,7 +52,9 @@ class CensusTest {
     wide.createTopic("arrivals", TopicSettings.DEFAULT.withMinRanges(9));
     var map = wide.awaitStatus(status -> status.underReplicated() == 0).view().map();
     var voters =
-        map.lineups().values().stream().flatMap(lineup -> lineup.disks().stream()).toList();
+        map.replicaSets().values().stream()
+            .flatMap(replicaSet -> replicaSet.disks().stream())
+            .toList();
     var holder =
         wide.describe("arrivals").ranges().stream()
             .flatMap(range -> range.placement().replicas().stream())

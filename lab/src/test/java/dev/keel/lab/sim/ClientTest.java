@@ -15,11 +15,11 @@ import dev.keel.client.read.RecordId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
@@ -212,11 +212,12 @@ class ClientTest {
             () -> member.commit(new Cursor(null, null)),
             () -> member.commit(new Cursor(Collections.singletonMap(new TopicId(1), null), null)),
             () -> member.commit(new Cursor(Map.of(), new Cursor.Issuer(null, null, null))),
-            () -> keel.groupCalls().heartbeat(new Seat(null, someone)),
-            () -> keel.groupCalls().heartbeat(new Seat(billing, new MemberId(null, 1))),
+            () -> keel.groupCalls().heartbeat(new MemberRef(null, someone)),
+            () -> keel.groupCalls().heartbeat(new MemberRef(billing, new MemberId(null, 1))),
             () ->
                 keel.groupCalls()
-                    .commit(new Seat(billing, someone), new Token(null, null), null, true),
+                    .commit(
+                        new MemberRef(billing, someone), new FencingToken(null, null), null, true),
             () -> keel.producer().send("arrivals", new NewRecord(null, null, Map.of())),
             () -> keel.producer(ProducerOptions.DEFAULT.named(null, 0)),
             () -> keel.admin().alterTopic("arrivals", null),

@@ -3,17 +3,17 @@ package dev.keel.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.group.Delivery;
-import dev.keel.client.group.Fetch;
+import dev.keel.client.group.FetchRequest;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.TopicId;
@@ -43,9 +43,9 @@ class CommitCoverageTest {
 
   @Test
   void aCursorThatRanAheadOfAReleaseIsRefusedAndItsRecordsComeAgain() {
-    Seat first = join();
+    MemberRef first = join();
     Cursor ahead = fetch(first);
-    Seat second = join();
+    MemberRef second = join();
     cluster.await(commit(first, null, true));
 
     assertFails(commit(first, ahead, false), "REFUSED NOT_OWNER");
@@ -55,9 +55,9 @@ class CommitCoverageTest {
 
   @Test
   void itStaysRefusedWhenTheKeysComeBackCommittedByAnother() {
-    Seat first = join();
+    MemberRef first = join();
     Cursor ahead = fetch(first);
-    Seat second = join();
+    MemberRef second = join();
     cluster.await(commit(first, null, true));
     cluster.await(commit(second, fetch(second), false));
     cluster.await(calls.leave(second));
@@ -67,7 +67,7 @@ class CommitCoverageTest {
 
   @Test
   void theResendOfACommitThatReleasedIsOkUnderANewTerm() {
-    Seat first = join();
+    MemberRef first = join();
     Cursor cursor = fetch(first);
     join();
     cluster.await(commit(first, cursor, true));
@@ -80,26 +80,26 @@ class CommitCoverageTest {
 
   @Test
   void theResendOfACommitIsNotRefusedOnceItsMemberHasExpired() {
-    Seat gone = join();
-    Token token = tokenOf(gone);
+    MemberRef gone = join();
+    FencingToken token = tokenOf(gone);
     Cursor cursor = fetch(gone);
     cluster.await(commit(gone, cursor, false));
     cluster.runFor(Member.TIMEOUT.plusSeconds(2));
 
     assertFails(calls.commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
     assertFails(otherGateway().commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
-    Seat again = join();
+    MemberRef again = join();
     assertFails(commit(again, cursor, false), "UNKNOWN NOT_OWNER");
     assertThat(cluster.await(fetchFrom(again, cursor)).records()).isEmpty();
   }
 
   @Test
   void aCursorThatItsMemberNeverCommittedIsRefusedThoughASuccessorHasPassedIt() {
-    Seat gone = join();
-    Token token = tokenOf(gone);
+    MemberRef gone = join();
+    FencingToken token = tokenOf(gone);
     Cursor cursor = fetch(gone);
     cluster.await(calls.leave(gone));
-    Seat again = join();
+    MemberRef again = join();
     cluster.await(commit(again, fetch(again), false));
 
     assertFails(calls.commit(gone, token, cursor, false), "REFUSED UNKNOWN_MEMBER");
@@ -109,9 +109,9 @@ class CommitCoverageTest {
 
   @Test
   void aHandoverThatIsForgottenIsNotTakenForTheMembersOwnCommit() {
-    Seat first = join();
+    MemberRef first = join();
     Cursor ahead = fetch(first);
-    Seat second = join();
+    MemberRef second = join();
     cluster.await(commit(first, null, true));
     cluster.await(commit(second, fetch(second), false));
     for (int i = 0; i < 15; i++) {
@@ -163,23 +163,23 @@ class CommitCoverageTest {
 
   @Test
   void aCursorFromTheFutureMovesNoGroup() {
-    Seat seat = join();
-    Cursor real = fetch(seat);
-    Map<TopicId, Steps> positions = new HashMap<>(real.positions());
+    MemberRef memberRef = join();
+    Cursor real = fetch(memberRef);
+    Map<TopicId, StepFunction> positions = new HashMap<>(real.positions());
     positions.replaceAll((topic, steps) -> steps.map(position -> position + 1));
     Cursor forged = new Cursor(positions, real.issuer());
 
-    assertFails(fetchFrom(seat, forged), "REFUSED INVALID_CURSOR");
-    assertFails(commit(seat, forged, false), "REFUSED INVALID_CURSOR");
+    assertFails(fetchFrom(memberRef, forged), "REFUSED INVALID_CURSOR");
+    assertFails(commit(memberRef, forged, false), "REFUSED INVALID_CURSOR");
     assertFails(calls.join("audit", ARRIVALS, Start.from(forged)), "REFUSED INVALID_CURSOR");
-    cluster.await(otherGateway().commit(seat, tokenOf(seat), real, false));
+    cluster.await(otherGateway().commit(memberRef, tokenOf(memberRef), real, false));
   }
 
   @Test
   void norDoesItThroughTheLibrary() {
     var member = cluster.await(cluster.client().join("billing", ARRIVALS, Start.EARLIEST));
     Cursor real = cluster.await(member.poll(100, Duration.ofSeconds(1))).cursor();
-    Map<TopicId, Steps> positions = new HashMap<>(real.positions());
+    Map<TopicId, StepFunction> positions = new HashMap<>(real.positions());
     positions.replaceAll((topic, steps) -> steps.raisedTo(1000));
 
     assertFails(member.commit(new Cursor(positions, real.issuer())), "REFUSED INVALID_CURSOR");
@@ -194,28 +194,30 @@ class CommitCoverageTest {
     return cluster.newClient().keel().groupCalls();
   }
 
-  private Seat join() {
+  private MemberRef join() {
     var joined = cluster.await(calls.join("billing", ARRIVALS, Start.EARLIEST));
-    return new Seat(new GroupName("billing"), joined.member());
+    return new MemberRef(new GroupName("billing"), joined.member());
   }
 
-  private Token tokenOf(Seat seat) {
-    return cluster.await(calls.heartbeat(seat)).token();
+  private FencingToken tokenOf(MemberRef memberRef) {
+    return cluster.await(calls.heartbeat(memberRef)).token();
   }
 
-  private CompletableFuture<Done> commit(Seat seat, @Nullable Cursor cursor, boolean release) {
-    return calls.commit(seat, tokenOf(seat), cursor, release);
+  private CompletableFuture<Done> commit(
+      MemberRef memberRef, @Nullable Cursor cursor, boolean release) {
+    return calls.commit(memberRef, tokenOf(memberRef), cursor, release);
   }
 
-  private CompletableFuture<Delivery> fetchFrom(Seat seat, @Nullable Cursor cursor) {
-    return calls.fetch(new Fetch(seat, tokenOf(seat), cursor, 100, Duration.ZERO, false));
+  private CompletableFuture<Delivery> fetchFrom(MemberRef memberRef, @Nullable Cursor cursor) {
+    return calls.fetch(
+        new FetchRequest(memberRef, tokenOf(memberRef), cursor, 100, Duration.ZERO, false));
   }
 
-  private Cursor fetch(Seat seat) {
-    return cluster.await(fetchFrom(seat, null)).cursor();
+  private Cursor fetch(MemberRef memberRef) {
+    return cluster.await(fetchFrom(memberRef, null)).cursor();
   }
 
-  private int recordsFor(Seat seat) {
-    return cluster.await(fetchFrom(seat, null)).records().size();
+  private int recordsFor(MemberRef memberRef) {
+    return cluster.await(fetchFrom(memberRef, null)).records().size();
   }
 }

@@ -9,7 +9,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicSettings;
@@ -118,7 +118,10 @@ class CursorExpiryTest {
   private Cursor cursorAt(long left, long right) {
     List<KeyRange> halves = KeyRange.ALL.halves();
     return new Cursor(
-        Map.of(id, Steps.over(halves.getFirst(), left).max(Steps.over(halves.getLast(), right))),
+        Map.of(
+            id,
+            StepFunction.over(halves.getFirst(), left)
+                .max(StepFunction.over(halves.getLast(), right))),
         null);
   }
 

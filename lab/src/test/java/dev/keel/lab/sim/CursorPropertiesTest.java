@@ -3,7 +3,7 @@ package dev.keel.lab.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.Fetch;
+import dev.keel.client.group.FetchRequest;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.client.produce.Producer;
 import dev.keel.client.read.Page;
@@ -14,7 +14,7 @@ import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.storage.StorageSettings;
@@ -89,11 +89,11 @@ class CursorPropertiesTest {
   private record Saved(Cursor cursor, Map<String, Integer> behind) {}
 
   private static final class Holder {
-    final Seat seat;
+    final MemberRef memberRef;
     final List<Saved> saved = new ArrayList<>();
 
-    Holder(Seat seat) {
-      this.seat = seat;
+    Holder(MemberRef memberRef) {
+      this.memberRef = memberRef;
     }
   }
 
@@ -165,7 +165,7 @@ class CursorPropertiesTest {
     private void join() {
       holders.add(
           new Holder(
-              new Seat(
+              new MemberRef(
                   new GroupName("billing"),
                   cluster
                       .await(calls.join("billing", List.of("arrivals"), Start.EARLIEST))
@@ -173,7 +173,7 @@ class CursorPropertiesTest {
     }
 
     private void leave(Holder holder) {
-      cluster.await(calls.leave(holder.seat));
+      cluster.await(calls.leave(holder.memberRef));
       holders.remove(holder);
       if (holders.isEmpty()) {
         join();
@@ -182,7 +182,7 @@ class CursorPropertiesTest {
 
     /** Keys held since the last cursor go on from it, and all others from the committed cursor. */
     private void fetch(Holder holder, int max) {
-      Assignment now = cluster.await(calls.heartbeat(holder.seat));
+      Assignment now = cluster.await(calls.heartbeat(holder.memberRef));
       Map<String, Integer> from = new TreeMap<>(committed);
       Cursor last = holder.saved.isEmpty() ? null : holder.saved.getLast().cursor();
       if (last != null) {
@@ -197,7 +197,8 @@ class CursorPropertiesTest {
                         key, (unused, other) -> speaksFor(last, now, key) ? count : other));
       }
       var fetched =
-          calls.fetch(new Fetch(holder.seat, now.token(), last, max, Duration.ZERO, false));
+          calls.fetch(
+              new FetchRequest(holder.memberRef, now.token(), last, max, Duration.ZERO, false));
       cluster.runUntil(fetched::isDone);
       if (!fetched.isCompletedExceptionally()) { // A fetch may itself bring on a new generation.
         holder.saved.add(
@@ -206,10 +207,11 @@ class CursorPropertiesTest {
     }
 
     private void commit(Holder holder, int which, boolean release) {
-      Assignment now = cluster.await(calls.heartbeat(holder.seat));
+      Assignment now = cluster.await(calls.heartbeat(holder.memberRef));
       Saved saved = holder.saved.isEmpty() ? null : holder.saved.get(which % holder.saved.size());
       cluster.await(
-          calls.commit(holder.seat, now.token(), saved == null ? null : saved.cursor(), release));
+          calls.commit(
+              holder.memberRef, now.token(), saved == null ? null : saved.cursor(), release));
       if (saved != null) {
         saved
             .behind()

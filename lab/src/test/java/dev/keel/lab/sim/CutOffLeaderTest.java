@@ -7,7 +7,7 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.World;
@@ -56,9 +56,9 @@ class CutOffLeaderTest {
     Assignment joined =
         cluster.await(
             cluster.client().groupCalls().join("billing", List.of("arrivals"), Start.EARLIEST));
-    var pass =
-        new Notice.Subscribe.Pass(
-            new Seat(new GroupName("billing"), joined.member()), joined.token());
+    var memberToken =
+        new Notice.Subscribe.MemberToken(
+            new MemberRef(new GroupName("billing"), joined.member()), joined.token());
     SimBroker leader = cluster.coordinatorOf("billing");
     Probe probe = new Probe(cluster);
     Duration cut = cluster.world().now();
@@ -66,7 +66,7 @@ class CutOffLeaderTest {
     cluster.isolate(leader);
     var fetches = new ArrayList<CompletableFuture<?>>();
     for (int i = 0; i < 3; i++) {
-      fetches.add(probe.fetch(leader, segment, 1, pass));
+      fetches.add(probe.fetch(leader, segment, 1, memberToken));
       cluster.runFor(Duration.ofMillis(10));
     }
     fetches.forEach(cluster::awaitFailure);

@@ -234,7 +234,7 @@ class DamagedDiskTest {
   private void assertWhole(SimBroker replica) {
     Probe probe = Probe.posingAsBroker(cluster);
     for (long from = 0; from < VALUES.size(); ) {
-      var request = new DataRequest.Copy(segment.id(), from, VALUES.size(), 1 << 20, true);
+      var request = new DataRequest.ReadCopy(segment.id(), from, VALUES.size(), 1 << 20, true);
       from = cluster.await(probe.send(replica, request)).batches().getLast().end();
     }
   }

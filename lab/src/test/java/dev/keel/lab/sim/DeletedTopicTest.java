@@ -3,7 +3,7 @@ package dev.keel.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicSettings;
@@ -28,7 +28,7 @@ class DeletedTopicTest {
     writer.machine().resume();
     cluster.runFor(Duration.ofSeconds(5));
 
-    var stream = new Probe(cluster).follow(segment, Steps.over(segment.keys(), 1), null);
+    var stream = new Probe(cluster).follow(segment, StepFunction.over(segment.keys(), 1), null);
     assertThat(cluster.awaitFailure(stream).code()).isEqualTo(ErrorCode.MOVED);
   }
 }

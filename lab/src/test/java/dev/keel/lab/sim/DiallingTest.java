@@ -6,14 +6,14 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Mark;
+import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import java.time.Duration;
@@ -35,13 +35,14 @@ class DiallingTest {
   private final Host client = world.addMachine("client").start();
   private final List<String> news = new ArrayList<>();
   private Optional<Address> address = Optional.of(ADDRESS);
-  private final Links links =
-      new Links(client.newLoop("client"), client.network(), Plane.DATA, null, disk -> address);
+  private final ConnectionPool connections =
+      new ConnectionPool(
+          client.newLoop("client"), client.network(), Plane.DATA, null, disk -> address);
 
   @BeforeEach
   void listen() {
-    links.listen(
-        new Links.Listener() {
+    connections.listen(
+        new ConnectionPool.Listener() {
           @Override
           public void up(DiskId peer) {
             news.add("up");
@@ -56,8 +57,8 @@ class DiallingTest {
 
   @Test
   void aPeerThatLosesPowerJustBeforeItsWelcomeIsDialledAgain() {
-    greetWith(new Frame.Flushed(new Mark(DISK, new Boot(1), 1)));
-    links.tell(DISK, new Notice.Cancel(1));
+    greetWith(new Frame.Flushed(new FlushWatermark(DISK, new Boot(1), 1)));
+    connections.tell(DISK, new Notice.Cancel(1));
     world.runFor(Duration.ofMillis(10));
 
     server.cutPower();
@@ -71,7 +72,7 @@ class DiallingTest {
   void aPeerIsDialledAsSoonAsItsAddressIsKnown() {
     greetWith(new Frame.Welcome());
     address = Optional.empty();
-    links.tell(DISK, new Notice.Cancel(1));
+    connections.tell(DISK, new Notice.Cancel(1));
     world.runFor(Duration.ofMillis(10));
 
     address = Optional.of(ADDRESS);
@@ -83,7 +84,7 @@ class DiallingTest {
   @Test
   void aPeerThatWasOncePausedIsGivenUpAsQuicklyAsEverAFewSecondsLater() {
     greetWith(new Frame.Welcome());
-    links.watch(DISK);
+    connections.watch(DISK);
     world.runFor(Duration.ofSeconds(1));
     server.pause();
     world.runFor(Duration.ofSeconds(2));

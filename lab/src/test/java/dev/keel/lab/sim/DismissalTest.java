@@ -6,13 +6,13 @@ import dev.keel.client.produce.Producer;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.wire.DataRequest.Dismiss;
+import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
-import dev.keel.protocol.wire.TopicRequest.Substitute;
+import dev.keel.protocol.wire.TopicRequest.ReplaceFollower;
 import dev.keel.simulator.Transmission;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -74,7 +74,7 @@ class DismissalTest {
   void recordsDoNotWaitForASubstituteWhileTheOtherFollowerIsDown() {
     other.machine().kill();
     cluster.runFor(Duration.ofSeconds(2));
-    hold(Substitute.class, sent -> true);
+    hold(ReplaceFollower.class, sent -> true);
 
     dismiss();
     Duration start = cluster.world().now();
@@ -103,7 +103,8 @@ class DismissalTest {
     cluster.brokers().forEach(broker -> broker.machine().drive().slowFlushesBy(SLOW_FLUSH));
 
     cluster.await(
-        probe.send(writer, new Dismiss(segment.id(), segment.placement().followers().getFirst())));
+        probe.send(
+            writer, new DropFollower(segment.id(), segment.placement().followers().getFirst())));
     cluster.runFor(SLOW_FLUSH.dividedBy(2));
     cluster.await(cluster.admin().split(TOPIC, Bytes.utf8("a")));
     cluster.await(producer.send(TOPIC, "a", "a3"));
@@ -114,7 +115,8 @@ class DismissalTest {
   /** Whatever the answer, there is then time for a substitute to be put on record. */
   private void dismiss() {
     var answer =
-        probe.send(writer, new Dismiss(segment.id(), segment.placement().followers().getFirst()));
+        probe.send(
+            writer, new DropFollower(segment.id(), segment.placement().followers().getFirst()));
     cluster.runUntil(answer::isDone);
     cluster.runFor(Duration.ofMillis(100));
   }

@@ -4,24 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.Tally;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.Fence;
-import dev.keel.protocol.wire.DataRequest.Fill;
+import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Stop;
@@ -67,7 +67,7 @@ class FencingRulesTest {
   void aWriterThatHasReportedAnEndNeverOpensEvenIfItHadNotBegun() {
     var open = new Open(ARRIVALS, TopicSettings.DEFAULT, segment, ProducerTable.EMPTY, 0);
 
-    assertThat(cluster.await(peer.send(writer, new Stop(segment)))).isEqualTo(Tally.EMPTY);
+    assertThat(cluster.await(peer.send(writer, new Stop(segment)))).isEqualTo(CopySummary.EMPTY);
 
     assertThat(cluster.awaitFailure(peer.send(writer, open)).code()).isEqualTo(ErrorCode.MOVED);
   }
@@ -88,7 +88,7 @@ class FencingRulesTest {
     var follower = followers.getFirst();
     var late = new Replicate.Append(segment.id(), 0, List.of(batchAt(1)));
 
-    cluster.await(peer.send(follower, new Fill(segment, 1, segment.placement().writer())));
+    cluster.await(peer.send(follower, new FillCopy(segment, 1, segment.placement().writer())));
 
     assertThat(cluster.await(peer.send(follower, new Replicate(List.of(late)))).byIndex())
         .containsEntry(0, new Replicate.Shortfall(true, 1));
@@ -103,7 +103,7 @@ class FencingRulesTest {
     followers.forEach(follower -> cluster.world().cut(writer.machine(), follower.machine()));
     var unacknowledged = peer.produce(segment, 0, 1, "a2");
     cluster.runFor(Duration.ofMillis(100));
-    var late = peer.read(writer, segment, Leg.OPEN);
+    var late = peer.read(writer, segment, SegmentLocation.OPEN);
 
     assertThat(cluster.await(late).next()).isEqualTo(1);
     assertThat(unacknowledged).isNotDone();
@@ -136,7 +136,7 @@ class FencingRulesTest {
     var calls = cluster.client().groupCalls();
     cluster.await(cluster.admin().split("arrivals", Bytes.EMPTY));
     var first =
-        new Seat(
+        new MemberRef(
             new GroupName("billing"),
             cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST)).member());
     cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST));
@@ -146,9 +146,9 @@ class FencingRulesTest {
     var own = half.shares().getFirst().holding().keys();
     var claims =
         List.of(
-            new Claim(first, half.token(), topic, own, null),
-            new Claim(first, half.token(), topic, own, KeyRange.ALL),
-            new Claim(first, half.token(), topic, KeySet.ALL, null));
+            new FetchClaim(first, half.token(), topic, own, null),
+            new FetchClaim(first, half.token(), topic, own, KeyRange.ALL),
+            new FetchClaim(first, half.token(), topic, KeySet.ALL, null));
     var vnode = cluster.await(cluster.admin().view()).map().ring().ownerOf("billing");
 
     var verdicts =

@@ -6,8 +6,8 @@ import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.wire.DataRequest.Fill;
-import dev.keel.protocol.wire.DataRequest.Settle;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
+import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -80,7 +80,8 @@ class FlushingRulesTest {
   void aReplicaThatASealFillsCountsOnlyOnceItHasFlushed() {
     slowDown(stranger);
 
-    assertWaitsForTheFlush(peer.send(stranger, new Fill(segment, 1, segment.placement().writer())));
+    assertWaitsForTheFlush(
+        peer.send(stranger, new FillCopy(segment, 1, segment.placement().writer())));
   }
 
   @Test
@@ -88,7 +89,7 @@ class FlushingRulesTest {
     slowDown(stranger);
 
     assertWaitsForTheFlush(
-        peer.send(stranger, new Settle(segment.id(), 0, 1, segment.placement().replicas())));
+        peer.send(stranger, new CompleteCopy(segment.id(), 0, 1, segment.placement().replicas())));
   }
 
   private static void slowDown(SimBroker broker) {

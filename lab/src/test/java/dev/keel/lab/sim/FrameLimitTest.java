@@ -21,11 +21,11 @@ import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Caller;
-import dev.keel.runtime.rpc.Links;
-import dev.keel.runtime.rpc.Marks;
-import dev.keel.runtime.rpc.Server;
-import dev.keel.runtime.rpc.Service;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.RpcHandler;
+import dev.keel.runtime.rpc.RpcServer;
+import dev.keel.runtime.rpc.ServerConnection;
+import dev.keel.runtime.rpc.WatermarkExchange;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,15 +42,15 @@ class FrameLimitTest {
   private final World world = new World(1);
   private final Host client = world.addMachine("client").start();
   private final Loop loop = client.newLoop("client");
-  private final Links links =
-      new Links(loop, client.network(), Plane.DATA, null, disk -> Optional.empty());
+  private final ConnectionPool connections =
+      new ConnectionPool(loop, client.network(), Plane.DATA, null, disk -> Optional.empty());
 
   @BeforeEach
   void serveListingsAsLongAsTheVnodesNumber() {
-    Service service =
-        new Service() {
+    RpcHandler handler =
+        new RpcHandler() {
           @Override
-          public <R> void handle(Caller caller, Request<R> request, Callback<R> done) {
+          public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
             ListTopics list = (ListTopics) request;
             list.replyTo(done).ok(new Listing(List.of("x".repeat(list.vnode().value()))));
           }
@@ -59,7 +59,7 @@ class FrameLimitTest {
     Loop serving = host.newLoop("server");
     serving.execute(
         () -> {
-          Server server = new Server(serving, new DiskId(1), Marks.NONE, service);
+          RpcServer server = new RpcServer(serving, new DiskId(1), WatermarkExchange.NONE, handler);
           host.network()
               .listen(ADDRESS, Map.of(Plane.DATA, new Network.Acceptor(serving, server::accept)));
         });
@@ -92,8 +92,8 @@ class FrameLimitTest {
     List<Listing> answers = new ArrayList<>();
     loop.execute(
         () -> {
-          links.call(ADDRESS, request, Callback.of(answer -> {}, failures::add));
-          links.call(
+          connections.call(ADDRESS, request, Callback.of(answer -> {}, failures::add));
+          connections.call(
               ADDRESS, new ListTopics(new VnodeId(1)), Callback.of(answers::add, failures::add));
         });
     world.runUntil(() -> failures.size() + answers.size() == 2);

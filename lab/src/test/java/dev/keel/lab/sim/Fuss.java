@@ -84,9 +84,10 @@ final class Fuss {
               calls.remove(new Numbered(sent.connection(), id)) instanceof GroupRequest<?> request
                   ? request.group()
                   : null);
-      case Notice.Subscribe subscribe when subscribe.pass() != null ->
+      case Notice.Subscribe subscribe when subscribe.memberToken() != null ->
           streams.put(
-              new Numbered(sent.connection(), subscribe.stream()), subscribe.pass().seat().group());
+              new Numbered(sent.connection(), subscribe.stream()),
+              subscribe.memberToken().memberRef().group());
       case Notice.End(long stream, Failure failure) when failure != null ->
           count(
               "stream " + failure.code(), streams.remove(new Numbered(sent.connection(), stream)));

@@ -3,7 +3,7 @@ package dev.keel.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.admin.ClusterStatus;
-import dev.keel.protocol.cluster.Condition;
+import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,8 +111,8 @@ class HandingOverTest {
     cluster.pause(paused, Duration.ofSeconds(8));
     cluster.runFor(Duration.ofSeconds(9));
 
-    assertThat(cluster.await(cluster.admin().view()).presence().values())
-        .allMatch(seen -> seen.condition().equals(Condition.FINE));
+    assertThat(cluster.await(cluster.admin().view()).liveness().values())
+        .allMatch(seen -> seen.condition().equals(BrokerCondition.FINE));
   }
 
   @Test

@@ -7,7 +7,7 @@ import dev.keel.client.admin.Admin;
 import dev.keel.client.admin.ClusterStatus;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.Start;
@@ -116,7 +116,7 @@ class HealingTest {
     gone.start();
     awaitRepair(cluster);
     assertThat(map(cluster).lost()).isEmpty();
-    assertThat(map(cluster).lineups().values()).allMatch(lineup -> lineup.epoch() == 0);
+    assertThat(map(cluster).replicaSets().values()).allMatch(replicaSet -> replicaSet.epoch() == 0);
     assertThat(map(cluster).roster()).isEqualTo(before.roster());
     trade.audit();
   }
@@ -183,7 +183,7 @@ class HealingTest {
     cluster.withDisk(first).machine().cutPower();
     cluster.runFor(SimBroker.LOST_AFTER);
     // A new client has the latest map, and has it sooner than a status would come.
-    Lineup moving =
+    ReplicaSet moving =
         cluster.awaitAnswer(
             () ->
                 cluster
@@ -191,8 +191,8 @@ class HealingTest {
                     .keel()
                     .admin()
                     .view()
-                    .thenApply(view -> requireNonNull(view.map().lineups().get(vnode))),
-            lineup -> lineup.move() != null);
+                    .thenApply(view -> requireNonNull(view.map().replicaSets().get(vnode))),
+            replicaSet -> replicaSet.move() != null);
     DiskId second = requireNonNull(requireNonNull(moving.move()).in());
     cluster.withDisk(second).machine().cutPower();
     awaitRepair(cluster);
@@ -281,7 +281,8 @@ class HealingTest {
               ClusterMap map = status.view().map();
               return status.underReplicated() == 0
                   && map.serving().size() == brokers
-                  && map.lineups().values().stream().allMatch(lineup -> lineup.move() == null)
+                  && map.replicaSets().values().stream()
+                      .allMatch(replicaSet -> replicaSet.move() == null)
                   && map.root().replicas().size() == ClusterMap.rootReplicasAmong(brokers)
                   && isEven(map, Vnode::replicas)
                   && isEven(map, vnode -> vnode.replicas().subList(0, 1))
@@ -308,8 +309,8 @@ class HealingTest {
   }
 
   private static List<DiskId> hosts(ClusterMap map) {
-    return map.lineups().values().stream()
-        .flatMap(lineup -> lineup.disks().stream())
+    return map.replicaSets().values().stream()
+        .flatMap(replicaSet -> replicaSet.disks().stream())
         .distinct()
         .toList();
   }

@@ -7,9 +7,9 @@ import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
@@ -19,7 +19,7 @@ import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.Join;
-import dev.keel.protocol.wire.Notice.Subscribe.Pass;
+import dev.keel.protocol.wire.Notice.Subscribe.MemberToken;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.storage.StorageSettings;
@@ -60,7 +60,7 @@ class HugeCursorTest {
   void aGroupLargerThanAFrameIsSavedAndRestored() {
     List<TopicDescription> topics = createTopics(160);
     Assignment member = join(topics, Start.EARLIEST);
-    Steps positions = comb(MOST_STEPS, 0, FAR);
+    StepFunction positions = comb(MOST_STEPS, 0, FAR);
     topics.forEach(topic -> cluster.await(commit(member, topic, positions)));
 
     cluster.brokers().forEach(SimBroker::restart);
@@ -70,15 +70,15 @@ class HugeCursorTest {
     cluster.runFor(Member.TIMEOUT.plusSeconds(1));
     assertThat(cluster.await(new Probe(cluster).send(successor, another)).shares())
         .extracting(Assignment.Share::committed)
-        .containsExactly(positions.max(Steps.ZERO));
+        .containsExactly(positions.max(StepFunction.ZERO));
   }
 
   @Test
   void aJoinDoesNotSendItsWholeCursorToEveryTopic() {
     List<TopicDescription> topics = createTopics(40);
     topics.forEach(topic -> cluster.publish(topic.name().value(), "a1"));
-    Map<TopicId, Steps> positions = new LinkedHashMap<>();
-    topics.forEach(topic -> positions.put(topic.id(), comb(1000, 0, 1).max(Steps.ZERO)));
+    Map<TopicId, StepFunction> positions = new LinkedHashMap<>();
+    topics.forEach(topic -> positions.put(topic.id(), comb(1000, 0, 1).max(StepFunction.ZERO)));
     Cursor cursor = new Cursor(positions, null);
     long before = coordinator.machine().bytesSent();
 
@@ -94,7 +94,7 @@ class HugeCursorTest {
     TopicDescription topic = cluster.createTopic("arrivals");
     cluster.publish("arrivals", "a1");
     SimBroker leader = cluster.leaderFor("arrivals");
-    Steps from = comb(MOST_STEPS + 2, 0, 1).max(Steps.ZERO);
+    StepFunction from = comb(MOST_STEPS + 2, 0, 1).max(StepFunction.ZERO);
     Start start = Start.from(new Cursor(Map.of(topic.id(), from), null));
 
     assertThat(
@@ -112,13 +112,14 @@ class HugeCursorTest {
     TopicDescription topic = cluster.createTopic("arrivals");
     Segment segment = topic.ranges().getFirst();
     Assignment member = join(List.of(topic), Start.LATEST);
-    Pass pass = new Pass(new Seat(GROUP, member.member()), member.token());
-    var honest = probe.follow(segment, Steps.ZERO, pass);
-    Steps ragged = comb(MOST_STEPS, 0, 0);
+    MemberToken memberToken =
+        new MemberToken(new MemberRef(GROUP, member.member()), member.token());
+    var honest = probe.follow(segment, StepFunction.ZERO, memberToken);
+    StepFunction ragged = comb(MOST_STEPS, 0, 0);
     for (int i = 0; i < 12; i++) {
       Probe hostile = new Probe(cluster);
       for (int stream = 0; stream < 16; stream++) {
-        var unused = hostile.follow(segment, ragged, pass);
+        var unused = hostile.follow(segment, ragged, memberToken);
       }
       cluster.runFor(Duration.ofMillis(100));
     }
@@ -132,7 +133,7 @@ class HugeCursorTest {
   void aConnectionsStreamsAreBoundedByTheSizeOfTheirCursors() {
     Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
     cluster.publish("arrivals", "a1");
-    Steps ragged = comb(MOST_STEPS, 0, FAR);
+    StepFunction ragged = comb(MOST_STEPS, 0, FAR);
     for (int i = 0; i < 64; i++) {
       var unused = probe.follow(segment, ragged, null);
     }
@@ -142,8 +143,8 @@ class HugeCursorTest {
   }
 
   /** Has {@code value} at single keys, evenly spread, and is absent between them. */
-  private static Steps comb(int steps, int shift, long value) {
-    Steps.Builder comb = new Steps.Builder();
+  private static StepFunction comb(int steps, int shift, long value) {
+    StepFunction.Builder comb = new StepFunction.Builder();
     long teeth = steps / 2;
     for (long tooth = 0; tooth < teeth; tooth++) {
       long key = tooth * (KeyRange.SPACE / teeth) + shift;
@@ -161,7 +162,8 @@ class HugeCursorTest {
     return cluster.await(probe.send(coordinator, new Join(GROUP, 1, names, start)));
   }
 
-  private CompletableFuture<Done> commit(Assignment member, TopicDescription topic, Steps to) {
+  private CompletableFuture<Done> commit(
+      Assignment member, TopicDescription topic, StepFunction to) {
     Cursor cursor =
         new Cursor(
             Map.of(topic.id(), to),

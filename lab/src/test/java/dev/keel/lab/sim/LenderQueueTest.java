@@ -9,7 +9,7 @@ import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.wire.DataRequest.Copy;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -58,7 +58,7 @@ class LenderQueueTest {
   private void keepAsking() {
     var unused =
         probe
-            .send(lender, new Copy(SEGMENT, 0, BATCHES, 512 << 10, false))
+            .send(lender, new ReadCopy(SEGMENT, 0, BATCHES, 512 << 10, false))
             .whenComplete(
                 (chunk, failure) -> {
                   if (failure instanceof KeelException refused) {

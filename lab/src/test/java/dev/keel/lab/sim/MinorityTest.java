@@ -2,11 +2,11 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.cluster.MajorityProof;
+import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Segment;
@@ -51,7 +51,7 @@ class MinorityTest {
   void aCoordinatorRefusesCommitsAndAssignmentsAndExpiresNobody() {
     var calls = cluster.client().groupCalls();
     var joined = cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST));
-    var seat = new Seat(new GroupName("billing"), joined.member());
+    var memberRef = new MemberRef(new GroupName("billing"), joined.member());
     var side = coordinatorAndAnotherReplica("billing");
 
     cutOff(side);
@@ -59,15 +59,15 @@ class MinorityTest {
 
     assertThat(
             List.of(
-                calls.commit(seat, joined.token(), null, false),
-                calls.heartbeat(seat),
+                calls.commit(memberRef, joined.token(), null, false),
+                calls.heartbeat(memberRef),
                 calls.join("billing", List.of("arrivals"), Start.EARLIEST)))
         .extracting(call -> cluster.awaitFailure(call).code())
         .containsOnly(ErrorCode.MINORITY);
     cluster.runFor(Member.TIMEOUT);
     cluster.world().heal();
     cluster.runFor(PROMPTLY);
-    assertThat(cluster.await(calls.heartbeat(seat)).token().generation())
+    assertThat(cluster.await(calls.heartbeat(memberRef)).token().generation())
         .isEqualTo(joined.token().generation());
   }
 

@@ -11,7 +11,7 @@ import dev.keel.client.read.Page;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Lineup;
+import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.ErrorCode;
@@ -264,7 +264,7 @@ class OfflineRangeTest {
     Segment ofA = segmentOfA(candidate);
     List<DiskId> lost = ofA.placement().replicas();
     return Stream.concat(
-            map.lineups().values().stream().map(Lineup::disks),
+            map.replicaSets().values().stream().map(ReplicaSet::disks),
             candidate.ranges().stream()
                 .filter(range -> !range.equals(ofA))
                 .map(range -> range.placement().replicas()))

@@ -2,13 +2,13 @@ package dev.keel.lab.sim;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.record.RecordScanner;
-import dev.keel.protocol.record.Run;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Connection;
@@ -27,7 +27,12 @@ final class OpenStream implements Connection.Handler {
   private boolean served;
   private Notice.@Nullable End end;
 
-  OpenStream(SimCluster cluster, Segment segment, Seat seat, Token token, int windowBytes) {
+  OpenStream(
+      SimCluster cluster,
+      Segment segment,
+      MemberRef memberRef,
+      FencingToken token,
+      int windowBytes) {
     this.cluster = cluster;
     this.client = cluster.newClient();
     Address writer = cluster.withDisk(segment.placement().writer()).address();
@@ -36,11 +41,16 @@ final class OpenStream implements Connection.Handler {
             CompletableFuture.supplyAsync(
                 () -> client.network().connect(client.loop(), writer, Plane.DATA, this),
                 client.loop()::execute));
-    Steps from = Steps.over(segment.keys(), segment.start());
+    StepFunction from = StepFunction.over(segment.keys(), segment.start());
     send(new Frame.Hello(null, null));
     send(
         new Notice.Subscribe(
-            0, segment.id(), from, Leg.OPEN, new Notice.Subscribe.Pass(seat, token), windowBytes));
+            0,
+            segment.id(),
+            from,
+            SegmentLocation.OPEN,
+            new Notice.Subscribe.MemberToken(memberRef, token),
+            windowBytes));
   }
 
   void grant(int bytes) {
@@ -68,7 +78,7 @@ final class OpenStream implements Connection.Handler {
     switch (Frame.CODEC.decode(bytes)) {
       case Notice.Deliver delivery -> {
         served = true;
-        for (Run run : delivery.runs()) {
+        for (RecordRun run : delivery.runs()) {
           for (RecordScanner scanner = new RecordScanner(run.records()); scanner.next(); ) {
             values.add(scanner.value().toUtf8());
           }

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.admin.ClusterStatus;
 import dev.keel.protocol.cluster.Boot;
-import dev.keel.protocol.cluster.Mark;
+import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.CheckMarks;
-import dev.keel.protocol.wire.DataRequest.Copy;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -106,7 +106,7 @@ class OrphanedTailTest {
 
   @Test
   void aReplicaThatIsBehindAMarkFailsTheAudit() {
-    var unmatched = new Mark(segment.placement().writer(), new Boot(1), 1);
+    var unmatched = new FlushWatermark(segment.placement().writer(), new Boot(1), 1);
 
     var answer = peer.send(writer, new CheckMarks(List.of(unmatched)));
 
@@ -148,8 +148,8 @@ class OrphanedTailTest {
     return cluster.awaitStatus(ClusterStatus::isServing);
   }
 
-  private CompletableFuture<Copy.Batches> readWritersCopy() {
-    return peer.sendAfresh(writer, new Copy(segment.id(), 0, 1, 1 << 20, true));
+  private CompletableFuture<ReadCopy.Batches> readWritersCopy() {
+    return peer.sendAfresh(writer, new ReadCopy(segment.id(), 0, 1, 1 << 20, true));
   }
 
   private void assertWriterDeletesItsCopy() {

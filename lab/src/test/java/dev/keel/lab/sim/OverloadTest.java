@@ -11,7 +11,7 @@ import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.journal.JournalSettings;
-import dev.keel.storage.sorted.SortedSettings;
+import dev.keel.storage.sorted.SortedFileSettings;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
@@ -108,9 +108,9 @@ class OverloadTest {
         USUAL.readers());
   }
 
-  private static SortedSettings sorted(int smallFileBytes, int largeBatchBytes, int stepBytes) {
-    SortedSettings usual = USUAL.sorted();
-    return new SortedSettings(
+  private static SortedFileSettings sorted(int smallFileBytes, int largeBatchBytes, int stepBytes) {
+    SortedFileSettings usual = USUAL.sorted();
+    return new SortedFileSettings(
         usual.blockBytes(),
         usual.pageExtents(),
         stepBytes,

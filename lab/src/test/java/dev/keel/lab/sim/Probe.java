@@ -2,12 +2,12 @@ package dev.keel.lab.sim;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.session.Session;
+import dev.keel.client.session.ClientSession;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.result.Done;
@@ -15,13 +15,13 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.Leg;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  * A client that keeps no manners: it sends exactly what it is told to, to the broker that it is
  * told.
  */
-final class Probe implements Links.Listener {
+final class Probe implements ConnectionPool.Listener {
   private final SimCluster cluster;
   private final SimClient client;
-  private final Links links;
+  private final ConnectionPool connections;
   private final Map<Long, CompletableFuture<Notice.Deliver>> streams = new HashMap<>();
   private final ClusterView view;
 
@@ -52,15 +52,19 @@ final class Probe implements Links.Listener {
     this.cluster = cluster;
     this.client = cluster.newClient();
     this.view = cluster.await(cluster.admin().view());
-    this.links = new Links(client.loop(), client.network(), Plane.DATA, self, view::addressOf);
-    links.listen(this);
+    this.connections =
+        new ConnectionPool(client.loop(), client.network(), Plane.DATA, self, view::addressOf);
+    connections.listen(this);
   }
 
   <R> CompletableFuture<R> send(SimBroker to, Request<R> request) {
     CompletableFuture<R> answer = new CompletableFuture<>();
     client
         .loop()
-        .execute(() -> links.call(diskOf(to), request, result -> Session.complete(answer, result)));
+        .execute(
+            () ->
+                connections.call(
+                    diskOf(to), request, result -> ClientSession.complete(answer, result)));
     return answer;
   }
 
@@ -68,7 +72,8 @@ final class Probe implements Links.Listener {
   <R> CompletableFuture<R> sendAfresh(SimBroker to, Request<R> request) {
     CompletableFuture<R> answer = new CompletableFuture<>();
     var own =
-        new Links(client.loop(), client.network(), Plane.DATA, new DiskId(0), view::addressOf);
+        new ConnectionPool(
+            client.loop(), client.network(), Plane.DATA, new DiskId(0), view::addressOf);
     client
         .loop()
         .execute(
@@ -77,16 +82,20 @@ final class Probe implements Links.Listener {
                     diskOf(to),
                     request,
                     result -> {
-                      Session.complete(answer, result);
+                      ClientSession.complete(answer, result);
                       client.loop().execute(own::close);
                     }));
     return answer;
   }
 
   /** Opens a stream of an active segment, and gives its first delivery that holds records. */
-  CompletableFuture<Notice.Deliver> fetch(Segment segment, Seat seat, Token token) {
+  CompletableFuture<Notice.Deliver> fetch(
+      Segment segment, MemberRef memberRef, FencingToken token) {
     return subscribe(
-        segment.placement().writer(), segment, Leg.OPEN, new Notice.Subscribe.Pass(seat, token));
+        segment.placement().writer(),
+        segment,
+        SegmentLocation.OPEN,
+        new Notice.Subscribe.MemberToken(memberRef, token));
   }
 
   /** The same for one replica's copy of a sealed segment, outside any group. */
@@ -96,8 +105,8 @@ final class Probe implements Links.Listener {
 
   /** The same as a member. */
   CompletableFuture<Notice.Deliver> fetch(
-      SimBroker replica, Segment segment, long end, Notice.Subscribe.Pass pass) {
-    return subscribe(diskOf(replica), segment, end, pass);
+      SimBroker replica, Segment segment, long end, Notice.Subscribe.MemberToken memberToken) {
+    return subscribe(diskOf(replica), segment, end, memberToken);
   }
 
   /**
@@ -123,26 +132,31 @@ final class Probe implements Links.Listener {
 
   /** Opens a stream of an active segment from any positions, with any pass. */
   CompletableFuture<Notice.Deliver> follow(
-      Segment segment, Steps from, Notice.Subscribe.@Nullable Pass pass) {
-    return subscribe(segment.placement().writer(), segment, from, Leg.OPEN, pass);
-  }
-
-  private CompletableFuture<Notice.Deliver> subscribe(
-      DiskId source, Segment segment, long until, Notice.Subscribe.@Nullable Pass pass) {
-    return subscribe(source, segment, Steps.over(segment.keys(), segment.start()), until, pass);
+      Segment segment, StepFunction from, Notice.Subscribe.@Nullable MemberToken memberToken) {
+    return subscribe(
+        segment.placement().writer(), segment, from, SegmentLocation.OPEN, memberToken);
   }
 
   private CompletableFuture<Notice.Deliver> subscribe(
       DiskId source,
       Segment segment,
-      Steps from,
       long until,
-      Notice.Subscribe.@Nullable Pass pass) {
+      Notice.Subscribe.@Nullable MemberToken memberToken) {
+    return subscribe(
+        source, segment, StepFunction.over(segment.keys(), segment.start()), until, memberToken);
+  }
+
+  private CompletableFuture<Notice.Deliver> subscribe(
+      DiskId source,
+      Segment segment,
+      StepFunction from,
+      long until,
+      Notice.Subscribe.@Nullable MemberToken memberToken) {
     CompletableFuture<Notice.Deliver> first = new CompletableFuture<>();
     long stream = streams.size();
     streams.put(stream, first);
-    var request = new Notice.Subscribe(stream, segment.id(), from, until, pass, 1 << 20);
-    client.loop().execute(() -> links.tell(source, request));
+    var request = new Notice.Subscribe(stream, segment.id(), from, until, memberToken, 1 << 20);
+    client.loop().execute(() -> connections.tell(source, request));
     return first;
   }
 
@@ -153,10 +167,15 @@ final class Probe implements Links.Listener {
         .loop()
         .execute(
             () -> {
-              links.tell(
+              connections.tell(
                   segment.placement().writer(),
                   new Notice.Subscribe(
-                      0, segment.id(), Steps.ZERO, Leg.OPEN, null, Integer.MAX_VALUE));
+                      0,
+                      segment.id(),
+                      StepFunction.ZERO,
+                      SegmentLocation.OPEN,
+                      null,
+                      Integer.MAX_VALUE));
               cluster.world().after(Duration.ZERO, client.machine()::pause);
             });
   }

@@ -2,13 +2,13 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.Fetch;
+import dev.keel.client.group.FetchRequest;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
@@ -22,19 +22,20 @@ import org.junit.jupiter.api.Test;
 class ReleaseTest {
   private final SimCluster cluster = new SimCluster(1);
   private final GroupCalls calls = cluster.client().groupCalls();
-  private Seat holder;
+  private MemberRef holder;
 
   @BeforeEach
   void joinAlone() {
     cluster.createTopic("arrivals", TopicSettings.DEFAULT.withMinRanges(16));
-    holder = new Seat(new GroupName("billing"), cluster.await(join()).member());
+    holder = new MemberRef(new GroupName("billing"), cluster.await(join()).member());
   }
 
   @Test
   void theTimeThatARevocationTakesDoesNotCountAgainstTheHolder() {
     cluster.publish("arrivals", "a1");
-    Token token = heartbeat().token();
-    cluster.await(calls.fetch(new Fetch(holder, token, null, 1, Duration.ofSeconds(1), false)));
+    FencingToken token = heartbeat().token();
+    cluster.await(
+        calls.fetch(new FetchRequest(holder, token, null, 1, Duration.ofSeconds(1), false)));
     SimBroker coordinator = cluster.coordinatorOf("billing");
     Duration oneWay = Duration.ofMillis(150);
     for (SimBroker one : cluster.brokers()) {

@@ -3,9 +3,9 @@ package dev.keel.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.admin.Admin;
-import dev.keel.gateway.api.Api;
-import dev.keel.gateway.http.Request;
-import dev.keel.gateway.http.Route;
+import dev.keel.gateway.api.HttpApi;
+import dev.keel.gateway.http.HttpRoute;
+import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.result.ErrorCode;
@@ -65,13 +65,13 @@ class ResentAdminCallsTest {
 
   @Test
   void anHttpPutThatCreated() {
-    Route put =
-        Api.routes(first.keel(), () -> true, Runnable::run).stream()
+    HttpRoute put =
+        HttpApi.routes(first.keel(), () -> true, Runnable::run).stream()
             .filter(route -> route.method().equals("PUT"))
             .findFirst()
             .orElseThrow();
     var request =
-        new Request(Map.of("topic", TOPIC), Map.of(), Bytes.utf8("{\"retentionMs\":60000}"));
+        new RoutedRequest(Map.of("topic", TOPIC), Map.of(), Bytes.utf8("{\"retentionMs\":60000}"));
     var resent = unanswered(CreateTopic.class, () -> put.handler().apply(request).answer());
 
     cluster.await(other.alterTopic(TOPIC, old -> TopicSettings.DEFAULT));

@@ -2,14 +2,14 @@ package dev.keel.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.Fetch;
+import dev.keel.client.group.FetchRequest;
 import dev.keel.client.group.GroupCalls;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import java.time.Duration;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SilentMemberTest {
   private final SimCluster cluster = new SimCluster(1);
   private final GroupCalls calls = cluster.client().groupCalls();
-  private Seat silent;
+  private MemberRef silent;
 
   @BeforeEach
   void joinAndFallSilent() {
@@ -33,7 +33,7 @@ class SilentMemberTest {
 
   private void join() {
     Assignment joined = cluster.await(calls.join("billing", List.of("arrivals"), Start.EARLIEST));
-    silent = new Seat(new GroupName("billing"), joined.member());
+    silent = new MemberRef(new GroupName("billing"), joined.member());
   }
 
   /** After 6 or 7 s, the first coordinator has its vnode back just as the timeout runs out. */
@@ -120,10 +120,11 @@ class SilentMemberTest {
   @Test
   void aLeaveDoesNotOvertakeACommitThatEndsASilence() {
     cluster.publish("arrivals", "a1");
-    Token token = cluster.await(calls.heartbeat(silent)).token();
+    FencingToken token = cluster.await(calls.heartbeat(silent)).token();
     Cursor cursor =
         cluster
-            .await(calls.fetch(new Fetch(silent, token, null, 1, Duration.ofSeconds(1), false)))
+            .await(
+                calls.fetch(new FetchRequest(silent, token, null, 1, Duration.ofSeconds(1), false)))
             .cursor();
     cluster.runFor(Duration.ofSeconds(4));
 

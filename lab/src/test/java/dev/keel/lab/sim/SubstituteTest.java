@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.wire.DataRequest.Dismiss;
+import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Stop;
@@ -73,7 +73,7 @@ class SubstituteTest {
         .tap(
             sent -> {
               if (Frame.CODEC.decode(sent.frame())
-                  instanceof Frame.Call(long id, TopicRequest.Substitute request)) {
+                  instanceof Frame.Call(long id, TopicRequest.ReplaceFollower request)) {
                 story.cluster.world().after(Duration.ZERO, story.follower.machine()::resume);
                 sent.hold(Duration.ofMillis(500));
                 dismissed.set(true);
@@ -169,7 +169,7 @@ class SubstituteTest {
       follower.machine().wipe();
       follower.start();
       List<Request<?>> said = listen();
-      cluster.runUntil(() -> !said.isEmpty() && said.getLast() instanceof Dismiss);
+      cluster.runUntil(() -> !said.isEmpty() && said.getLast() instanceof DropFollower);
       cluster
           .world()
           .tap(
@@ -181,7 +181,7 @@ class SubstituteTest {
                         .anyMatch(append -> append.segment().equals(first.id()))) {
                   sentRecords.add(sent.to());
                 } else if (Frame.CODEC.decode(sent.frame())
-                    instanceof Frame.Call(long id, TopicRequest.Substitute request)) {
+                    instanceof Frame.Call(long id, TopicRequest.ReplaceFollower request)) {
                   sent.hold(DELAY);
                 }
               });
@@ -196,7 +196,7 @@ class SubstituteTest {
               sent -> {
                 if (Frame.CODEC.decode(sent.frame())
                         instanceof Frame.Call(long id, Request<?> request)
-                    && (request instanceof Dismiss || request instanceof Stop)) {
+                    && (request instanceof DropFollower || request instanceof Stop)) {
                   said.add(request);
                 }
               });

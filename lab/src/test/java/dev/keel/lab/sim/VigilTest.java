@@ -8,7 +8,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.rpc.Links;
+import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.simulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +25,8 @@ class VigilTest {
   private final Machine machine = cluster.world().addMachine("watcher");
   private final Host host = machine.start();
   private final List<DiskId> lost = new ArrayList<>();
-  private final Links links =
-      new Links(
+  private final ConnectionPool connections =
+      new ConnectionPool(
           host.newLoop("client"),
           host.network(),
           Plane.DATA,
@@ -35,14 +35,14 @@ class VigilTest {
 
   @BeforeEach
   void watch() {
-    links.listen(
-        new Links.Listener() {
+    connections.listen(
+        new ConnectionPool.Listener() {
           @Override
           public void down(DiskId peer) {
             lost.add(peer);
           }
         });
-    links.watch(disk);
+    connections.watch(disk);
     cluster.runFor(ofSeconds(2));
   }
 
@@ -68,7 +68,7 @@ class VigilTest {
   @Test
   void signsDoNotHideABrokerThatCannotHear() {
     cluster.world().cut(machine, broker.machine());
-    links.tell(disk, new Notice.Cancel(1));
+    connections.tell(disk, new Notice.Cancel(1));
 
     cluster.runFor(ofMillis(910));
 

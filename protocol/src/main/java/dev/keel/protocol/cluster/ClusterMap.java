@@ -18,7 +18,7 @@ public record ClusterMap(
     long epoch,
     int maxRecordBytes,
     List<Broker> roster,
-    Lineup root,
+    ReplicaSet root,
     Ring ring,
     List<DiskId> lost) {
   public static final int DEFAULT_MAX_RECORD_BYTES = 1 << 20;
@@ -58,19 +58,20 @@ public record ClusterMap(
   }
 
   /** Every Raft group: the root, and then the vnodes in the order of the ring. */
-  public Map<VnodeId, Lineup> lineups() {
-    Map<VnodeId, Lineup> lineups = new LinkedHashMap<>();
-    lineups.put(VnodeId.ROOT, root);
-    ring.vnodes().forEach(vnode -> lineups.put(vnode.id(), vnode.lineup()));
-    return lineups;
+  public Map<VnodeId, ReplicaSet> replicaSets() {
+    Map<VnodeId, ReplicaSet> replicaSets = new LinkedHashMap<>();
+    replicaSets.put(VnodeId.ROOT, root);
+    ring.vnodes().forEach(vnode -> replicaSets.put(vnode.id(), vnode.replicaSet()));
+    return replicaSets;
   }
 
-  public ClusterMap withLineups(Map<VnodeId, Lineup> changed) {
+  public ClusterMap withLineups(Map<VnodeId, ReplicaSet> changed) {
     List<Vnode> vnodes =
         ring.vnodes().stream()
             .map(
                 old ->
-                    new Vnode(old.id(), old.start(), changed.getOrDefault(old.id(), old.lineup())))
+                    new Vnode(
+                        old.id(), old.start(), changed.getOrDefault(old.id(), old.replicaSet())))
             .toList();
     return new ClusterMap(
         id,

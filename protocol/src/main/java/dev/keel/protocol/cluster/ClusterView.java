@@ -10,25 +10,28 @@ import java.util.Optional;
  * @param inMinority whether that broker can reach fewer than half of the roster, itself included
  */
 public record ClusterView(
-    ClusterMap map, Map<DiskId, Presence> presence, List<LeaderHint> leaders, boolean inMinority) {
+    ClusterMap map,
+    Map<DiskId, BrokerLiveness> liveness,
+    List<LeaderHint> leaders,
+    boolean inMinority) {
   public Optional<Address> addressOf(DiskId disk) {
-    Presence seen = presence.get(disk);
+    BrokerLiveness seen = liveness.get(disk);
     return seen != null ? Optional.of(seen.address()) : map.broker(disk).map(Broker::address);
   }
 
   public boolean isUp(DiskId disk) {
-    Presence seen = presence.get(disk);
+    BrokerLiveness seen = liveness.get(disk);
     return seen != null && seen.up();
   }
 
   /** Whether a broker should be given work: it is up, and neither stopping nor limping. */
   public boolean isFit(DiskId disk) {
-    Presence seen = presence.get(disk);
+    BrokerLiveness seen = liveness.get(disk);
     return seen != null && seen.up() && !seen.condition().stopping() && !seen.condition().limping();
   }
 
   public boolean isStrained(DiskId disk) {
-    Presence seen = presence.get(disk);
+    BrokerLiveness seen = liveness.get(disk);
     return seen != null && seen.condition().strained();
   }
 

@@ -7,9 +7,9 @@ import java.util.List;
  *
  * @param start the arc's first hash; it runs up to the next vnode's start
  */
-public record Vnode(VnodeId id, long start, Lineup lineup) {
+public record Vnode(VnodeId id, long start, ReplicaSet replicaSet) {
   /** The first of them leads whenever it can, which keeps leaders evenly spread. */
   public List<DiskId> replicas() {
-    return lineup.disks();
+    return replicaSet.disks();
   }
 }

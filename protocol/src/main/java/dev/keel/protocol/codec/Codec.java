@@ -24,7 +24,7 @@ public final class Codec<T> {
         }
       };
 
-  private static final ThreadLocal<Output> OUTPUT = ThreadLocal.withInitial(Output::new);
+  private static final ThreadLocal<WireOutput> OUTPUT = ThreadLocal.withInitial(WireOutput::new);
 
   private final Class<T> type;
   private final MessageShape shape;
@@ -40,14 +40,14 @@ public final class Codec<T> {
   }
 
   public Bytes encode(T value) {
-    Output out = OUTPUT.get();
+    WireOutput out = OUTPUT.get();
     Bytes encoded = Bytes.wrap(encode(value, out).toArray());
     out.clear();
     return encoded;
   }
 
   /** Copies nothing out: the result lies in {@code out}, and is good until that is used again. */
-  public Bytes encode(T value, Output out) {
+  public Bytes encode(T value, WireOutput out) {
     out.clear();
     shape.writeFields(out, value);
     return out.written();
@@ -59,12 +59,12 @@ public final class Codec<T> {
    * @throws MalformedException whatever is wrong with the bytes
    */
   public T decode(Bytes bytes) {
-    return type.cast(shape.readFields(new Input(bytes)));
+    return type.cast(shape.readFields(new WireInput(bytes)));
   }
 
   /** Which record {@link #decode} would give, for a good deal less work. It checks nothing else. */
   public Class<?> kindOf(Bytes bytes) {
-    return shape instanceof OneOfShape oneOf ? oneOf.kindOf(new Input(bytes)) : type;
+    return shape instanceof OneOfShape oneOf ? oneOf.kindOf(new WireInput(bytes)) : type;
   }
 
   /**

@@ -28,12 +28,12 @@ final class EnumShape implements Shape {
   }
 
   @Override
-  public void write(Output out, int field, Object value) {
+  public void write(WireOutput out, int field, Object value) {
     out.number(field, requireNonNull(tags.get(value)));
   }
 
   @Override
-  public Object read(Input in) {
+  public Object read(WireInput in) {
     long tag = in.number();
     Object constant = byTag.get(tag);
     if (constant == null) {

@@ -1,14 +1,14 @@
 package dev.keel.protocol.codec;
 
 /** A record that only gives a type to one value, as that value. */
-record InlineShape(String name, Component only, RecordCode code) implements Shape {
+record InlineShape(String name, RecordField only, CompiledRecordCodec code) implements Shape {
   @Override
-  public void write(Output out, int field, Object value) {
+  public void write(WireOutput out, int field, Object value) {
     code.write(out, field, value);
   }
 
   @Override
-  public Object read(Input in) {
+  public Object read(WireInput in) {
     return code.read(in);
   }
 

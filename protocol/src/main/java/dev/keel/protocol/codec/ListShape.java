@@ -12,7 +12,7 @@ record ListShape(Shape element) implements Shape {
   private static final int ELEMENT = 1;
 
   @Override
-  public void write(Output out, int field, Object value) {
+  public void write(WireOutput out, int field, Object value) {
     List<?> items = (List<?>) value;
     int list = out.begin();
     for (int i = items.size() - 1; i >= 0; i--) {
@@ -22,7 +22,7 @@ record ListShape(Shape element) implements Shape {
   }
 
   @Override
-  public List<?> read(Input in) {
+  public List<?> read(WireInput in) {
     int outer = in.enter();
     Object first = next(in);
     List<?> items = first == null ? List.of() : in.hasMore() ? readRest(in, first) : List.of(first);
@@ -30,7 +30,7 @@ record ListShape(Shape element) implements Shape {
     return items;
   }
 
-  private List<?> readRest(Input in, Object first) {
+  private List<?> readRest(WireInput in, Object first) {
     List<Object> items = new ArrayList<>();
     for (Object item = first; item != null; item = next(in)) {
       items.add(item);
@@ -38,7 +38,7 @@ record ListShape(Shape element) implements Shape {
     return List.copyOf(items);
   }
 
-  private @Nullable Object next(Input in) {
+  private @Nullable Object next(WireInput in) {
     while (in.hasMore()) {
       if (in.nextField() == ELEMENT) {
         return element.read(in);

@@ -19,12 +19,12 @@ final class MapShape implements Shape {
   }
 
   @Override
-  public void write(Output out, int field, Object value) {
+  public void write(WireOutput out, int field, Object value) {
     entries.write(out, field, Arrays.asList(((Map<?, ?>) value).entrySet().toArray()));
   }
 
   @Override
-  public Object read(Input in) {
+  public Object read(WireInput in) {
     List<?> items = entries.read(in);
     SequencedMap<Object, Object> map = LinkedHashMap.newLinkedHashMap(items.size());
     for (Object item : items) {
@@ -54,7 +54,7 @@ final class MapShape implements Shape {
     private static final int VALUE = 2;
 
     @Override
-    public void write(Output out, int field, Object value) {
+    public void write(WireOutput out, int field, Object value) {
       Map.Entry<?, ?> entry = (Map.Entry<?, ?>) value;
       int message = out.begin();
       values.write(out, VALUE, entry.getValue());
@@ -63,7 +63,7 @@ final class MapShape implements Shape {
     }
 
     @Override
-    public Object read(Input in) {
+    public Object read(WireInput in) {
       int outer = in.enter();
       Object key = keys.zero();
       Object value = values.zero();

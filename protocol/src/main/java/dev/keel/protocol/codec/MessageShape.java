@@ -2,22 +2,22 @@ package dev.keel.protocol.codec;
 
 /** A named type that is made of fields, and so can stand alone as well as inside another. */
 interface MessageShape extends Shape {
-  void writeFields(Output out, Object value);
+  void writeFields(WireOutput out, Object value);
 
-  Object readFields(Input in);
+  Object readFields(WireInput in);
 
   /** The lines that this type adds to a schema. */
   String define(Schema schema);
 
   @Override
-  default void write(Output out, int field, Object value) {
+  default void write(WireOutput out, int field, Object value) {
     int message = out.begin();
     writeFields(out, value);
     out.end(field, message);
   }
 
   @Override
-  default Object read(Input in) {
+  default Object read(WireInput in) {
     int outer = in.enter();
     Object value = readFields(in);
     in.leave(outer);

@@ -49,13 +49,13 @@ final class OneOfShape implements MessageShape {
   }
 
   @Override
-  public void writeFields(Output out, Object value) {
+  public void writeFields(WireOutput out, Object value) {
     Variant variant = requireNonNull(byType.get(value.getClass()));
     variant.shape().write(out, variant.field(), value);
   }
 
   @Override
-  public Object readFields(Input in) {
+  public Object readFields(WireInput in) {
     Object value = null;
     while (in.hasMore()) {
       int index = Arrays.binarySearch(fields, in.nextField());
@@ -72,7 +72,7 @@ final class OneOfShape implements MessageShape {
   }
 
   /** The record that a message begins with, which is the only one if this encoded it. */
-  Class<?> kindOf(Input in) {
+  Class<?> kindOf(WireInput in) {
     int index = Arrays.binarySearch(fields, in.nextField());
     if (index < 0) {
       throw unknown();

@@ -1,8 +1,8 @@
 package dev.keel.protocol.codec;
 
-import static dev.keel.protocol.codec.Assembly.call;
-import static dev.keel.protocol.codec.Assembly.finish;
-import static dev.keel.protocol.codec.Assembly.invoke;
+import static dev.keel.protocol.codec.GeneratedClassBuilder.call;
+import static dev.keel.protocol.codec.GeneratedClassBuilder.finish;
+import static dev.keel.protocol.codec.GeneratedClassBuilder.invoke;
 import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
@@ -42,27 +42,27 @@ final class RecordCompiler {
       Map.of(boolean.class, "readBoolean", int.class, "readInt", long.class, "readLong");
 
   private final Class<?> type;
-  private final List<Component> components;
-  private final Assembly assembly;
+  private final List<RecordField> components;
+  private final GeneratedClassBuilder builder;
   private final MethodVisitor write;
   private final MethodVisitor read;
 
-  private RecordCompiler(Class<?> type, List<Component> components) {
+  private RecordCompiler(Class<?> type, List<RecordField> components) {
     this.type = type;
     this.components = components;
-    this.assembly = new Assembly(type, components);
-    this.write = assembly.method("write", void.class, Output.class, int.class, Object.class);
-    this.read = assembly.method("read", Object.class, Input.class);
+    this.builder = new GeneratedClassBuilder(type, components);
+    this.write = builder.method("write", void.class, WireOutput.class, int.class, Object.class);
+    this.read = builder.method("read", Object.class, WireInput.class);
   }
 
-  static RecordCode message(Class<?> type, List<Component> components) {
+  static CompiledRecordCodec message(Class<?> type, List<RecordField> components) {
     RecordCompiler compiler = new RecordCompiler(type, components);
     components.reversed().forEach(compiler::writeIfWorthIt);
     compiler.readAll();
     return compiler.complete();
   }
 
-  static RecordCode wrapper(Class<?> type, Component only) {
+  static CompiledRecordCodec wrapper(Class<?> type, RecordField only) {
     RecordCompiler compiler = new RecordCompiler(type, List.of(only));
     compiler.fetch(only);
     compiler.write(only);
@@ -70,7 +70,7 @@ final class RecordCompiler {
     return compiler.complete();
   }
 
-  private void writeIfWorthIt(Component component) {
+  private void writeIfWorthIt(RecordField component) {
     Label after = new Label();
     fetch(component);
     pushUnlessPrimitive(write, component);
@@ -79,7 +79,7 @@ final class RecordCompiler {
       write.visitInsn(LCONST_0);
       write.visitInsn(LCMP);
     } else if (!component.type().isPrimitive()) {
-      call(write, Component.class, "isWorthWriting", boolean.class, Object.class);
+      call(write, RecordField.class, "isWorthWriting", boolean.class, Object.class);
     }
     write.visitJumpInsn(IFEQ, after);
     write.visitLdcInsn(component.number());
@@ -88,22 +88,23 @@ final class RecordCompiler {
     write.visitLabel(after);
   }
 
-  private void fetch(Component component) {
+  private void fetch(RecordField component) {
     write.visitVarInsn(ALOAD, RECORD);
     write.visitTypeInsn(CHECKCAST, Type.getInternalName(type));
     call(write, type, component.name(), component.type());
     local(write, ISTORE, component);
   }
 
-  private void write(Component component) {
+  private void write(RecordField component) {
     pushUnlessPrimitive(write, component);
     write.visitVarInsn(ALOAD, STREAM);
     write.visitVarInsn(ILOAD, FIELD);
     local(write, ILOAD, component);
     if (component.type().isPrimitive()) {
-      call(write, Output.class, "write", void.class, int.class, component.type());
+      call(write, WireOutput.class, "write", void.class, int.class, component.type());
     } else {
-      call(write, Component.class, "write", void.class, Output.class, int.class, Object.class);
+      call(
+          write, RecordField.class, "write", void.class, WireOutput.class, int.class, Object.class);
     }
   }
 
@@ -137,19 +138,19 @@ final class RecordCompiler {
     read.visitLabel(end);
   }
 
-  private void read(Component component) {
+  private void read(RecordField component) {
     if (component.type().isPrimitive()) {
       askInput(requireNonNull(PRIMITIVE_READERS.get(component.type())), component.type());
     } else {
-      assembly.push(read, component);
+      builder.push(read, component);
       read.visitVarInsn(ALOAD, STREAM);
-      call(read, Component.class, "read", Object.class, Input.class);
+      call(read, RecordField.class, "read", Object.class, WireInput.class);
     }
     local(read, ISTORE, component);
   }
 
   /** Ends both methods. Reading ends in the constructor. */
-  private RecordCode complete() {
+  private CompiledRecordCodec complete() {
     Label building = new Label();
     Label refused = new Label();
     read.visitTryCatchBlock(building, refused, refused, "java/lang/RuntimeException");
@@ -157,40 +158,46 @@ final class RecordCompiler {
     read.visitInsn(DUP);
     components.forEach(this::pushArgument);
     read.visitLabel(building);
-    Class<?>[] parameters = components.stream().map(Component::type).toArray(Class<?>[]::new);
+    Class<?>[] parameters = components.stream().map(RecordField::type).toArray(Class<?>[]::new);
     invoke(read, INVOKESPECIAL, type, "<init>", void.class, parameters);
     read.visitInsn(ARETURN);
     read.visitLabel(refused);
     read.visitLdcInsn(type.getSimpleName());
     Class<?>[] refusal = {RuntimeException.class, String.class};
-    invoke(read, INVOKESTATIC, RecordCode.class, "invalid", MalformedException.class, refusal);
+    invoke(
+        read,
+        INVOKESTATIC,
+        CompiledRecordCodec.class,
+        "invalid",
+        MalformedException.class,
+        refusal);
     finish(read, ATHROW);
     finish(write, RETURN);
-    return assembly.load();
+    return builder.load();
   }
 
-  private void pushArgument(Component component) {
+  private void pushArgument(RecordField component) {
     pushUnlessPrimitive(read, component);
     local(read, ILOAD, component);
     if (!component.type().isPrimitive()) {
-      call(read, Component.class, "orAssumed", Object.class, Object.class);
+      call(read, RecordField.class, "orAssumed", Object.class, Object.class);
       read.visitTypeInsn(CHECKCAST, Type.getInternalName(component.type()));
     }
   }
 
   private void askInput(String method, Class<?> result) {
     read.visitVarInsn(ALOAD, STREAM);
-    call(read, Input.class, method, result);
+    call(read, WireInput.class, method, result);
   }
 
-  private void pushUnlessPrimitive(MethodVisitor code, Component component) {
+  private void pushUnlessPrimitive(MethodVisitor code, RecordField component) {
     if (!component.type().isPrimitive()) {
-      assembly.push(code, component);
+      builder.push(code, component);
     }
   }
 
   /** Loads or stores a component's local, given the opcode that would do so for an int. */
-  private void local(MethodVisitor code, int intOpcode, Component component) {
+  private void local(MethodVisitor code, int intOpcode, RecordField component) {
     int opcode = Type.getType(component.type()).getOpcode(intOpcode);
     code.visitVarInsn(opcode, RECORD + 2 * component.number());
   }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A record, as a message with a field for each component. */
 final class RecordShape implements MessageShape {
-  private record Layout(RecordCode code, List<Component> components) {}
+  private record Layout(CompiledRecordCodec code, List<RecordField> components) {}
 
   private final Class<?> type;
 
@@ -18,12 +18,12 @@ final class RecordShape implements MessageShape {
   }
 
   @Override
-  public void writeFields(Output out, Object value) {
+  public void writeFields(WireOutput out, Object value) {
     layout().code().write(out, 0, value);
   }
 
   @Override
-  public Object readFields(Input in) {
+  public Object readFields(WireInput in) {
     return layout().code().read(in);
   }
 
@@ -36,7 +36,7 @@ final class RecordShape implements MessageShape {
   @Override
   public String define(Schema schema) {
     StringBuilder text = new StringBuilder("record " + type.getSimpleName() + "\n");
-    for (Component component : layout().components()) {
+    for (RecordField component : layout().components()) {
       text.append("  " + component.number() + " " + component.describe(schema) + "\n");
     }
     return text.toString();
@@ -45,7 +45,7 @@ final class RecordShape implements MessageShape {
   private Layout layout() {
     Layout known = layout;
     if (known == null) {
-      List<Component> components = Component.allOf(type);
+      List<RecordField> components = RecordField.allOf(type);
       known = new Layout(RecordCompiler.message(type, components), components);
       layout = known;
     }

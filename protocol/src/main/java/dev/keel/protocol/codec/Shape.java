@@ -4,10 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** How the values of one Java type are written as a field. */
 interface Shape {
-  void write(Output out, int field, Object value);
+  void write(WireOutput out, int field, Object value);
 
   /** Reads the value of the field that {@code in} has reached. */
-  Object read(Input in);
+  Object read(WireInput in);
 
   /** What a missing field stands for, or null if one must not be missing. */
   default @Nullable Object zero() {

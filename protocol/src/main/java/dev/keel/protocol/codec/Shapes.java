@@ -14,15 +14,15 @@ import java.util.SequencedMap;
 final class Shapes {
   private static final Map<Class<?>, Shape> SCALARS =
       Map.of(
-          boolean.class, Scalar.BOOL,
-          Boolean.class, Scalar.BOOL,
-          int.class, Scalar.SINT32,
-          Integer.class, Scalar.SINT32,
-          long.class, Scalar.SINT64,
-          Long.class, Scalar.SINT64,
-          String.class, Scalar.STRING,
-          Bytes.class, Scalar.BYTES,
-          long[].class, Scalar.PACKED_SINT64);
+          boolean.class, ScalarShape.BOOL,
+          Boolean.class, ScalarShape.BOOL,
+          int.class, ScalarShape.SINT32,
+          Integer.class, ScalarShape.SINT32,
+          long.class, ScalarShape.SINT64,
+          Long.class, ScalarShape.SINT64,
+          String.class, ScalarShape.STRING,
+          Bytes.class, ScalarShape.BYTES,
+          long[].class, ScalarShape.PACKED_SINT64);
 
   private static final ClassValue<MessageShape> MESSAGES =
       new ClassValue<>() {
@@ -42,7 +42,7 @@ final class Shapes {
       new ClassValue<>() {
         @Override
         protected Shape computeValue(Class<?> type) {
-          Component only = Component.allOf(type).getFirst();
+          RecordField only = RecordField.allOf(type).getFirst();
           return new InlineShape(type.getSimpleName(), only, RecordCompiler.wrapper(type, only));
         }
       };
@@ -88,7 +88,7 @@ final class Shapes {
   private static boolean isWrapper(RecordComponent[] components) {
     return components.length == 1
         && components[0].getName().equals("value")
-        && !Component.isNullable(components[0]);
+        && !RecordField.isNullable(components[0]);
   }
 
   private static Shape ofGeneric(ParameterizedType type) {

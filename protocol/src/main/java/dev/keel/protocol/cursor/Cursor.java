@@ -8,8 +8,8 @@ import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.KeelException;
@@ -32,14 +32,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param issuer set if a group's member was given this cursor
  */
-public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issuer) {
+public record Cursor(Map<TopicId, StepFunction> positions, Cursor.@Nullable Issuer issuer) {
   /** In one topic. Reading leaves about a step for each range, so only a forgery has more. */
   public static final int MAX_STEPS = 16 * TopicSettings.MAX_RANGES;
 
   private static final byte VERSION = 1;
   private static final Codec<Cursor> CODEC = Codec.of(Cursor.class);
 
-  public Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issuer) {
+  public Cursor(Map<TopicId, StepFunction> positions, Cursor.@Nullable Issuer issuer) {
     positions.forEach(
         (topic, steps) -> {
           requireNonNull(topic);
@@ -57,8 +57,8 @@ public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issu
       requireNonNull(member);
     }
 
-    public static Issuer of(Seat seat, Generation generation) {
-      return new Issuer(seat.group(), generation, seat.member());
+    public static Issuer of(MemberRef memberRef, Generation generation) {
+      return new Issuer(memberRef.group(), generation, memberRef.member());
     }
   }
 
@@ -82,7 +82,7 @@ public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issu
   }
 
   /** Positions that came from a client, or a refusal if they are too many to work with. */
-  public static Result<Steps> bounded(Steps positions) {
+  public static Result<StepFunction> bounded(StepFunction positions) {
     return positions.size() <= MAX_STEPS
         ? Result.ok(positions)
         : Result.refused(
@@ -91,8 +91,8 @@ public record Cursor(Map<TopicId, Steps> positions, Cursor.@Nullable Issuer issu
   }
 
   /** The cursor's positions in a topic, or a refusal if it has none. */
-  public Result<Steps> in(TopicName topic, TopicId id) {
-    Steps found = positions.get(id);
+  public Result<StepFunction> in(TopicName topic, TopicId id) {
+    StepFunction found = positions.get(id);
     return found != null ? bounded(found) : Result.failed(foreignTo(topic));
   }
 

@@ -2,7 +2,7 @@ package dev.keel.protocol.group;
 
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
@@ -15,10 +15,10 @@ import java.util.List;
 public record GroupDescription(
     GroupName name,
     DiskId coordinator,
-    Token token,
+    FencingToken token,
     List<Member> members,
     List<GroupDescription.Committed> topics,
     BrokerId coordinatorName) {
   /** How far the group has committed in one topic. */
-  public record Committed(TopicName topic, TopicId id, Steps positions) {}
+  public record Committed(TopicName topic, TopicId id, StepFunction positions) {}
 }

@@ -1,11 +1,11 @@
 package dev.keel.protocol.group;
 
-import dev.keel.protocol.topic.Names;
+import dev.keel.protocol.topic.NameRules;
 
 /** A group's name, which also decides its vnode. */
 public record GroupName(String value) {
   public GroupName {
-    Names.require("group", value);
+    NameRules.require("group", value);
   }
 
   @Override

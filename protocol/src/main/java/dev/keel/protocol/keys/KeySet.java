@@ -3,21 +3,21 @@ package dev.keel.protocol.keys;
 import java.util.function.LongPredicate;
 
 /** Any set of key hashes: those for which {@code marks} is present. */
-public record KeySet(Steps marks) {
-  public static final KeySet NONE = new KeySet(Steps.NONE);
-  public static final KeySet ALL = new KeySet(Steps.ZERO);
+public record KeySet(StepFunction marks) {
+  public static final KeySet NONE = new KeySet(StepFunction.NONE);
+  public static final KeySet ALL = new KeySet(StepFunction.ZERO);
 
   public KeySet {
     marks = marks.map(value -> 0);
   }
 
   public static KeySet of(KeyRange range) {
-    return new KeySet(Steps.over(range, 0));
+    return new KeySet(StepFunction.over(range, 0));
   }
 
   /** The keys at which {@code steps} has a value that passes {@code test}. */
-  public static KeySet where(Steps steps, LongPredicate test) {
-    return new KeySet(steps.map(value -> test.test(value) ? 0 : Steps.ABSENT));
+  public static KeySet where(StepFunction steps, LongPredicate test) {
+    return new KeySet(steps.map(value -> test.test(value) ? 0 : StepFunction.ABSENT));
   }
 
   public boolean isEmpty() {
@@ -25,7 +25,7 @@ public record KeySet(Steps marks) {
   }
 
   public boolean contains(long hash) {
-    return marks.at(hash) != Steps.ABSENT;
+    return marks.at(hash) != StepFunction.ABSENT;
   }
 
   public boolean containsAll(KeySet other) {
@@ -38,16 +38,19 @@ public record KeySet(Steps marks) {
 
   public KeySet minus(KeySet other) {
     return new KeySet(
-        marks.combine(other.marks, (mine, theirs) -> theirs == Steps.ABSENT ? mine : Steps.ABSENT));
+        marks.combine(
+            other.marks,
+            (mine, theirs) -> theirs == StepFunction.ABSENT ? mine : StepFunction.ABSENT));
   }
 
   /** What {@code steps} says of these keys, and nothing of any other. */
-  public Steps select(Steps steps) {
-    return steps.combine(marks, (value, mark) -> mark == Steps.ABSENT ? Steps.ABSENT : value);
+  public StepFunction select(StepFunction steps) {
+    return steps.combine(
+        marks, (value, mark) -> mark == StepFunction.ABSENT ? StepFunction.ABSENT : value);
   }
 
   /** Has {@code value} over these keys, and is absent elsewhere. */
-  public Steps at(long value) {
+  public StepFunction at(long value) {
     return marks.map(mark -> value);
   }
 

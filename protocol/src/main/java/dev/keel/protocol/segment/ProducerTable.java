@@ -2,7 +2,7 @@ package dev.keel.protocol.segment;
 
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,7 +40,7 @@ public record ProducerTable(
   private static final int MAX_STEPS = 150_000;
 
   /** {@code segment} is the number of the latest that has a record of this producer. */
-  public record Entry(Steps lastSequence, long segment, long silentMillis) {
+  public record Entry(StepFunction lastSequence, long segment, long silentMillis) {
     Entry plus(Entry other) {
       return new Entry(
           lastSequence.max(other.lastSequence),
@@ -50,7 +50,8 @@ public record ProducerTable(
   }
 
   /** The table after a segment of {@code keys}, which was sealed at {@code nowMillis}. */
-  public ProducerTable after(SegmentId segment, KeyRange keys, Tally tally, long nowMillis) {
+  public ProducerTable after(
+      SegmentId segment, KeyRange keys, CopySummary summary, long nowMillis) {
     long passed = Math.clamp(nowMillis - asOfMillis, 0, MOST_A_SEGMENT.toMillis());
     Map<ProducerId, Entry> next = new LinkedHashMap<>();
     entries.forEach(
@@ -58,18 +59,20 @@ public record ProducerTable(
             next.put(
                 producer,
                 new Entry(entry.lastSequence(), entry.segment(), entry.silentMillis() + passed)));
-    tally
+    summary
         .lastSequences()
         .forEach(
             (producer, last) ->
                 next.merge(
-                    producer, new Entry(Steps.over(keys, last), segment.number(), 0), Entry::plus));
+                    producer,
+                    new Entry(StepFunction.over(keys, last), segment.number(), 0),
+                    Entry::plus));
     return new ProducerTable(next, forgottenThrough, nowMillis);
   }
 
-  public Steps lastSequenceOf(ProducerId producer) {
+  public StepFunction lastSequenceOf(ProducerId producer) {
     Entry entry = entries.get(producer);
-    return entry == null ? Steps.NONE : entry.lastSequence();
+    return entry == null ? StepFunction.NONE : entry.lastSequence();
   }
 
   /** Whether it can tell which of a producer's records were stored in that segment or later. */
@@ -113,7 +116,7 @@ public record ProducerTable(
     int steps = 0;
     for (var row : latestFirst) {
       Entry whole = row.getValue();
-      Steps part = mine.select(whole.lastSequence());
+      StepFunction part = mine.select(whole.lastSequence());
       if (part.isEmpty()) {
         continue;
       }

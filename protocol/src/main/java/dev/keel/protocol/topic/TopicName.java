@@ -3,7 +3,7 @@ package dev.keel.protocol.topic;
 /** A topic's name, which also decides its vnode. */
 public record TopicName(String value) {
   public TopicName {
-    Names.require("topic", value);
+    NameRules.require("topic", value);
   }
 
   @Override

@@ -6,8 +6,8 @@ import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Gossip;
-import dev.keel.protocol.cluster.Mark;
+import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.codec.Tag;
 import java.util.List;
 
@@ -32,15 +32,16 @@ public sealed interface ClusterRequest<R> extends Request<R> {
 
   /** The {@link Exchange} that comes before a founding. A broker that has a cluster refuses it. */
   @Tag(505)
-  record Canvass(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
+  record PreInitExchange(GossipMessage gossip)
+      implements ClusterRequest<GossipMessage>, BetweenBrokers {}
 
   /** Asks for a sign of life, and trades recent news. */
   @Tag(506)
-  record Ping(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
+  record Ping(GossipMessage gossip) implements ClusterRequest<GossipMessage>, BetweenBrokers {}
 
   /** Trades all that two brokers believe. */
   @Tag(507)
-  record Exchange(Gossip gossip) implements ClusterRequest<Gossip>, BetweenBrokers {}
+  record Exchange(GossipMessage gossip) implements ClusterRequest<GossipMessage>, BetweenBrokers {}
 
   /** Asks a broker to ping a third, which has not answered the caller. */
   @Tag(508)
@@ -53,9 +54,9 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    * itself.
    */
   @Tag(509)
-  record Recall(ClusterId cluster, DiskId disk)
-      implements ClusterRequest<Recall.Seen>, BetweenBrokers {
-    public record Seen(BrokerId witness, List<Mark> marks) {}
+  record GetWatermarks(ClusterId cluster, DiskId disk)
+      implements ClusterRequest<GetWatermarks.Seen>, BetweenBrokers {
+    public record Seen(BrokerId witness, List<FlushWatermark> watermarks) {}
   }
 
   /** Asks for the map of a broker whose gossip showed a later epoch. */

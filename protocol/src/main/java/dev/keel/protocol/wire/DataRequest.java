@@ -2,18 +2,18 @@ package dev.keel.protocol.wire;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Mark;
+import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.ProducerTable;
-import dev.keel.protocol.segment.Progress;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.Tally;
+import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
@@ -91,32 +91,33 @@ public sealed interface DataRequest<R> extends Request<R> {
       Segment segment,
       ProducerTable producers,
       long notBeforeMillis)
-      implements DataRequest<Progress>, BetweenBrokers {}
+      implements DataRequest<WriterProgress>, BetweenBrokers {}
 
   /** Has the writer stop for good, and answer once a majority holds all that it took. */
   @Tag(105)
-  record Stop(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
+  record Stop(Segment segment) implements DataRequest<CopySummary>, BetweenBrokers {}
 
   /**
    * Has the writer do without a follower for good, and ask its vnode for another. It refuses if the
    * segment had better be rolled.
    */
   @Tag(106)
-  record Dismiss(SegmentId segment, DiskId follower) implements DataRequest<Done>, BetweenBrokers {}
+  record DropFollower(SegmentId segment, DiskId follower)
+      implements DataRequest<Done>, BetweenBrokers {}
 
   /** Has a replica flush a fence, and then say what it holds, unless that is damaged. */
   @Tag(107)
-  record Fence(Segment segment) implements DataRequest<Tally>, BetweenBrokers {}
+  record Fence(Segment segment) implements DataRequest<CopySummary>, BetweenBrokers {}
 
   /**
    * Fences too, and has a replica copy from another until it holds the records up to {@code end}.
    */
   @Tag(108)
-  record Fill(Segment segment, long end, DiskId source)
+  record FillCopy(Segment segment, long end, DiskId source)
       implements DataRequest<Done>, BetweenBrokers {}
 
   /** Work that a vnode keeps on record until a replica has done it. */
-  sealed interface Chore extends DataRequest<Chore.CopyEnd>, BetweenBrokers {
+  sealed interface ReplicaTask extends DataRequest<ReplicaTask.CopyEnd>, BetweenBrokers {
     SegmentId id();
 
     /** The position after the last record that the replica then has of the segment, or 0. */
@@ -124,29 +125,30 @@ public sealed interface DataRequest<R> extends Request<R> {
   }
 
   /**
-   * A {@link Fill} up to the committed end, after which the replica can forget the producers. A
+   * A {@link FillCopy} up to the committed end, after which the replica can forget the producers. A
    * copy that is longer is kept as it is, and one with no records is deleted.
    */
   @Tag(109)
-  record Settle(SegmentId id, long start, long end, List<DiskId> replicas)
-      implements DataRequest<Chore.CopyEnd>, Chore {}
+  record CompleteCopy(SegmentId id, long start, long end, List<DiskId> replicas)
+      implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
 
   /**
    * Deletes a copy, and those of all the topic's segments with a number below {@code lowestKept}.
    */
   @Tag(110)
-  record Discard(SegmentId id, long lowestKept) implements DataRequest<Chore.CopyEnd>, Chore {}
+  record DeleteCopy(SegmentId id, long lowestKept)
+      implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
 
   /**
    * Succeeds only if the broker's journal holds all that these marks of its disk say it flushed.
    */
   @Tag(111)
-  record CheckMarks(List<Mark> marks) implements DataRequest<Done>, BetweenBrokers {}
+  record CheckMarks(List<FlushWatermark> watermarks) implements DataRequest<Done>, BetweenBrokers {}
 
   /** Reads whole batches of a replica's copy. Unless it is urgent, it may wait for its turn. */
   @Tag(112)
-  record Copy(SegmentId segment, long from, long until, int maxBytes, boolean urgent)
-      implements DataRequest<Copy.Batches>, BetweenBrokers {
+  record ReadCopy(SegmentId segment, long from, long until, int maxBytes, boolean urgent)
+      implements DataRequest<ReadCopy.Batches>, BetweenBrokers {
     public record Batches(List<Batch> batches) {}
   }
 
@@ -171,7 +173,7 @@ public sealed interface DataRequest<R> extends Request<R> {
   record FindLastRecords(SegmentId segment, long from, long until, List<Long> boundaries)
       implements DataRequest<FindLastRecords.Found>, BetweenBrokers {
     /** The position after that record, or absent where there is none. */
-    public record Found(Steps ends) {}
+    public record Found(StepFunction ends) {}
   }
 
   /**

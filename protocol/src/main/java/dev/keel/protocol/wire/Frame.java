@@ -2,7 +2,7 @@ package dev.keel.protocol.wire;
 
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Mark;
+import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.result.Failure;
@@ -76,5 +76,5 @@ public sealed interface Frame
 
   /** From one broker to another, in either direction: how far the sender's journal is flushed. */
   @Tag(10)
-  record Flushed(Mark mark) implements Frame, BetweenBrokers {}
+  record Flushed(FlushWatermark watermark) implements Frame, BetweenBrokers {}
 }

@@ -7,11 +7,11 @@ import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Coverage;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Token;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
@@ -57,7 +57,8 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
 
   /** Commits a cursor and then, with {@code release}, gives up the keys that are being revoked. */
   @Tag(304)
-  record Commit(GroupName group, MemberId member, Token token, Cursor cursor, boolean release)
+  record Commit(
+      GroupName group, MemberId member, FencingToken token, Cursor cursor, boolean release)
       implements GroupRequest<Done> {}
 
   @Tag(305)

@@ -5,10 +5,10 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Tag;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
-import dev.keel.protocol.keys.Steps;
-import dev.keel.protocol.record.Run;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SegmentId;
 import java.util.List;
@@ -43,21 +43,26 @@ public sealed interface Notice extends Frame {
    * @param successor who is likely to coordinate next, if the sender has stepped down
    */
   @Tag(25)
-  record Nudge(Seat seat, @Nullable LeaderHint successor) implements Notice {}
+  record AssignmentChanged(MemberRef memberRef, @Nullable LeaderHint successor) implements Notice {}
 
   /**
    * Opens a stream of one segment's records.
    *
    * @param from the keys wanted, and the first position wanted for each
    * @param until the segment's committed end, or {@link Leg#OPEN} to follow its writer
-   * @param pass set if the reader is a member of a group
+   * @param memberToken set if the reader is a member of a group
    * @param windowBytes how much may be sent before the next {@link Grant}
    */
   @Tag(26)
   record Subscribe(
-      long stream, SegmentId segment, Steps from, long until, @Nullable Pass pass, int windowBytes)
+      long stream,
+      SegmentId segment,
+      StepFunction from,
+      long until,
+      @Nullable MemberToken memberToken,
+      int windowBytes)
       implements Notice {
-    public record Pass(Seat seat, Token token) {}
+    public record MemberToken(MemberRef memberRef, FencingToken token) {}
   }
 
   @Tag(27)
@@ -72,13 +77,13 @@ public sealed interface Notice extends Frame {
    * @param caughtUp whether that reaches the last acknowledged record of an active segment
    */
   @Tag(29)
-  record Deliver(long stream, List<Run> runs, long next, boolean caughtUp) implements Notice {
+  record Deliver(long stream, List<RecordRun> runs, long next, boolean caughtUp) implements Notice {
     private static final int OVERHEAD_BYTES = 64;
 
     /** How much of the window this uses up. */
     public int weight() {
       int weight = OVERHEAD_BYTES;
-      for (Run run : runs) {
+      for (RecordRun run : runs) {
         weight += OVERHEAD_BYTES + run.records().length();
       }
       return weight;

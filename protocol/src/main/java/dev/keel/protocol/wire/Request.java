@@ -2,14 +2,14 @@ package dev.keel.protocol.wire;
 
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
-import dev.keel.protocol.cluster.Move;
+import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
 import java.util.List;
 
@@ -23,7 +23,7 @@ public sealed interface Request<R>
         VnodeRequest,
         DataRequest,
         Request.FindLeader,
-        Request.Order,
+        Request.MoveReplica,
         Request.InspectRoot,
         Request.Relay,
         Request.Heartbeat,
@@ -44,7 +44,8 @@ public sealed interface Request<R>
    * From the root's leader to that of a vnode, or to itself. It is sent until the move has ended.
    */
   @Tag(2)
-  record Order(VnodeId group, Move move) implements Request<Move.Report>, BetweenBrokers {}
+  record MoveReplica(VnodeId group, ReplicaMove move)
+      implements Request<ReplicaMove.Report>, BetweenBrokers {}
 
   @Tag(3)
   record InspectRoot() implements Request<RootStatus> {}
@@ -67,12 +68,12 @@ public sealed interface Request<R>
   record Heartbeat(List<Beat> beats, long ticket) implements Request<Heartbeat.Behind> {
     public static final long NO_TICKET = 0;
 
-    public record Beat(Seat seat, Generation generation) {}
+    public record Beat(MemberRef memberRef, Generation generation) {}
 
     /**
      * The members that should {@link GroupRequest.Sync}. It is only a hint, so it holds no token.
      */
-    public record Behind(List<Seat> seats) {}
+    public record Behind(List<MemberRef> memberRefs) {}
   }
 
   /**

@@ -6,19 +6,19 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
-import dev.keel.protocol.topic.Layout;
-import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.topic.OfflineRange;
-import dev.keel.protocol.topic.Origin;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.Revival;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import java.util.List;
@@ -85,7 +85,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * once that names the dismissed one no more.
    */
   @Tag(209)
-  record Substitute(TopicName topic, SegmentId segment, DiskId dismissed)
+  record ReplaceFollower(TopicName topic, SegmentId segment, DiskId dismissed)
       implements TopicRequest<Placement>, BetweenBrokers {}
 
   /**
@@ -95,32 +95,33 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * @param suspects active segments whose writers have just failed the caller
    */
   @Tag(210)
-  record Locate(TopicName topic, @Nullable TopicId id, Steps from, List<SegmentId> suspects)
-      implements TopicRequest<Locate.Legs> {
+  record Locate(TopicName topic, @Nullable TopicId id, StepFunction from, List<SegmentId> suspects)
+      implements TopicRequest<Locate.Locations> {
     /**
      * Keys whose writer is still being replaced are left out. There is at least one leg, unless a
      * range is offline.
      *
      * @param onward the active legs that directly follow a sealed one, which spares another look-up
      */
-    public record Legs(List<Leg> legs, Map<SegmentId, List<Leg>> onward) {}
+    public record Locations(
+        List<SegmentLocation> locations, Map<SegmentId, List<SegmentLocation>> onward) {}
   }
 
   @Tag(211)
-  record Resolve(TopicName topic, Start start) implements TopicRequest<Origin> {}
+  record Resolve(TopicName topic, Start start) implements TopicRequest<ResolvedStart> {}
 
   @Tag(212)
-  record MeasureLag(TopicName topic, TopicId id, Steps from) implements TopicRequest<Lag> {}
+  record MeasureLag(TopicName topic, TopicId id, StepFunction from) implements TopicRequest<Lag> {}
 
   /** Fails with {@code INVALID_CURSOR} if a position lies beyond the acknowledged records. */
   @Tag(213)
-  record CheckAcknowledged(TopicName topic, TopicId id, Steps positions)
+  record CheckAcknowledged(TopicName topic, TopicId id, StepFunction positions)
       implements TopicRequest<Done> {}
 
   /** Reads some of an orphaned tail, in whole batches. */
   @Tag(214)
   record ReadOrphans(OrphanedTail tail, long from)
-      implements TopicRequest<DataRequest.Copy.Batches> {
+      implements TopicRequest<DataRequest.ReadCopy.Batches> {
     @Override
     public TopicName topic() {
       return tail.topic();
@@ -138,8 +139,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   /** A coordinator asks for the layout, and says how many of a group share it, and if they lag. */
   @Tag(216)
-  record Survey(TopicName topic, int members, boolean lagging)
-      implements TopicRequest<Layout>, BetweenBrokers {}
+  record GetLayout(TopicName topic, int members, boolean lagging)
+      implements TopicRequest<TopicLayout>, BetweenBrokers {}
 
   /**
    * Ends these segments where their surviving copies end. It is refused if there is none to end, or

@@ -4,13 +4,13 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Tag;
-import dev.keel.protocol.group.Claim;
+import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.Load;
+import dev.keel.protocol.topic.SegmentLoad;
 import java.util.List;
 import java.util.Map;
 
@@ -49,7 +49,7 @@ public sealed interface VnodeRequest<R> extends Request<R>
 
   /** Asks the coordinator about the batches that a broker has ready for members. */
   @Tag(404)
-  record Confirm(VnodeId vnode, List<Claim> claims)
+  record Confirm(VnodeId vnode, List<FetchClaim> claims)
       implements Whole<Confirm.Verdicts>, BetweenBrokers {
     /** Claims by their index. All that are not refused stand, and earn a permit unless listed. */
     public record Verdicts(Map<Integer, Failure> refusals, List<Integer> withoutPermit) {}
@@ -68,7 +68,8 @@ public sealed interface VnodeRequest<R> extends Request<R>
 
   /** Tells of the segments that are not quiet. */
   @Tag(406)
-  record ReportLoad(VnodeId vnode, List<Load> loads) implements Whole<Done>, BetweenBrokers {}
+  record ReportLoad(VnodeId vnode, List<SegmentLoad> loads)
+      implements Whole<Done>, BetweenBrokers {}
 
   /** Tells of a replica's damaged copies, some of which may be of this vnode's segments. */
   @Tag(407)

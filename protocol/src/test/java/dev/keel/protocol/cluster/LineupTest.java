@@ -11,11 +11,11 @@ class LineupTest {
 
   @Test
   void aTenureThatIsOverStaysOverWhenItsDiskJoinsAgain() {
-    Lineup founded = Lineup.founding(List.of(new DiskId(1), new DiskId(2), RESIDENT));
-    Lineup joined = founded.with(new Move(1, VISITOR, RESIDENT, false)).moved();
-    Lineup left = joined.with(new Move(2, RESIDENT, VISITOR, false)).moved();
+    ReplicaSet founded = ReplicaSet.founding(List.of(new DiskId(1), new DiskId(2), RESIDENT));
+    ReplicaSet joined = founded.with(new ReplicaMove(1, VISITOR, RESIDENT, false)).moved();
+    ReplicaSet left = joined.with(new ReplicaMove(2, RESIDENT, VISITOR, false)).moved();
 
-    Lineup again = left.with(new Move(3, VISITOR, RESIDENT, false));
+    ReplicaSet again = left.with(new ReplicaMove(3, VISITOR, RESIDENT, false));
 
     assertThat(again.isOver(founded.tenureOf(RESIDENT).orElseThrow())).isTrue();
     assertThat(again.isOver(joined.tenureOf(VISITOR).orElseThrow())).isTrue();

@@ -142,7 +142,7 @@ class CodecTest {
   void aBufferServesOneValueAfterAnother(
       @ForAll("everything") Everything first, @ForAll("everything") Everything second) {
     Codec<Everything> codec = Codec.of(Everything.class);
-    Output buffer = new Output();
+    WireOutput buffer = new WireOutput();
 
     assertThat(codec.encode(first, buffer)).isEqualTo(codec.encode(first));
     assertThat(codec.encode(second, buffer)).isEqualTo(codec.encode(second));

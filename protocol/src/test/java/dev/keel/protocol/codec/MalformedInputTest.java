@@ -84,7 +84,7 @@ class MalformedInputTest {
   void depthIsBoundedAlikeBothWays() throws IOException {
     Codec<Chain> codec = Codec.of(Chain.class);
     Chain deepest = new Chain(null);
-    for (int i = 0; i < Wire.MAX_DEPTH; i++) {
+    for (int i = 0; i < WireFormat.MAX_DEPTH; i++) {
       deepest = new Chain(deepest);
     }
     Chain tooDeep = new Chain(deepest);

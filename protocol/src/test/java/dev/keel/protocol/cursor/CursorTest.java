@@ -7,7 +7,7 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.TopicId;
@@ -17,8 +17,8 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class CursorTest {
-  private static final Steps POSITIONS =
-      Steps.ZERO.max(Steps.over(KeyRange.ALL.halves().getLast(), 1234));
+  private static final StepFunction POSITIONS =
+      StepFunction.ZERO.max(StepFunction.over(KeyRange.ALL.halves().getLast(), 1234));
   private static final Cursor CURSOR =
       new Cursor(
           Map.of(new TopicId(-7), POSITIONS),

@@ -21,7 +21,7 @@ class StepsTest {
   /** The model is an array with one value for each sixteenth of the space. Half are flat. */
   @Provide
   Arbitrary<long[]> cells() {
-    Arbitrary<Long> values = Arbitraries.longs().between(Steps.ABSENT, 3);
+    Arbitrary<Long> values = Arbitraries.longs().between(StepFunction.ABSENT, 3);
     return Arbitraries.oneOf(
         values.array(long[].class).ofSize(CELLS),
         values.map(value -> LongStream.generate(() -> value).limit(CELLS).toArray()));
@@ -51,7 +51,7 @@ class StepsTest {
     KeySet rest = KeySet.ALL.minus(some);
 
     assertThat(some.select(steps(values)).max(rest.select(steps(values)))).isEqualTo(steps(values));
-    assertThat(some.select(rest.select(steps(values)))).isEqualTo(Steps.NONE);
+    assertThat(some.select(rest.select(steps(values)))).isEqualTo(StepFunction.NONE);
   }
 
   @Property
@@ -61,7 +61,7 @@ class StepsTest {
 
   @Test
   void stepsOutOfOrderAreRejected() {
-    assertThatThrownBy(() -> new Steps(new long[] {0, 9, 5}, new long[] {1, 2, 3}))
+    assertThatThrownBy(() -> new StepFunction(new long[] {0, 9, 5}, new long[] {1, 2, 3}))
         .isInstanceOf(IllegalArgumentException.class);
   }
 
@@ -78,8 +78,8 @@ class StepsTest {
     assertThat(KeyRange.hash(Bytes.EMPTY)).isEqualTo(0x2D068005L);
   }
 
-  private static Steps steps(long[] cells) {
-    Steps.Builder builder = new Steps.Builder();
+  private static StepFunction steps(long[] cells) {
+    StepFunction.Builder builder = new StepFunction.Builder();
     for (int i = 0; i < CELLS; i++) {
       builder.add(i * CELL, (i + 1) * CELL, cells[i]);
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,14 +21,14 @@ class ProducerTableTest {
     ProducerId producer = new ProducerId(1);
     ProducerTable table =
         ProducerTable.EMPTY.after(
-            segment(1), KeyRange.ALL, new Tally(1, 1, 1, Map.of(producer, 7L)), 0);
+            segment(1), KeyRange.ALL, new CopySummary(1, 1, 1, Map.of(producer, 7L)), 0);
     long aYear = Duration.ofDays(365).toMillis();
 
     for (int segments = 0; segments <= 24; segments++) {
       assertThat(table.lastSequenceOf(producer).at(0)).isEqualTo(7);
       table =
           table
-              .after(segment(segments + 2), KeyRange.ALL, Tally.EMPTY, (segments + 1) * aYear)
+              .after(segment(segments + 2), KeyRange.ALL, CopySummary.EMPTY, (segments + 1) * aYear)
               .inheritedBy(KeyRange.ALL);
     }
 
@@ -39,15 +39,19 @@ class ProducerTableTest {
 
   @Test
   void oneSealByAClockFarAheadDoesNotStopProducersFromAging() {
-    Tally tally = new Tally(1, 1, 1, Map.of(new ProducerId(1), 7L));
+    CopySummary summary = new CopySummary(1, 1, 1, Map.of(new ProducerId(1), 7L));
     ProducerTable table =
-        ProducerTable.EMPTY.after(segment(1), KeyRange.ALL, tally, Duration.ofDays(365).toMillis());
+        ProducerTable.EMPTY.after(
+            segment(1), KeyRange.ALL, summary, Duration.ofDays(365).toMillis());
 
     for (int hours = 0; hours <= 25; hours++) {
       table =
           table
               .after(
-                  segment(hours + 2), KeyRange.ALL, Tally.EMPTY, Duration.ofHours(hours).toMillis())
+                  segment(hours + 2),
+                  KeyRange.ALL,
+                  CopySummary.EMPTY,
+                  Duration.ofHours(hours).toMillis())
               .inheritedBy(KeyRange.ALL);
     }
 
@@ -67,9 +71,9 @@ class ProducerTableTest {
 
   @Test
   void aTableMergedFromManyRangesKeepsTheLatestProducersThatFitInAMessage() {
-    Steps.Builder ragged = new Steps.Builder();
+    StepFunction.Builder ragged = new StepFunction.Builder();
     KeyRange.cut(256).forEach(range -> ragged.add(range.from(), range.to(), FAR + range.from()));
-    Steps lastSequence = ragged.build();
+    StepFunction lastSequence = ragged.build();
     Map<ProducerId, ProducerTable.Entry> entries = new LinkedHashMap<>();
     for (int i = 1; i <= 5000; i++) {
       entries.put(new ProducerId(i), new ProducerTable.Entry(lastSequence, i, 5000 - i));
@@ -84,7 +88,7 @@ class ProducerTableTest {
   private static ProducerTable withNames(KeyRange keys, int from, int to) {
     Map<ProducerId, Long> last = new LinkedHashMap<>();
     IntStream.range(from, to).forEach(i -> last.put(ProducerId.named("berth-" + i), 1L));
-    return ProducerTable.EMPTY.after(segment(1), keys, new Tally(1, 1, 1, last), 0);
+    return ProducerTable.EMPTY.after(segment(1), keys, new CopySummary(1, 1, 1, last), 0);
   }
 
   private static SegmentId segment(long number) {

@@ -31,7 +31,7 @@ record DirectoryLock(Path path, AsynchronousFileChannel channel) {
     if (!Files.isWritable(directory)) {
       throw new AccessDeniedException(directory.toString());
     }
-    AsynchronousFileChannel channel = Uninterruptible.open(path, CREATE, WRITE);
+    AsynchronousFileChannel channel = UninterruptibleFiles.open(path, CREATE, WRITE);
     try {
       if (channel.tryLock() == null) {
         throw new HeldException();

@@ -31,7 +31,7 @@ final class RealConnection implements Connection {
   private final RealLoop loop;
   private final RealLoop socketLoop;
   private final FrameReader reader = new FrameReader();
-  private final Outlet outlet;
+  private final SocketWriter socketWriter;
   private @Nullable Handler handler;
 
   /** The frames of this turn, which are handed to the kernel together. */
@@ -44,7 +44,7 @@ final class RealConnection implements Connection {
   RealConnection(RealLoop loop, RealLoop socketLoop) {
     this.loop = loop;
     this.socketLoop = socketLoop;
-    this.outlet = new Outlet(socketLoop);
+    this.socketWriter = new SocketWriter(socketLoop);
   }
 
   @Override
@@ -63,12 +63,12 @@ final class RealConnection implements Connection {
       loop.writeLater(this::write);
     }
     unsent.add(frame);
-    sentBytes += Outlet.sizeOf(frame);
+    sentBytes += SocketWriter.sizeOf(frame);
   }
 
   @Override
   public long backlogBytes() {
-    return closed ? 0 : sentBytes - outlet.writtenBytes();
+    return closed ? 0 : sentBytes - socketWriter.writtenBytes();
   }
 
   @Override
@@ -94,7 +94,7 @@ final class RealConnection implements Connection {
     AdaptiveRecvByteBufAllocator reads = socket.config().getRecvByteBufAllocator();
     reads.maxMessagesPerRead(READS_PER_TURN);
     socket.config().setAutoRead(true);
-    outlet.attach(socket);
+    socketWriter.attach(socket);
   }
 
   void receive(ByteBuf bytes) {
@@ -145,14 +145,14 @@ final class RealConnection implements Connection {
     List<Bytes> frames = unsent;
     unsent = null;
     if (frames != null) {
-      loop.post(socketLoop, () -> outlet.write(frames));
+      loop.post(socketLoop, () -> socketWriter.write(frames));
     }
   }
 
   private void shut() {
     closed = true;
     unsent = null;
-    loop.post(socketLoop, outlet::close);
+    loop.post(socketLoop, socketWriter::close);
   }
 
   private final class Events extends SimpleChannelInboundHandler<ByteBuf> {

@@ -74,7 +74,7 @@ public final class RealDisk implements Disk, AutoCloseable {
 
   @Override
   public List<String> list() {
-    return Io.get("list", directory, this::names);
+    return FileOperations.get("list", directory, this::names);
   }
 
   @Override
@@ -87,7 +87,7 @@ public final class RealDisk implements Disk, AutoCloseable {
     Path path = pathOf(name);
     try {
       if (DirectFile.BLOCK_BYTES % device.getBlockSize() == 0) {
-        var channel = Uninterruptible.open(path, CREATE, READ, WRITE, direct);
+        var channel = UninterruptibleFiles.open(path, CREATE, READ, WRITE, direct);
         return new DirectFile(opened(path, channel, Integer.MAX_VALUE));
       }
     } catch (IOException | UnsupportedOperationException e) {
@@ -100,24 +100,24 @@ public final class RealDisk implements Disk, AutoCloseable {
   public void rename(String from, String to) {
     Path source = pathOf(from);
     var unused =
-        Io.grow(
+        FileOperations.grow(
             "rename", source, () -> Files.move(source, pathOf(to), StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
   public void delete(String name) {
     Path path = pathOf(name);
-    Io.run("delete", path, () -> Files.deleteIfExists(path));
+    FileOperations.run("delete", path, () -> Files.deleteIfExists(path));
   }
 
   @Override
   public long freeBytes() {
-    return Io.get("measure", directory, device::getUsableSpace);
+    return FileOperations.get("measure", directory, device::getUsableSpace);
   }
 
   @Override
   public void flushDirectory() {
-    Io.run("flush", directory, () -> flush(directory));
+    FileOperations.run("flush", directory, () -> flush(directory));
   }
 
   /** Closes every file first, so that nothing is written once another process may be here. */
@@ -126,7 +126,7 @@ public final class RealDisk implements Disk, AutoCloseable {
     if (!closed) {
       closed = true;
       openFiles.forEach(DiskFile::close);
-      Io.run("unlock", directory, lock::release);
+      FileOperations.run("unlock", directory, lock::release);
     }
   }
 
@@ -141,7 +141,9 @@ public final class RealDisk implements Disk, AutoCloseable {
   }
 
   private RealFile openCached(Path path, int transferBytes) {
-    var channel = Io.grow("open", path, () -> Uninterruptible.open(path, CREATE, READ, WRITE));
+    var channel =
+        FileOperations.grow(
+            "open", path, () -> UninterruptibleFiles.open(path, CREATE, READ, WRITE));
     return opened(path, channel, transferBytes);
   }
 
@@ -181,7 +183,7 @@ public final class RealDisk implements Disk, AutoCloseable {
   }
 
   private static void flush(Path directory) throws IOException {
-    try (var channel = Uninterruptible.open(directory, READ)) {
+    try (var channel = UninterruptibleFiles.open(directory, READ)) {
       channel.force(true);
     }
   }

@@ -28,17 +28,17 @@ final class RealFile implements DiskFile {
 
   @Override
   public long size() {
-    return Io.get("measure", path, channel::size);
+    return FileOperations.get("measure", path, channel::size);
   }
 
   @Override
   public void read(long offset, ByteBuffer into) {
-    Io.run("read", path, () -> transfer(offset, into, channel::read));
+    FileOperations.run("read", path, () -> transfer(offset, into, channel::read));
   }
 
   @Override
   public void write(long offset, ByteBuffer from) {
-    Io.grow(
+    FileOperations.grow(
         "write",
         path,
         () -> {
@@ -49,24 +49,25 @@ final class RealFile implements DiskFile {
 
   @Override
   public void truncate(long size) {
-    Io.run("truncate", path, () -> channel.truncate(size));
+    FileOperations.run("truncate", path, () -> channel.truncate(size));
   }
 
   /** This is fdatasync, which covers the file's size but spares the write of its times. */
   @Override
   public void flush() {
-    Io.run("flush", path, () -> channel.force(false));
+    FileOperations.run("flush", path, () -> channel.force(false));
   }
 
   @Override
   public void close() {
     onClose.accept(this);
-    Io.run("close", path, channel::close);
+    FileOperations.run("close", path, channel::close);
   }
 
   /** One call to the system, which may stop short. */
   void readOnce(long offset, ByteBuffer into) {
-    Io.run("read", path, () -> Uninterruptible.resultOf(channel.read(into, offset)));
+    FileOperations.run(
+        "read", path, () -> UninterruptibleFiles.resultOf(channel.read(into, offset)));
   }
 
   private void transfer(
@@ -76,7 +77,7 @@ final class RealFile implements DiskFile {
     while (buffer.hasRemaining()) {
       int length = Math.min(buffer.remaining(), transferBytes);
       int moved =
-          Uninterruptible.resultOf(move.apply(buffer.slice(buffer.position(), length), next));
+          UninterruptibleFiles.resultOf(move.apply(buffer.slice(buffer.position(), length), next));
       if (moved < 0) {
         return;
       }

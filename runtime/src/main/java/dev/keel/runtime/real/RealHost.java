@@ -14,8 +14,8 @@ public final class RealHost implements Host, AutoCloseable {
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(10);
 
   private final String threadPrefix;
-  private final Fuse fuse;
-  private final Resolver resolver;
+  private final FatalErrorLatch fatalErrorLatch;
+  private final HostNameResolver resolver;
   private final Network network;
   private final List<RealLoop> loops = new ArrayList<>();
   private boolean closed;
@@ -27,13 +27,13 @@ public final class RealHost implements Host, AutoCloseable {
    *     timer or a connection's handler. By then no loop will begin another task or send a frame.
    */
   public RealHost(String threadPrefix, Consumer<Throwable> onFatal) {
-    this(threadPrefix, onFatal, Listener.PREAMBLE_PATIENCE);
+    this(threadPrefix, onFatal, ListeningSocket.PREAMBLE_PATIENCE);
   }
 
   RealHost(String threadPrefix, Consumer<Throwable> onFatal, Duration preamblePatience) {
     this.threadPrefix = threadPrefix;
-    this.fuse = new Fuse(onFatal);
-    this.resolver = new Resolver(new Daemons(threadPrefix + "-resolver"));
+    this.fatalErrorLatch = new FatalErrorLatch(onFatal);
+    this.resolver = new HostNameResolver(new DaemonThreadFactory(threadPrefix + "-resolver"));
     this.network = new RealNetwork(this, resolver, preamblePatience);
   }
 
@@ -48,7 +48,8 @@ public final class RealHost implements Host, AutoCloseable {
 
   private synchronized RealLoop start(String name, boolean porter) {
     Invariant.check(!closed, "a closed host starts no loops");
-    RealLoop loop = new RealLoop(new Daemons(threadPrefix + "-" + name), fuse, porter);
+    RealLoop loop =
+        new RealLoop(new DaemonThreadFactory(threadPrefix + "-" + name), fatalErrorLatch, porter);
     loops.add(loop);
     return loop;
   }

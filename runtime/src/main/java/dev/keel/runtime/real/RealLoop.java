@@ -21,24 +21,24 @@ final class RealLoop implements Loop {
   /** Tasks that defer each other for longer than this go on after a look at the sockets. */
   private static final int DEFERRED_ROUNDS_PER_TURN = 64;
 
-  private final Fuse fuse;
+  private final FatalErrorLatch fatalErrorLatch;
   private final boolean porter;
   private final EventLoop netty;
   private final RandomGenerator random = new SplittableRandom();
   private final Queue<Runnable> deferred = new ArrayDeque<>();
   private final Queue<Runnable> writes = new ArrayDeque<>();
-  private final Queue<Outlet> unflushed = new ArrayDeque<>();
-  private final Map<RealLoop, Ferry> ferries = new HashMap<>();
-  private final Breather breather = new Breather();
-  private final Calendar calendar = new Calendar(this);
+  private final Queue<SocketWriter> unflushed = new ArrayDeque<>();
+  private final Map<RealLoop, HandoffQueue> handoffs = new HashMap<>();
+  private final TurnLinger linger = new TurnLinger();
+  private final TimerWheel timerWheel = new TimerWheel(this);
   private boolean lastTurn;
   private boolean stopped;
 
   /** A {@code porter} only serves the sockets of other loops. */
-  RealLoop(ThreadFactory threads, Fuse fuse, boolean porter) {
-    this.fuse = fuse;
+  RealLoop(ThreadFactory threads, FatalErrorLatch fatalErrorLatch, boolean porter) {
+    this.fatalErrorLatch = fatalErrorLatch;
     this.porter = porter;
-    this.netty = new TurnTaker(threads, this::endTurn);
+    this.netty = new TurnBasedEventLoop(threads, this::endTurn);
   }
 
   @Override
@@ -62,9 +62,9 @@ final class RealLoop implements Loop {
   public Timer schedule(Duration delay, Runnable task) {
     checkCurrent();
     long nanos = TimeUnit.NANOSECONDS.convert(delay);
-    return nanos < Calendar.SHORTEST_NANOS
+    return nanos < TimerWheel.SHORTEST_NANOS
         ? scheduleExactly(nanos, task)
-        : calendar.schedule(nanos, task);
+        : timerWheel.schedule(nanos, task);
   }
 
   Timer scheduleExactly(long nanos, Runnable task) {
@@ -102,7 +102,7 @@ final class RealLoop implements Loop {
   /** Runs {@code task} now. All of Keel's code is entered from Netty's through here. */
   void run(Runnable task) {
     if (!stopped) {
-      fuse.run(task);
+      fatalErrorLatch.run(task);
     }
   }
 
@@ -113,17 +113,17 @@ final class RealLoop implements Loop {
     if (destination.equals(this)) {
       run(task);
     } else {
-      ferries.computeIfAbsent(destination, Ferry::new).add(task);
+      handoffs.computeIfAbsent(destination, HandoffQueue::new).add(task);
     }
   }
 
   /** Counts a frame that was read, or a task that came from another thread. */
   void noteWork() {
-    breather.noteFrame();
+    linger.noteFrame();
   }
 
   void fail(Throwable cause) {
-    fuse.blow(cause);
+    fatalErrorLatch.blow(cause);
   }
 
   /** Runs {@code write} last in this turn, when every frame of the turn has been queued. */
@@ -131,9 +131,9 @@ final class RealLoop implements Loop {
     writes.add(write);
   }
 
-  /** Flushes {@code outlet} after that, and after other loops have been sent their work. */
-  void flushLater(Outlet outlet) {
-    unflushed.add(outlet);
+  /** Flushes {@code socketWriter} after that, and after other loops have been sent their work. */
+  void flushLater(SocketWriter socketWriter) {
+    unflushed.add(socketWriter);
   }
 
   void stop() {
@@ -158,7 +158,7 @@ final class RealLoop implements Loop {
       runWaiting(deferred);
     }
     runWaiting(writes);
-    ferries.values().forEach(ferry -> ferry.cross(porter));
+    handoffs.values().forEach(handoff -> handoff.cross(porter));
     run(this::flushOutlets);
     if (lastTurn) {
       stopped = true;
@@ -167,7 +167,7 @@ final class RealLoop implements Loop {
       // A loop with a task to run does not sleep.
       submit(() -> {});
     } else {
-      breather.endTurn();
+      linger.endTurn();
     }
   }
 

@@ -19,10 +19,10 @@ final class RealNetwork implements Network {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
   private final RealHost host;
-  private final Resolver resolver;
+  private final HostNameResolver resolver;
   private final Duration preamblePatience;
 
-  RealNetwork(RealHost host, Resolver resolver, Duration preamblePatience) {
+  RealNetwork(RealHost host, HostNameResolver resolver, Duration preamblePatience) {
     this.host = host;
     this.resolver = resolver;
     this.preamblePatience = preamblePatience;
@@ -30,8 +30,8 @@ final class RealNetwork implements Network {
 
   @Override
   public void listen(Address address, Map<Plane, Acceptor> acceptors) {
-    new Listener(
-            (RealLoop) host.newLoop("listener"), new Porters(host), acceptors, preamblePatience)
+    new ListeningSocket(
+            (RealLoop) host.newLoop("listener"), new IoThreads(host), acceptors, preamblePatience)
         .bind(address);
   }
 
@@ -55,7 +55,7 @@ final class RealNetwork implements Network {
     ChannelFuture dialing =
         new Bootstrap()
             .group(loop.netty())
-            .channelFactory(Transport.BEST.sockets())
+            .channelFactory(NettyTransport.BEST.sockets())
             .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.TCP_NODELAY, true)

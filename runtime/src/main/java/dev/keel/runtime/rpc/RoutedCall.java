@@ -14,10 +14,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its way to a vnode's leader, through as many attempts as its time allows. */
-final class RoutedCall<R> implements Route.Rider {
+final class RoutedCall<R> implements VnodeRoute.Rider {
   private final Supplier<? extends Request<R>> request;
-  private final Route route;
-  private final Retries retries;
+  private final VnodeRoute route;
+  private final RetryBudget retries;
   private final Callback<R> done;
   private final Timer deadline;
   private @Nullable Failure lastFailure;
@@ -29,8 +29,8 @@ final class RoutedCall<R> implements Route.Rider {
   RoutedCall(
       Loop loop,
       Supplier<? extends Request<R>> request,
-      Route route,
-      Retries retries,
+      VnodeRoute route,
+      RetryBudget retries,
       Duration limit,
       Callback<R> done) {
     this.request = request;

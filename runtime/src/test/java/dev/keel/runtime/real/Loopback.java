@@ -33,7 +33,7 @@ final class Loopback implements AutoCloseable {
   }
 
   Loopback() {
-    this(Listener.PREAMBLE_PATIENCE);
+    this(ListeningSocket.PREAMBLE_PATIENCE);
   }
 
   void serve(Function<Connection, Connection.Handler> accept) {

@@ -75,7 +75,7 @@ class RealLoopTest {
 
   @Test
   void longTimersThatShareAPageFireInOrderAndNeverEarlyUnlessCancelled() throws Exception {
-    Duration delay = Duration.ofNanos(Calendar.SHORTEST_NANOS);
+    Duration delay = Duration.ofNanos(TimerWheel.SHORTEST_NANOS);
     loop.execute(
         () -> {
           long setNanos = loop.nanoTime();
@@ -100,7 +100,7 @@ class RealLoopTest {
 
   @Test
   void longTimersOnManyPagesFireInOrderHoweverTheyWereSet() throws Exception {
-    Duration least = Duration.ofNanos(Calendar.SHORTEST_NANOS);
+    Duration least = Duration.ofNanos(TimerWheel.SHORTEST_NANOS);
     loop.execute(
         () -> {
           loop.schedule(

@@ -13,19 +13,19 @@ final class CopyTable {
   /** Spreads numbers that lie close together: 2^64 divided by the golden ratio. */
   private static final long SPREAD = 0x9e3779b97f4a7c15L;
 
-  private @Nullable Copy[] slots = new Copy[16];
+  private @Nullable SegmentCopy[] slots = new SegmentCopy[16];
   private int size;
 
-  @Nullable Copy find(SegmentId segment) {
+  @Nullable SegmentCopy find(SegmentId segment) {
     long topic = segment.topic().value();
-    Copy copy = slots[slotOf(topic, segment.number())];
+    SegmentCopy copy = slots[slotOf(topic, segment.number())];
     while (copy != null && (copy.topic != topic || copy.number != segment.number())) {
       copy = copy.next;
     }
     return copy;
   }
 
-  void add(Copy copy) {
+  void add(SegmentCopy copy) {
     if (++size > slots.length / 2) {
       grow();
     }
@@ -33,7 +33,7 @@ final class CopyTable {
   }
 
   void remove(SegmentId segment) {
-    Copy gone = find(segment);
+    SegmentCopy gone = find(segment);
     if (gone != null) {
       int slot = slotOf(gone.topic, gone.number);
       slots[slot] = without(requireNonNull(slots[slot]), gone);
@@ -41,7 +41,7 @@ final class CopyTable {
     }
   }
 
-  private static @Nullable Copy without(Copy chain, Copy gone) {
+  private static @Nullable SegmentCopy without(SegmentCopy chain, SegmentCopy gone) {
     if (chain == gone) {
       return chain.next;
     }
@@ -50,18 +50,18 @@ final class CopyTable {
   }
 
   private void grow() {
-    @Nullable Copy[] old = slots;
-    slots = new Copy[2 * old.length];
-    for (Copy first : old) {
-      for (Copy copy = first; copy != null; ) {
-        Copy next = copy.next;
+    @Nullable SegmentCopy[] old = slots;
+    slots = new SegmentCopy[2 * old.length];
+    for (SegmentCopy first : old) {
+      for (SegmentCopy copy = first; copy != null; ) {
+        SegmentCopy next = copy.next;
         link(copy);
         copy = next;
       }
     }
   }
 
-  private void link(Copy copy) {
+  private void link(SegmentCopy copy) {
     int slot = slotOf(copy.topic, copy.number);
     copy.next = slots[slot];
     slots[slot] = copy;

@@ -33,7 +33,7 @@ public record BatchHeader(
   /** Takes a header and its records, without copying them. */
   public static Batch getBatch(ByteBuffer in) {
     BatchHeader header = get(in);
-    return header.with(Chunks.getBytes(in, header.recordBytes));
+    return header.with(ChunkReader.getBytes(in, header.recordBytes));
   }
 
   public void put(ByteBuffer out) {

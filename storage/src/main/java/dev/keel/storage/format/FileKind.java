@@ -56,7 +56,7 @@ public enum FileKind {
 
   /** Checks a file's header, and returns the number in it. */
   public long readHeader(DiskFile file, String name) {
-    ByteBuffer header = Chunks.read(file, name, 0, HEADER_BYTES);
+    ByteBuffer header = ChunkReader.read(file, name, 0, HEADER_BYTES);
     if (header.getInt() != magic) {
       throw new DamageException(name, "holds the contents of another");
     }

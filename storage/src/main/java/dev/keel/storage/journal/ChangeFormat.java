@@ -14,25 +14,25 @@ public final class ChangeFormat {
 
   private ChangeFormat() {}
 
-  static void put(ByteBuffer out, Change change) {
+  static void put(ByteBuffer out, SegmentChange change) {
     switch (change) {
-      case Change.Append append -> append.batch().put(begin(out, APPEND, append.segment()));
-      case Change.Advance advance ->
-          begin(out, ADVANCE, advance.segment()).put((byte) advance.stage().code());
-      case Change.Damaged damaged -> begin(out, DAMAGED, damaged.segment());
-      case Change.DeleteBelow below -> begin(out, DELETE_BELOW, below.segment());
+      case SegmentChange.Append append -> append.batch().put(begin(out, APPEND, append.segment()));
+      case SegmentChange.Advance advance ->
+          begin(out, ADVANCE, advance.segment()).put((byte) advance.copyState().code());
+      case SegmentChange.Damaged damaged -> begin(out, DAMAGED, damaged.segment());
+      case SegmentChange.DeleteBelow below -> begin(out, DELETE_BELOW, below.segment());
     }
   }
 
   /** Leaves {@code in} at the change's records, if it has any. */
-  public static Change get(ByteBuffer in) {
+  public static SegmentChange get(ByteBuffer in) {
     byte tag = in.get();
     SegmentId segment = new SegmentId(new TopicId(in.getLong()), in.getLong());
     return switch (tag) {
-      case APPEND -> new Change.Append(segment, BatchHeader.get(in));
-      case ADVANCE -> new Change.Advance(segment, Stage.ofCode(in.get()));
-      case DAMAGED -> new Change.Damaged(segment);
-      case DELETE_BELOW -> new Change.DeleteBelow(segment);
+      case APPEND -> new SegmentChange.Append(segment, BatchHeader.get(in));
+      case ADVANCE -> new SegmentChange.Advance(segment, CopyState.ofCode(in.get()));
+      case DAMAGED -> new SegmentChange.Damaged(segment);
+      case DELETE_BELOW -> new SegmentChange.DeleteBelow(segment);
       default -> throw new IllegalStateException("No change has the tag " + tag);
     };
   }

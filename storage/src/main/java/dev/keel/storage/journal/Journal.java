@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Group commit. Whatever units arrive during one flush are written together and share the next.
  *
  * <p>A group is written only once the one before it is flushed, and each unit says how many were
- * flushed before it. By that and the {@link FlushWatermark}, {@link Replay} tells damage from a
- * torn tail. A file is written by one run of the process only, so what a recovery has dropped can
- * never be completed or come back.
+ * flushed before it. By that and the {@link FlushWatermarkFile}, {@link JournalReplay} tells damage
+ * from a torn tail. A file is written by one run of the process only, so what a recovery has
+ * dropped can never be completed or come back.
  *
  * <p>A group that finds no room waits, and is written again in the same place with the same bytes.
  */
@@ -31,7 +31,7 @@ public final class Journal {
   /** Watches what is flushed, on the journal's loop. */
   public interface Observer {
     /** Hears of every unit, in order, before its writer does. */
-    void onFlushed(Unit unit);
+    void onFlushed(JournalUnit unit);
 
     /** Hears that a group's writers have all been told, so that the journal may start afresh. */
     void afterCommit(Journal journal);
@@ -42,20 +42,20 @@ public final class Journal {
     boolean awaitsFile();
   }
 
-  private record Submission(List<Entry> entries, LongConsumer flushed) {}
+  private record Submission(List<JournalEntry> entries, LongConsumer flushed) {}
 
   private final Disk disk;
   private final Loop loop;
   private final JournalSettings settings;
-  private final Spares spares;
-  private final FlushWatermark watermark;
+  private final JournalFilePreallocator preallocator;
+  private final FlushWatermarkFile watermark;
   private final Observer observer;
   private final Deferred commit;
   private final ByteBuffer buffer;
   private final List<Submission> waiting = new ArrayList<>();
   private @Nullable JournalFile current;
   private @Nullable JournalFile spare;
-  private FileStart start = FileStart.FIRST;
+  private JournalFileStart start = JournalFileStart.FIRST;
   private long nextFile;
   private long flushedUnits;
   private boolean spareOrdered;
@@ -66,14 +66,14 @@ public final class Journal {
       Disk disk,
       Loop loop,
       JournalSettings settings,
-      Spares spares,
-      FileStart next,
-      FlushWatermark watermark,
+      JournalFilePreallocator preallocator,
+      JournalFileStart next,
+      FlushWatermarkFile watermark,
       Observer observer) {
     this.disk = disk;
     this.loop = loop;
     this.settings = settings;
-    this.spares = spares;
+    this.preallocator = preallocator;
     this.watermark = watermark;
     this.observer = observer;
     this.commit = new Deferred(loop, this::commit);
@@ -107,7 +107,7 @@ public final class Journal {
   }
 
   /** Any loop may call this. {@code flushed} hears, on the journal's, how many units now are. */
-  void submit(List<Entry> entries, LongConsumer flushed) {
+  void submit(List<JournalEntry> entries, LongConsumer flushed) {
     loop.execute(() -> enqueue(new Submission(entries, flushed)));
   }
 
@@ -123,7 +123,7 @@ public final class Journal {
   }
 
   private void commit() {
-    List<Unit> group;
+    List<JournalUnit> group;
     try {
       group = write(current != null ? current : moveToNewFile());
     } catch (DiskFullException e) {
@@ -139,10 +139,10 @@ public final class Journal {
     rollIfFull(requireNonNull(current));
   }
 
-  private List<Unit> write(JournalFile file) {
-    List<Unit> group = new ArrayList<>(waiting.size());
+  private List<JournalUnit> write(JournalFile file) {
+    List<JournalUnit> group = new ArrayList<>(waiting.size());
     for (Submission submission : waiting) {
-      group.add(new Unit(start, flushedUnits + group.size(), submission.entries()));
+      group.add(new JournalUnit(start, flushedUnits + group.size(), submission.entries()));
     }
     file.write(group, buffer);
     watermark.advanceTo(flushedUnits + group.size());
@@ -163,7 +163,7 @@ public final class Journal {
       var unused = startAfresh();
     } else if (!spareOrdered && file.usedBytes() >= settings.fileBytes() / 2) {
       spareOrdered = true;
-      spares.order(nextFile++, newSalt(), ready -> loop.execute(() -> takeSpare(ready)));
+      preallocator.order(nextFile++, newSalt(), ready -> loop.execute(() -> takeSpare(ready)));
     }
   }
 
@@ -191,7 +191,7 @@ public final class Journal {
       current.close();
     }
     current = next;
-    start = new FileStart(next.number(), flushedUnits);
+    start = new JournalFileStart(next.number(), flushedUnits);
     spare = null;
     spareOrdered = false;
   }

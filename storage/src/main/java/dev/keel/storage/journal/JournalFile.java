@@ -52,23 +52,23 @@ final class JournalFile {
   }
 
   /** Writes a group after the last, and flushes it. If that fails, it can be written again. */
-  void write(List<Unit> group, ByteBuffer buffer) {
+  void write(List<JournalUnit> group, ByteBuffer buffer) {
     ChunkWriter out = new ChunkWriter(file, flushedBytes, buffer);
-    for (Unit unit : group) {
+    for (JournalUnit unit : group) {
       put(out, unit, group.getFirst().number());
     }
     out.flush();
     flushedBytes = out.offset();
   }
 
-  private void put(ChunkWriter out, Unit unit, long flushedUnits) {
+  private void put(ChunkWriter out, JournalUnit unit, long flushedUnits) {
     int bodyBytes = Long.BYTES + ChunkWriter.CHECKSUM_BYTES;
-    for (Entry entry : unit.entries()) {
+    for (JournalEntry entry : unit.entries()) {
       bodyBytes = Math.addExact(bodyBytes, entry.sizeBytes());
     }
-    new UnitHeader(unit.number(), flushedUnits, bodyBytes).put(out, salt);
+    new JournalUnitHeader(unit.number(), flushedUnits, bodyBytes).put(out, salt);
     out.putLong(salt);
-    for (Entry entry : unit.entries()) {
+    for (JournalEntry entry : unit.entries()) {
       entry.put(out);
     }
     out.endChunk();

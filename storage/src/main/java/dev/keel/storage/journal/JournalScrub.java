@@ -2,10 +2,10 @@ package dev.keel.storage.journal;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
-import dev.keel.storage.format.Chunks;
+import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
-import dev.keel.storage.format.Pass;
+import dev.keel.storage.format.ScrubPass;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
@@ -16,12 +16,12 @@ import java.util.function.BiConsumer;
  * One reading of all that a recovery would need of the journal. Nothing else reads these files
  * while the broker runs, and only while it runs can memory make up for damage in them.
  */
-public final class JournalScrub implements Pass {
+public final class JournalScrub implements ScrubPass {
   /** A file, and the number after that of the last unit known to be flushed in it. */
-  public record Filled(FileStart file, long endUnit) {}
+  public record Filled(JournalFileStart file, long endUnit) {}
 
   private final Disk disk;
-  private final Spares spares;
+  private final JournalFilePreallocator preallocator;
   private final BiConsumer<Long, DamageException> onDamage;
   private final NavigableMap<Long, Filled> files = new TreeMap<>();
   private long offset = FileKind.HEADER_BYTES;
@@ -32,14 +32,17 @@ public final class JournalScrub implements Pass {
 
   /** {@code onDamage} hears the number of each file that is damaged. */
   public JournalScrub(
-      Disk disk, Spares spares, List<Filled> filled, BiConsumer<Long, DamageException> onDamage) {
+      Disk disk,
+      JournalFilePreallocator preallocator,
+      List<Filled> filled,
+      BiConsumer<Long, DamageException> onDamage) {
     this.disk = disk;
-    this.spares = spares;
+    this.preallocator = preallocator;
     this.onDamage = onDamage;
     // A recovery reads the header even of a file that has no units.
     for (long number : FileKind.JOURNAL.numbers(disk)) {
-      if (!spares.isReleased(number)) {
-        files.put(number, new Filled(new FileStart(number, 0), 0));
+      if (!preallocator.isReleased(number)) {
+        files.put(number, new Filled(new JournalFileStart(number, 0), 0));
       }
     }
     filled.forEach(each -> files.put(each.file().number(), each));
@@ -50,7 +53,7 @@ public final class JournalScrub implements Pass {
     if (!files.isEmpty()) {
       long number = files.firstKey();
       try {
-        if (spares.isReleased(number) || checkSome(files.firstEntry().getValue(), bytes)) {
+        if (preallocator.isReleased(number) || checkSome(files.firstEntry().getValue(), bytes)) {
           finishFile();
         }
       } catch (DamageException e) {
@@ -67,21 +70,22 @@ public final class JournalScrub implements Pass {
     try (DiskFile file = disk.openUncached(name)) {
       long salt = FileKind.JOURNAL.readHeader(file, name);
       window =
-          Chunks.readUnchecked(
+          ChunkReader.readUnchecked(
               file, name, offset, window.capacity() == bytes ? window : ByteBuffer.allocate(bytes));
       for (int at = 0; filled.file().unit() + checkedUnits < filled.endUnit(); checkedUnits++) {
-        if (at > bytes - UnitHeader.BYTES) {
+        if (at > bytes - JournalUnitHeader.BYTES) {
           return false;
         }
-        UnitHeader header =
-            UnitHeader.find(window, at, salt)
+        JournalUnitHeader header =
+            JournalUnitHeader.find(window, at, salt)
                 .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
-        if (Chunks.find(window, at + UnitHeader.BYTES, header.bodyBytes()).isEmpty()) {
+        if (ChunkReader.find(window, at + JournalUnitHeader.BYTES, header.bodyBytes()).isEmpty()) {
           // It is damaged, or else it reaches beyond the window.
-          var unused = Chunks.read(file, name, offset + UnitHeader.BYTES, header.bodyBytes());
+          var unused =
+              ChunkReader.read(file, name, offset + JournalUnitHeader.BYTES, header.bodyBytes());
         }
-        at += UnitHeader.BYTES + header.bodyBytes();
-        offset += UnitHeader.BYTES + header.bodyBytes();
+        at += JournalUnitHeader.BYTES + header.bodyBytes();
+        offset += JournalUnitHeader.BYTES + header.bodyBytes();
       }
       return true;
     }

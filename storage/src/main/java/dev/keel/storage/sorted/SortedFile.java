@@ -1,6 +1,6 @@
 package dev.keel.storage.sorted;
 
-import dev.keel.storage.catalog.Span;
+import dev.keel.storage.catalog.AppendSpan;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
 import java.nio.ByteBuffer;
@@ -18,14 +18,14 @@ import java.util.Optional;
 public record SortedFile(
     long number,
     int tier,
-    Span span,
+    AppendSpan span,
     long bytes,
     int segments,
     long rootOffset,
     int rootLength,
     long deadBytesAtMost,
     boolean damaged,
-    Optional<Annex> annex) {
+    Optional<RetainedJournalFile> retainedFile) {
 
   public String name() {
     return FileKind.SORTED.fileName(number);
@@ -33,7 +33,7 @@ public record SortedFile(
 
   /** The whole of it, index and all. */
   long sizeBytes() {
-    return rootOffset + rootLength + annex.map(Annex::sizeBytes).orElse(0L);
+    return rootOffset + rootLength + retainedFile.map(RetainedJournalFile::sizeBytes).orElse(0L);
   }
 
   SortedFile withDeadBytesAtMost(long bound) {
@@ -47,12 +47,21 @@ public record SortedFile(
         rootLength,
         Math.min(bound, bytes),
         damaged,
-        annex);
+        retainedFile);
   }
 
   SortedFile asDamaged() {
     return new SortedFile(
-        number, tier, span, bytes, segments, rootOffset, rootLength, deadBytesAtMost, true, annex);
+        number,
+        tier,
+        span,
+        bytes,
+        segments,
+        rootOffset,
+        rootLength,
+        deadBytesAtMost,
+        true,
+        retainedFile);
   }
 
   void put(ChunkWriter out) {
@@ -66,8 +75,8 @@ public record SortedFile(
     out.putInt(rootLength);
     out.putLong(deadBytesAtMost);
     out.putByte(damaged ? 1 : 0);
-    out.putByte(annex.isPresent() ? 1 : 0);
-    annex.ifPresent(
+    out.putByte(retainedFile.isPresent() ? 1 : 0);
+    retainedFile.ifPresent(
         kept -> {
           out.putLong(kept.number());
           out.putLong(kept.sizeBytes());
@@ -78,13 +87,15 @@ public record SortedFile(
     return new SortedFile(
         in.getLong(),
         in.getInt(),
-        new Span(in.getLong(), in.getLong()),
+        new AppendSpan(in.getLong(), in.getLong()),
         in.getLong(),
         in.getInt(),
         in.getLong(),
         in.getInt(),
         in.getLong(),
         in.get() == 1,
-        in.get() == 1 ? Optional.of(new Annex(in.getLong(), in.getLong())) : Optional.empty());
+        in.get() == 1
+            ? Optional.of(new RetainedJournalFile(in.getLong(), in.getLong()))
+            : Optional.empty());
   }
 }

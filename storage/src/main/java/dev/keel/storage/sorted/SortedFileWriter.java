@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
-import dev.keel.storage.catalog.Span;
+import dev.keel.storage.catalog.AppendSpan;
 import dev.keel.storage.format.ChunkWriter;
-import dev.keel.storage.format.EditionId;
+import dev.keel.storage.format.CopyVersionId;
 import dev.keel.storage.format.FileKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Writes one sorted file, from batches given in order of edition and then of position. */
 final class SortedFileWriter {
   private final Disk disk;
-  private final SortedSettings settings;
+  private final SortedFileSettings settings;
   private final long number;
   private final DiskFile file;
   private final ChunkWriter out;
-  private final List<Extent> page = new ArrayList<>();
-  private final List<Extent> root = new ArrayList<>();
-  private @Nullable EditionId lastEdition;
+  private final List<IndexEntry> page = new ArrayList<>();
+  private final List<IndexEntry> root = new ArrayList<>();
+  private @Nullable CopyVersionId lastEdition;
 
   private boolean inBlock;
   private long lastEnd;
@@ -34,7 +34,7 @@ final class SortedFileWriter {
   private long bytes;
   private int segments;
 
-  SortedFileWriter(Disk disk, SortedSettings settings, long number, ByteBuffer buffer) {
+  SortedFileWriter(Disk disk, SortedFileSettings settings, long number, ByteBuffer buffer) {
     this.disk = disk;
     this.settings = settings;
     this.number = number;
@@ -44,7 +44,7 @@ final class SortedFileWriter {
   }
 
   /** Where to put an edition's next batches, before saying what they have {@link #reached}. */
-  ChunkWriter blockOf(EditionId edition) {
+  ChunkWriter blockOf(CopyVersionId edition) {
     moveTo(edition);
     if (!inBlock) {
       inBlock = true;
@@ -63,27 +63,37 @@ final class SortedFileWriter {
   }
 
   /** Takes a batch that stays in the annex. */
-  void point(Extent batch) {
+  void point(IndexEntry batch) {
     moveTo(batch.edition());
     endBlock();
     index(batch);
   }
 
   /** Makes the file durable, or leaves none if nothing was added. */
-  Optional<SortedFile> finish(int tier, Span span, Optional<Annex> annex) {
+  Optional<SortedFile> finish(
+      int tier, AppendSpan span, Optional<RetainedJournalFile> retainedFile) {
     if (segments == 0) {
       abandon();
       return Optional.empty();
     }
     endBlock();
     endPage();
-    Extent top = writeIndex(root);
+    IndexEntry top = writeIndex(root);
     out.flush();
     file.close();
     disk.flushDirectory();
     return Optional.of(
         new SortedFile(
-            number, tier, span, bytes, segments, top.offset(), top.length(), 0, false, annex));
+            number,
+            tier,
+            span,
+            bytes,
+            segments,
+            top.offset(),
+            top.length(),
+            0,
+            false,
+            retainedFile));
   }
 
   void abandon() {
@@ -91,7 +101,7 @@ final class SortedFileWriter {
     disk.delete(FileKind.SORTED.fileName(number));
   }
 
-  private void moveTo(EditionId edition) {
+  private void moveTo(CopyVersionId edition) {
     if (!edition.equals(lastEdition)) {
       endBlock();
       lastEdition = edition;
@@ -99,7 +109,7 @@ final class SortedFileWriter {
     }
   }
 
-  private void index(Extent block) {
+  private void index(IndexEntry block) {
     page.add(block);
     bytes += block.length();
     if (page.size() == settings.pageExtents()) {
@@ -113,8 +123,8 @@ final class SortedFileWriter {
     }
     out.endChunk();
     int length = Math.toIntExact(out.offset() - blockOffset);
-    EditionId edition = requireNonNull(lastEdition);
-    index(new Extent(edition, lastEnd, lastTimestampMillis, blockOffset, length));
+    CopyVersionId edition = requireNonNull(lastEdition);
+    index(new IndexEntry(edition, lastEnd, lastTimestampMillis, blockOffset, length));
     inBlock = false;
     // One large flush at the end would hold up the journal's.
     if (out.offset() - flushedOffset >= settings.stepBytes()) {
@@ -130,10 +140,10 @@ final class SortedFileWriter {
     }
   }
 
-  private Extent writeIndex(List<Extent> extents) {
+  private IndexEntry writeIndex(List<IndexEntry> indexEntries) {
     long offset = out.offset();
-    extents.forEach(extent -> extent.put(out));
+    indexEntries.forEach(indexEntry -> indexEntry.put(out));
     out.endChunk();
-    return extents.getLast().forPage(offset, Math.toIntExact(out.offset() - offset));
+    return indexEntries.getLast().forPage(offset, Math.toIntExact(out.offset() - offset));
   }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * A disk that draws on a {@link Reserve} when the device is full, whoever filled it.
+ * A disk that draws on a {@link ReserveFile} when the device is full, whoever filled it.
  *
  * <p>The more that a kind of file is needed, the deeper it may dig. Sorted files stop first, then
  * the journal, then the checkpoint, which is what lets the other two go. The last of the reserve is
@@ -24,18 +24,18 @@ public final class ReservedDisk implements Disk {
 
   private final Disk disk;
   private final Loop loop;
-  private final Reserve reserve;
+  private final ReserveFile reserve;
   private final long coreBytes;
   private final long halfHeadroomBytes;
   private final AtomicLong writtenBytes = new AtomicLong();
-  private volatile MetadataRoom metadata = new MetadataRoom();
+  private volatile MetadataHeadroom metadata = new MetadataHeadroom();
 
   /** The reserve grows on {@code loop}, up to half of the headroom and the metadata's room. */
   public ReservedDisk(Disk disk, Loop loop, long headroomBytes) {
     this.disk = disk;
     this.loop = loop;
     this.halfHeadroomBytes = headroomBytes / 2;
-    this.reserve = new Reserve(disk, halfHeadroomBytes);
+    this.reserve = new ReserveFile(disk, halfHeadroomBytes);
     this.coreBytes = headroomBytes / 32;
     loop.execute(
         () -> {
@@ -45,7 +45,7 @@ public final class ReservedDisk implements Disk {
   }
 
   /** Has the reserve hold this room too, which is known only once the storage is recovered. */
-  public void reserveFor(MetadataRoom room) {
+  public void reserveFor(MetadataHeadroom room) {
     metadata = room;
   }
 
@@ -57,7 +57,7 @@ public final class ReservedDisk implements Disk {
 
   @Override
   public List<String> list() {
-    return disk.list().stream().filter(name -> !name.equals(Reserve.NAME)).toList();
+    return disk.list().stream().filter(name -> !name.equals(ReserveFile.NAME)).toList();
   }
 
   @Override

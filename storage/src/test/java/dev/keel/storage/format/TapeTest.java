@@ -7,23 +7,23 @@ import org.junit.jupiter.api.Test;
 class TapeTest {
   private static final int PAGE_BYTES = 16;
 
-  private final Tape tape = new Tape(PAGE_BYTES);
+  private final WriteBuffer writeBuffer = new WriteBuffer(PAGE_BYTES);
 
   @Test
   void pagesThatOnlyABurstNeededAreLetGoAndThoseInSteadyUseAreKept() {
     pass(100);
-    tape.dropIdlePages();
-    assertThat(tape.sparePages()).isEqualTo(100);
+    writeBuffer.dropIdlePages();
+    assertThat(writeBuffer.sparePages()).isEqualTo(100);
 
     for (int period = 0; period < 3; period++) {
       pass(10);
-      tape.dropIdlePages();
-      assertThat(tape.sparePages()).isEqualTo(10);
+      writeBuffer.dropIdlePages();
+      assertThat(writeBuffer.sparePages()).isEqualTo(10);
     }
   }
 
   private void pass(int pages) {
-    tape.put(new byte[pages * PAGE_BYTES], 0, pages * PAGE_BYTES);
-    tape.releaseBelow(tape.end());
+    writeBuffer.put(new byte[pages * PAGE_BYTES], 0, pages * PAGE_BYTES);
+    writeBuffer.releaseBelow(writeBuffer.end());
   }
 }

@@ -22,24 +22,25 @@ class ReplayTest {
     String oldName = FileKind.JOURNAL.fileName(0);
     ByteBuffer oldContents = disk.readAll(oldName).orElseThrow().buffer();
     writeOneUnit(oldName, 1, "new");
-    int bodyOffset = FileKind.HEADER_BYTES + UnitHeader.BYTES;
+    int bodyOffset = FileKind.HEADER_BYTES + JournalUnitHeader.BYTES;
     try (DiskFile file = disk.open(FileKind.JOURNAL.fileName(1))) {
       // A power cut kept the sector with the unit's header, and lost those after it.
       file.write(bodyOffset, oldContents.position(bodyOffset));
     }
 
-    List<Replay.Found> replayed = new ArrayList<>();
-    FileStart next = Replay.run(disk, new FileStart(1, 0), 0, replayed::add);
+    List<JournalReplay.Found> replayed = new ArrayList<>();
+    JournalFileStart next = JournalReplay.run(disk, new JournalFileStart(1, 0), 0, replayed::add);
 
     assertThat(replayed).isEmpty();
-    assertThat(next).isEqualTo(new FileStart(2, 0));
+    assertThat(next).isEqualTo(new JournalFileStart(2, 0));
   }
 
   private void writeOneUnit(String draft, long number, String record) {
     JournalFile file = JournalFile.create(disk, draft, number, 100 + number);
-    Entry entry = new LedgerWrite(VnodeId.ROOT, false, List.of(Bytes.utf8(record)));
+    JournalEntry entry = new RaftLogWrite(VnodeId.ROOT, false, List.of(Bytes.utf8(record)));
     file.write(
-        List.of(new Unit(new FileStart(number, 0), 0, List.of(entry))), ByteBuffer.allocate(1_000));
+        List.of(new JournalUnit(new JournalFileStart(number, 0), 0, List.of(entry))),
+        ByteBuffer.allocate(1_000));
     file.close();
   }
 }

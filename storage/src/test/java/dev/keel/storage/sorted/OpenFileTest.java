@@ -7,8 +7,8 @@ import dev.keel.runtime.DiskFile;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
-import dev.keel.storage.catalog.Span;
-import dev.keel.storage.format.EditionId;
+import dev.keel.storage.catalog.AppendSpan;
+import dev.keel.storage.format.CopyVersionId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -25,12 +25,13 @@ class OpenFileTest {
     var writer =
         new SortedFileWriter(
             machine.disk(), StorageSettings.TINY.sorted(), 1, ByteBuffer.allocate(100));
-    writer.point(new Extent(EditionId.LOWEST, 1, 0, 0, 100, OptionalInt.of(0)));
-    Annex annex = new Annex(0, 100);
-    SortedFile sorted = writer.finish(0, new Span(0, 1), Optional.of(annex)).orElseThrow();
+    writer.point(new IndexEntry(CopyVersionId.LOWEST, 1, 0, 0, 100, OptionalInt.of(0)));
+    RetainedJournalFile retainedFile = new RetainedJournalFile(0, 100);
+    SortedFile sorted =
+        writer.finish(0, new AppendSpan(0, 1), Optional.of(retainedFile)).orElseThrow();
     Function<String, DiskFile> open =
         name -> {
-          if (name.equals(annex.name())) {
+          if (name.equals(retainedFile.name())) {
             throw new UncheckedIOException(new IOException("Too many open files"));
           }
           return machine.disk().open(name);
@@ -38,7 +39,7 @@ class OpenFileTest {
 
     assertThatThrownBy(
             () -> {
-              try (var file = new OpenFile(open, sorted, damage -> {})) {
+              try (var file = new SortedFileReader(open, sorted, damage -> {})) {
                 file.walk().batches();
               }
             })

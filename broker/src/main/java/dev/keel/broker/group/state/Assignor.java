@@ -3,12 +3,12 @@ package dev.keel.broker.group.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
-import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,7 +43,7 @@ final class Assignor {
   private final List<Slot> slots = new ArrayList<>();
 
   /** For each topic, its subscribers' holdings, by the index of the member. */
-  private final Map<TopicName, Map<Integer, Holding>> byTopic = new HashMap<>();
+  private final Map<TopicName, Map<Integer, OwnedKeys>> byTopic = new HashMap<>();
 
   private final Map<TopicName, KeySet> held = new HashMap<>();
   private final int[] load;
@@ -52,16 +52,17 @@ final class Assignor {
     this.members = members;
     this.load = new int[members.size()];
     for (int i = 0; i < members.size(); i++) {
-      for (Holding holding : members.get(i).holdings()) {
+      for (OwnedKeys holding : members.get(i).holdings()) {
         byTopic.computeIfAbsent(holding.topic(), unused -> new LinkedHashMap<>()).put(i, holding);
       }
     }
   }
 
   /** The members with their new holdings. Keys that they gain are held since {@code generation}. */
-  static List<Member> assign(List<Member> members, List<Reading> readings, Generation generation) {
+  static List<Member> assign(
+      List<Member> members, List<SubscribedTopic> subscribedTopics, Generation generation) {
     Assignor assignor = new Assignor(members);
-    readings.forEach(reading -> assignor.keepWithHolders(reading.layout()));
+    subscribedTopics.forEach(subscribedTopic -> assignor.keepWithHolders(subscribedTopic.layout()));
     assignor.giveOutTheRest();
     assignor.balance();
     return assignor.holdings(generation);
@@ -70,13 +71,13 @@ final class Assignor {
   /**
    * A range stays with its holder; or, if it was merged from several, with that of its first keys.
    */
-  private void keepWithHolders(Layout layout) {
+  private void keepWithHolders(TopicLayout layout) {
     TopicName topic = layout.topic();
-    Map<Integer, Holding> subscribers = byTopic.get(topic);
+    Map<Integer, OwnedKeys> subscribers = byTopic.get(topic);
     if (subscribers == null) {
       return;
     }
-    Steps holders = Steps.NONE;
+    StepFunction holders = StepFunction.NONE;
     for (var subscriber : subscribers.entrySet()) {
       holders = holders.max(subscriber.getValue().keys().at(subscriber.getKey()));
     }
@@ -119,22 +120,26 @@ final class Assignor {
   }
 
   private List<Member> holdings(Generation generation) {
-    List<Map<TopicName, Steps.Builder>> targets =
-        members.stream().<Map<TopicName, Steps.Builder>>map(member -> new HashMap<>()).toList();
+    List<Map<TopicName, StepFunction.Builder>> targets =
+        members.stream()
+            .<Map<TopicName, StepFunction.Builder>>map(member -> new HashMap<>())
+            .toList();
     slots.forEach(
         slot ->
             targets
                 .get(slot.target)
-                .computeIfAbsent(slot.topic, unused -> new Steps.Builder())
+                .computeIfAbsent(slot.topic, unused -> new StepFunction.Builder())
                 .add(slot.range.from(), slot.range.to(), 0));
     List<Member> assigned = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
-      List<Holding> holdings = new ArrayList<>();
-      for (Holding old : members.get(i).holdings()) {
+      List<OwnedKeys> holdings = new ArrayList<>();
+      for (OwnedKeys old : members.get(i).holdings()) {
         KeySet target =
-            new KeySet(targets.get(i).getOrDefault(old.topic(), new Steps.Builder()).build());
-        Steps gained = target.minus(requireNonNull(held.get(old.topic()))).at(generation.value());
-        holdings.add(new Holding(old.topic(), old.since().max(gained), old.keys().minus(target)));
+            new KeySet(
+                targets.get(i).getOrDefault(old.topic(), new StepFunction.Builder()).build());
+        StepFunction gained =
+            target.minus(requireNonNull(held.get(old.topic()))).at(generation.value());
+        holdings.add(new OwnedKeys(old.topic(), old.since().max(gained), old.keys().minus(target)));
       }
       assigned.add(new Member(members.get(i).id(), List.copyOf(holdings)));
     }

@@ -5,20 +5,20 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Coverage;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +31,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group. Each change gives another, and spends this one: the two share their {@link Committed}
- * positions, which a commit raises in place. Any change to who is in it, or to who holds or must
- * release which keys, is a new generation.
+ * One group. Each change gives another, and spends this one: the two share their {@link
+ * CommittedPositions} positions, which a commit raises in place. Any change to who is in it, or to
+ * who holds or must release which keys, is a new generation.
  *
  * @param members in the order in which they joined
  * @param released those that have released their revoked keys, which pass on in the next generation
@@ -43,15 +43,16 @@ public record Group(
     Generation generation,
     List<Member> members,
     List<MemberId> released,
-    List<Reading> readings,
-    Handovers handovers) {
+    List<SubscribedTopic> subscribedTopics,
+    HandoverHistory handovers) {
   private static final int MAX_MEMBERS = 2048;
 
   /** Every replica goes over all of them at each change, on the loop that runs all its vnodes. */
   private static final int MAX_HOLDINGS = 32_768;
 
   static Group empty(GroupName name, Generation generation) {
-    return new Group(name, generation, List.of(), List.of(), List.of(), Handovers.none(generation));
+    return new Group(
+        name, generation, List.of(), List.of(), List.of(), HandoverHistory.none(generation));
   }
 
   public Result<Member> member(MemberId id) {
@@ -64,8 +65,8 @@ public record Group(
   }
 
   /** The member, if {@code token} is the group's current one under a leader of {@code term}. */
-  public Result<Member> member(MemberId id, Token token, Term term) {
-    Failure stale = token.refusalAgainst(new Token(term, generation));
+  public Result<Member> member(MemberId id, FencingToken token, Term term) {
+    Failure stale = token.refusalAgainst(new FencingToken(term, generation));
     Result<Member> member = member(id);
     return stale != null && member instanceof Result.Ok ? Result.failed(stale) : member;
   }
@@ -74,14 +75,16 @@ public record Group(
     return members.stream().filter(member -> member.id().nonce() == nonce).findFirst();
   }
 
-  public Optional<Reading> reading(TopicName topic) {
-    return readings.stream().filter(reading -> reading.topic().equals(topic)).findFirst();
+  public Optional<SubscribedTopic> subscribedTopic(TopicName topic) {
+    return subscribedTopics.stream()
+        .filter(subscribedTopic -> subscribedTopic.topic().equals(topic))
+        .findFirst();
   }
 
-  public @Nullable Reading reading(TopicId topic) {
-    for (Reading reading : readings) {
-      if (reading.layout().id().equals(topic)) {
-        return reading;
+  public @Nullable SubscribedTopic subscribedTopic(TopicId topic) {
+    for (SubscribedTopic subscribedTopic : subscribedTopics) {
+      if (subscribedTopic.layout().id().equals(topic)) {
+        return subscribedTopic;
       }
     }
     return null;
@@ -93,21 +96,24 @@ public record Group(
 
   public Assignment assignment(Member member, Term term) {
     List<Assignment.Share> shares = new ArrayList<>();
-    for (Holding holding : member.holdings()) {
-      Reading reading = reading(holding.topic()).orElseThrow();
+    for (OwnedKeys holding : member.holdings()) {
+      SubscribedTopic subscribedTopic = subscribedTopic(holding.topic()).orElseThrow();
       shares.add(
           new Assignment.Share(
-              reading.layout().id(), holding, holding.keys().select(reading.committed())));
+              subscribedTopic.layout().id(),
+              holding,
+              holding.keys().select(subscribedTopic.committed())));
     }
-    return new Assignment(member.id(), new Token(term, generation), shares);
+    return new Assignment(member.id(), new FencingToken(term, generation), shares);
   }
 
   /** Whether a cursor's positions had been committed when its member lost those keys. */
-  Coverage coverageOf(Map<TopicId, Steps> positions, Generation issued) {
+  Coverage coverageOf(Map<TopicId, StepFunction> positions, Generation issued) {
     Coverage all = Coverage.COMMITTED;
-    for (Map.Entry<TopicId, Steps> topic : positions.entrySet()) {
+    for (Map.Entry<TopicId, StepFunction> topic : positions.entrySet()) {
       Coverage one =
-          handovers.coverageOf(topic.getKey(), topic.getValue(), issued, reading(topic.getKey()));
+          handovers.coverageOf(
+              topic.getKey(), topic.getValue(), issued, subscribedTopic(topic.getKey()));
       all = all == Coverage.UNCOMMITTED || one == Coverage.COMMITTED ? all : one;
     }
     return all;
@@ -141,7 +147,7 @@ public record Group(
             .map(subscription -> subscription.layout().topic())
             .collect(Collectors.toSet());
     return admit.topics().stream()
-            .allMatch(topic -> started.contains(topic) || reading(topic).isPresent())
+            .allMatch(topic -> started.contains(topic) || subscribedTopic(topic).isPresent())
         ? Result.ok(Done.DONE)
         : Result.refused(ErrorCode.UNAVAILABLE, "The group changed while the member was joining.");
   }
@@ -165,11 +171,11 @@ public record Group(
 
   /** Whether a commit would change anything, or why it would be refused. */
   Result<Boolean> isChangedBy(GroupCommand.Advance commit, Term term) {
-    return Advancing.plan(this, commit, term).map(Advancing::changesAnything);
+    return CommitEffect.plan(this, commit, term).map(CommitEffect::changesAnything);
   }
 
   Result<Group> advance(GroupCommand.Advance commit, Term term) {
-    return Advancing.plan(this, commit, term).map(this::carryOut);
+    return CommitEffect.plan(this, commit, term).map(this::carryOut);
   }
 
   static Failure unknownMember(GroupName group) {
@@ -184,14 +190,16 @@ public record Group(
     }
     Group next = this;
     for (var subscription : admit.subscriptions()) {
-      Layout layout = subscription.layout();
+      TopicLayout layout = subscription.layout();
       next =
-          reading(layout.topic()).isPresent()
+          subscribedTopic(layout.topic()).isPresent()
               ? next.relayout(layout)
-              : next.with(Reading.from(layout, requireNonNull(subscription.start())));
+              : next.with(SubscribedTopic.from(layout, requireNonNull(subscription.start())));
     }
-    List<Holding> holdings =
-        admit.topics().stream().map(topic -> new Holding(topic, Steps.NONE, KeySet.NONE)).toList();
+    List<OwnedKeys> holdings =
+        admit.topics().stream()
+            .map(topic -> new OwnedKeys(topic, StepFunction.NONE, KeySet.NONE))
+            .toList();
     List<Member> joined = new ArrayList<>(next.members);
     joined.add(new Member(new MemberId(generation.next(), admit.nonce()), holdings));
     return next.with(joined);
@@ -204,24 +212,24 @@ public record Group(
   /**
    * A topic made again under its name is read from its beginning, and nobody holds its keys yet.
    */
-  private Group relayout(Layout layout) {
-    Reading known = reading(layout.topic()).orElse(null);
+  private Group relayout(TopicLayout layout) {
+    SubscribedTopic known = subscribedTopic(layout.topic()).orElse(null);
     if (known == null || known.layout().version() >= layout.version()) {
       return this;
     }
     if (known.layout().id().equals(layout.id())) {
-      return with(new Reading(layout, known.cursor()));
+      return with(new SubscribedTopic(layout, known.cursor()));
     }
-    return with(Reading.from(layout, Steps.ZERO))
+    return with(SubscribedTopic.from(layout, StepFunction.ZERO))
         .giveUp(
             (member, holding) -> holding.topic().equals(layout.topic()) ? KeySet.ALL : KeySet.NONE);
   }
 
-  private Group carryOut(Advancing plan) {
+  private Group carryOut(CommitEffect plan) {
     Group next = this;
-    for (Advancing.Rise rise : plan.rises()) {
-      if (!rise.reading().cursor().overwrite(rise.to())) {
-        next = next.with(Reading.from(rise.reading().layout(), rise.to()));
+    for (CommitEffect.Rise rise : plan.rises()) {
+      if (!rise.subscribedTopic().cursor().overwrite(rise.to())) {
+        next = next.with(SubscribedTopic.from(rise.subscribedTopic().layout(), rise.to()));
       }
     }
     return plan.releases() ? next.release(plan.member()) : next;
@@ -229,10 +237,10 @@ public record Group(
 
   private Group release(MemberId id) {
     List<MemberId> more = Stream.concat(released.stream(), Stream.of(id)).distinct().toList();
-    return new Group(name, generation, members, more, readings, handovers);
+    return new Group(name, generation, members, more, subscribedTopics, handovers);
   }
 
-  private Group giveUp(BiFunction<Member, Holding, KeySet> which) {
+  private Group giveUp(BiFunction<Member, OwnedKeys, KeySet> which) {
     return with(
         members.stream()
             .map(
@@ -246,27 +254,31 @@ public record Group(
   }
 
   private Group reassignedSince(Group before) {
-    List<Member> assigned = Assignor.assign(members, readings, before.generation.next());
+    List<Member> assigned = Assignor.assign(members, subscribedTopics, before.generation.next());
     return new Group(
         name,
         assigned.equals(before.members) ? before.generation : before.generation.next(),
         assigned,
         List.of(),
-        readings,
+        subscribedTopics,
         handovers.after(before, assigned));
   }
 
   private Group with(List<Member> others) {
-    return new Group(name, generation, others, released, readings, handovers);
+    return new Group(name, generation, others, released, subscribedTopics, handovers);
   }
 
-  private Group with(Reading reading) {
-    List<Reading> updated = new ArrayList<>(readings);
-    int index = readings.stream().map(Reading::topic).toList().indexOf(reading.topic());
+  private Group with(SubscribedTopic subscribedTopic) {
+    List<SubscribedTopic> updated = new ArrayList<>(subscribedTopics);
+    int index =
+        subscribedTopics.stream()
+            .map(SubscribedTopic::topic)
+            .toList()
+            .indexOf(subscribedTopic.topic());
     if (index < 0) {
-      updated.add(reading);
+      updated.add(subscribedTopic);
     } else {
-      updated.set(index, reading);
+      updated.set(index, subscribedTopic);
     }
     return new Group(name, generation, members, released, List.copyOf(updated), handovers);
   }

@@ -2,8 +2,8 @@ package dev.keel.broker.group.state;
 
 import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.keys.Steps;
-import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ public sealed interface GroupChange {
     }
 
     /** {@code start} is left out if the leader found the group to be reading the topic already. */
-    public record Subscription(Layout layout, @Nullable Steps start) {}
+    public record Subscription(TopicLayout layout, @Nullable StepFunction start) {}
   }
 
   /** For a member that has left or timed out. */
@@ -27,5 +27,5 @@ public sealed interface GroupChange {
   record Remove(MemberId member) implements GroupChange {}
 
   @Tag(3)
-  record Relayout(Layout layout) implements GroupChange {}
+  record Relayout(TopicLayout layout) implements GroupChange {}
 }

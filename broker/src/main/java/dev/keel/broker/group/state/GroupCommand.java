@@ -2,10 +2,10 @@ package dev.keel.broker.group.state;
 
 import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Token;
 import java.util.List;
 
 /** The changes to a vnode's groups. */
@@ -18,11 +18,12 @@ public sealed interface GroupCommand {
   record Rebalance(GroupName group, List<GroupChange> changes) implements GroupCommand {}
 
   @Tag(2)
-  record Advance(GroupName group, MemberId member, Token token, Cursor cursor, boolean release)
+  record Advance(
+      GroupName group, MemberId member, FencingToken token, Cursor cursor, boolean release)
       implements GroupCommand {}
 
   @Tag(3)
-  record NoteSilence(SilenceNote note) implements GroupCommand {}
+  record NoteSilence(MissedHeartbeatRecord note) implements GroupCommand {}
 
   @Tag(4)
   record Dissolve(GroupName group, Generation generation) implements GroupCommand {}

@@ -4,7 +4,7 @@ import dev.keel.broker.clock.TimestampClock;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.wire.DataRequest.Settle;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,7 +26,7 @@ public record SealedSegment(
     long lastTimestampMillis,
     long sealedByMillis,
     List<DiskId> replicas)
-    implements Replicated {
+    implements ReplicatedSegment {
   static final long UNDATED = Long.MAX_VALUE;
 
   @Override
@@ -35,8 +35,8 @@ public record SealedSegment(
   }
 
   /** The chore that makes a replica's copy whole. */
-  public Settle settle() {
-    return new Settle(id(), segment.start(), end, replicas);
+  public CompleteCopy completeCopy() {
+    return new CompleteCopy(id(), segment.start(), end, replicas);
   }
 
   SealedSegment datedAt(long millis) {

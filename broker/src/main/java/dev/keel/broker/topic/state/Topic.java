@@ -6,7 +6,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
@@ -14,10 +14,10 @@ import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.Layout;
-import dev.keel.protocol.topic.Leg;
 import dev.keel.protocol.topic.OfflineRange;
+import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
 import java.util.ArrayList;
@@ -42,17 +42,17 @@ public final class Topic {
 
   private final TopicName name;
   private final TopicId id;
-  private final NavigableMap<Long, Range> ranges = new TreeMap<>();
-  private final History history = new History();
+  private final NavigableMap<Long, ActiveRange> ranges = new TreeMap<>();
+  private final SealedSegmentIndex sealedSegments = new SealedSegmentIndex();
   private final NavigableSet<Long> boundaries;
   private TopicSettings settings;
   private long settingsVersion;
   private long layoutVersion;
   private long nextNumber;
-  private Steps floor;
+  private StepFunction floor;
   private long splits;
 
-  Topic(SavedTopics.Head head) {
+  Topic(TopicSnapshotItem.Head head) {
     this.name = head.name();
     this.id = head.id();
     this.settings = head.settings();
@@ -81,7 +81,7 @@ public final class Topic {
   }
 
   /** For each slice between two {@link #boundaries}, the position after its last deleted record. */
-  public Steps floor() {
+  public StepFunction floor() {
     return floor;
   }
 
@@ -93,24 +93,24 @@ public final class Topic {
     return Collections.unmodifiableNavigableSet(boundaries);
   }
 
-  public History history() {
-    return history;
+  public SealedSegmentIndex sealedSegments() {
+    return sealedSegments;
   }
 
-  public Collection<Range> ranges() {
+  public Collection<ActiveRange> ranges() {
     return Collections.unmodifiableCollection(ranges.values());
   }
 
-  public Range rangeAt(long hash) {
+  public ActiveRange rangeAt(long hash) {
     return requireNonNull(ranges.floorEntry(hash)).getValue();
   }
 
   /** The ranges that share any key with the hashes from {@code from} up to {@code to}. */
-  public List<Range> rangesOver(long from, long to) {
+  public List<ActiveRange> rangesOver(long from, long to) {
     return List.copyOf(ranges.subMap(rangeAt(from).keys().from(), to).values());
   }
 
-  public Optional<Range> rangeOf(SegmentId segment) {
+  public Optional<ActiveRange> rangeOf(SegmentId segment) {
     return ranges.values().stream().filter(range -> range.id().equals(segment)).findFirst();
   }
 
@@ -118,12 +118,13 @@ public final class Topic {
     return ranges.values().stream().anyMatch(range -> range.isOffline(map));
   }
 
-  public Layout layout() {
-    return new Layout(name, id, layoutVersion, ranges.values().stream().map(Range::keys).toList());
+  public TopicLayout layout() {
+    return new TopicLayout(
+        name, id, layoutVersion, ranges.values().stream().map(ActiveRange::keys).toList());
   }
 
   public TopicDescription describe(ClusterMap map) {
-    List<Segment> active = ranges.values().stream().map(Range::segment).toList();
+    List<Segment> active = ranges.values().stream().map(ActiveRange::segment).toList();
     List<OfflineRange> offline =
         ranges.values().stream()
             .filter(range -> range.isOffline(map))
@@ -136,8 +137,8 @@ public final class Topic {
         settingsVersion,
         layoutVersion,
         active,
-        history.all().size(),
-        history.bytes(),
+        sealedSegments.all().size(),
+        sealedSegments.bytes(),
         splits,
         offline);
   }
@@ -145,7 +146,7 @@ public final class Topic {
   /**
    * The next segment for each key of {@code from}; or a refusal, if records ahead of it are gone.
    */
-  public Result<List<Leg>> legs(Steps from) {
+  public Result<List<SegmentLocation>> locations(StepFunction from) {
     if (new KeySet(from).select(floor).exceeds(from)) {
       return Result.refused(
           ErrorCode.CURSOR_EXPIRED,
@@ -155,30 +156,31 @@ public final class Topic {
     }
     // An active segment is served by its writer alone, and a sealed one by any replica.
     record Next(Segment segment, long end, List<DiskId> sources) {}
-    Map<Next, Steps.Builder> keys = new LinkedHashMap<>();
-    Function<Next, Steps.Builder> keysOf =
-        next -> keys.computeIfAbsent(next, unused -> new Steps.Builder());
-    for (Steps.Step step : from.present()) {
-      history.next(
+    Map<Next, StepFunction.Builder> keys = new LinkedHashMap<>();
+    Function<Next, StepFunction.Builder> keysOf =
+        next -> keys.computeIfAbsent(next, unused -> new StepFunction.Builder());
+    for (StepFunction.Step step : from.present()) {
+      sealedSegments.next(
           step,
           (low, high, next) -> {
             if (next != null) {
               keysOf.apply(new Next(next.segment(), next.end(), next.replicas())).add(low, high, 0);
               return;
             }
-            for (Range range : rangesOver(low, high)) {
+            for (ActiveRange range : rangesOver(low, high)) {
               keysOf
-                  .apply(new Next(range.segment(), Leg.OPEN, List.of(range.writer())))
+                  .apply(new Next(range.segment(), SegmentLocation.OPEN, List.of(range.writer())))
                   .add(Math.max(low, range.keys().from()), Math.min(high, range.keys().to()), 0);
             }
           });
     }
-    List<Leg> legs = new ArrayList<>();
+    List<SegmentLocation> locations = new ArrayList<>();
     keys.forEach(
         (next, marks) ->
-            legs.add(
-                Leg.of(next.segment(), next.end(), new KeySet(marks.build()), next.sources())));
-    return Result.ok(legs);
+            locations.add(
+                SegmentLocation.of(
+                    next.segment(), next.end(), new KeySet(marks.build()), next.sources())));
+    return Result.ok(locations);
   }
 
   void alter(TopicSettings changed) {
@@ -186,18 +188,18 @@ public final class Topic {
     settingsVersion++;
   }
 
-  void put(Range range) {
+  void put(ActiveRange range) {
     ranges.put(range.keys().from(), range);
   }
 
   /** Replaces whatever ranges lie within the plan's keys by its successors. */
   void open(
-      Plan plan,
+      SealPlan plan,
       List<Placement> placements,
       long start,
       ProducerTable producers,
       long notBeforeMillis) {
-    Map<Long, Range> ending = ranges.subMap(plan.keys().from(), plan.keys().to());
+    Map<Long, ActiveRange> ending = ranges.subMap(plan.keys().from(), plan.keys().to());
     boolean isRoll = ending.size() == plan.successors().size();
     long version = isRoll ? rangeAt(plan.keys().from()).layoutVersion() : layoutVersion;
     ending.clear();
@@ -209,7 +211,7 @@ public final class Topic {
       Segment segment =
           new Segment(new SegmentId(id, nextNumber++), keys, start, placements.get(i));
       put(
-          new Range(
+          new ActiveRange(
               segment,
               version,
               producers.inheritedBy(keys),
@@ -226,19 +228,19 @@ public final class Topic {
   }
 
   /** Returns the segments that were still there. */
-  List<SealedSegment> expire(List<SegmentId> segments, Steps raised) {
+  List<SealedSegment> expire(List<SegmentId> segments, StepFunction raised) {
     floor = floor.max(raised);
-    return segments.stream().map(history::remove).filter(Objects::nonNull).toList();
+    return segments.stream().map(sealedSegments::remove).filter(Objects::nonNull).toList();
   }
 
   /** Every segment that the topic still has. */
-  public Stream<Replicated> segments() {
-    return Stream.concat(history.all().stream(), ranges.values().stream());
+  public Stream<ReplicatedSegment> segments() {
+    return Stream.concat(sealedSegments.all().stream(), ranges.values().stream());
   }
 
-  void save(Consumer<SavedTopics> out) {
+  void save(Consumer<TopicSnapshotItem> out) {
     out.accept(
-        new SavedTopics.Head(
+        new TopicSnapshotItem.Head(
             name,
             id,
             settings,
@@ -248,7 +250,9 @@ public final class Topic {
             floor,
             List.copyOf(boundaries),
             splits));
-    ranges.values().forEach(range -> out.accept(new SavedTopics.Active(name, range)));
-    history.all().forEach(segment -> out.accept(new SavedTopics.Sealed(name, segment)));
+    ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(name, range)));
+    sealedSegments
+        .all()
+        .forEach(segment -> out.accept(new TopicSnapshotItem.Sealed(name, segment)));
   }
 }

@@ -2,10 +2,10 @@ package dev.keel.broker.topic.state;
 
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.codec.Tag;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.Tally;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
@@ -34,7 +34,8 @@ public sealed interface TopicCommand {
 
   /** Records that these segments, the active ones within the plan's keys, are being sealed. */
   @Tag(3)
-  record BeginSeal(TopicName topic, List<SegmentId> segments, Plan plan) implements TopicCommand {}
+  record BeginSeal(TopicName topic, List<SegmentId> segments, SealPlan plan)
+      implements TopicCommand {}
 
   /**
    * Fixes their ends and makes their successors, one for each placement. The first of these wins. A
@@ -44,15 +45,15 @@ public sealed interface TopicCommand {
   record FinishSeal(
       TopicName topic,
       List<SegmentId> segments,
-      List<Tally> ends,
-      Plan plan,
+      List<CopySummary> ends,
+      SealPlan plan,
       List<Placement> placements,
       long nowMillis)
       implements TopicCommand {}
 
   /** Puts another disk in the place of a follower that an active segment's writer has dismissed. */
   @Tag(5)
-  record Substitute(SegmentId segment, DiskId out, DiskId in) implements TopicCommand {}
+  record ReplaceFollower(SegmentId segment, DiskId out, DiskId in) implements TopicCommand {}
 
   /** Records that these segments were sealed by a time that a majority of the clocks agree on. */
   @Tag(6)
@@ -64,7 +65,11 @@ public sealed interface TopicCommand {
    */
   @Tag(7)
   record Expire(
-      TopicId topic, TopicSettings settings, List<SegmentId> segments, Steps floor, int boundaries)
+      TopicId topic,
+      TopicSettings settings,
+      List<SegmentId> segments,
+      StepFunction floor,
+      int boundaries)
       implements TopicCommand {}
 
   /** Has disks fetch and keep copies of those sealed segments that still exist. */
@@ -79,7 +84,7 @@ public sealed interface TopicCommand {
 
   /** A {@code copyEnd} beyond the sealed end puts an orphaned tail on record. */
   @Tag(10)
-  record FinishChore(DiskId replica, DataRequest.Chore chore, long copyEnd)
+  record FinishReplicaTask(DiskId replica, DataRequest.ReplicaTask task, long copyEnd)
       implements TopicCommand {}
 
   /** Lets the holders delete these tails along with their segments. */
@@ -88,7 +93,7 @@ public sealed interface TopicCommand {
 
   /** Has a replica fill its copies of these sealed segments again, if it still keeps them. */
   @Tag(12)
-  record Unsettle(DiskId replica, List<SegmentId> segments) implements TopicCommand {}
+  record MarkCopyIncomplete(DiskId replica, List<SegmentId> segments) implements TopicCommand {}
 
   /** Lets the seal of a segment, which must have begun, end without a majority of its replicas. */
   @Tag(13)
@@ -96,6 +101,6 @@ public sealed interface TopicCommand {
 
   /** Turns the merge of these segments, which is under way, into a roll of each. */
   @Tag(14)
-  record CancelMerge(TopicName topic, List<SegmentId> segments, Plan plan)
+  record CancelMerge(TopicName topic, List<SegmentId> segments, SealPlan plan)
       implements TopicCommand {}
 }

@@ -4,18 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Token;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.Layout;
+import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
 import java.util.Collections;
 import java.util.List;
@@ -33,8 +33,8 @@ class GroupStateTest {
   private static final TopicId ID = new TopicId(1);
   private static final Term TERM = new Term(5);
 
-  private final Groups groups = new Groups();
-  private Layout layout = new Layout(ARRIVALS, ID, 1, KeyRange.cut(8));
+  private final GroupStateMachine groups = new GroupStateMachine();
+  private TopicLayout layout = new TopicLayout(ARRIVALS, ID, 1, KeyRange.cut(8));
   private long nonces;
 
   @Property(tries = 300)
@@ -80,7 +80,7 @@ class GroupStateTest {
         .isInstanceOfSatisfying(
             Result.Failed.class,
             failed -> assertThat(failed.failure().code()).isEqualTo(ErrorCode.STALE_GENERATION));
-    assertThat(group().readings().getFirst().committed()).isEqualTo(Steps.ZERO);
+    assertThat(group().subscribedTopics().getFirst().committed()).isEqualTo(StepFunction.ZERO);
   }
 
   @Test
@@ -103,7 +103,7 @@ class GroupStateTest {
     rebalance(GroupChange.Admit.of(nonces++, List.of(later)));
 
     assertThat(group().members()).hasSize(2);
-    assertThat(group().readings().getFirst().committed()).isEqualTo(Steps.ZERO);
+    assertThat(group().subscribedTopics().getFirst().committed()).isEqualTo(StepFunction.ZERO);
   }
 
   @Test
@@ -172,7 +172,8 @@ class GroupStateTest {
       }
       case 2 -> groups.apply(commit(member, true), TERM);
       default -> {
-        layout = new Layout(ARRIVALS, ID, layout.version() + 1, KeyRange.cut(1 + choice / 4 % 12));
+        layout =
+            new TopicLayout(ARRIVALS, ID, layout.version() + 1, KeyRange.cut(1 + choice / 4 % 12));
         rebalance(new GroupChange.Relayout(layout));
       }
     }
@@ -203,7 +204,7 @@ class GroupStateTest {
 
   private GroupChange newcomer() {
     return GroupChange.Admit.of(
-        nonces++, List.of(new GroupChange.Admit.Subscription(layout, Steps.ZERO)));
+        nonces++, List.of(new GroupChange.Admit.Subscription(layout, StepFunction.ZERO)));
   }
 
   private void rebalance(GroupChange... changes) {
@@ -214,7 +215,8 @@ class GroupStateTest {
     Generation now = group().generation();
     Cursor cursor =
         new Cursor(Map.of(ID, keysOf(member).at(9)), new Cursor.Issuer(BILLING, now, member.id()));
-    return new GroupCommand.Advance(BILLING, member.id(), new Token(TERM, now), cursor, release);
+    return new GroupCommand.Advance(
+        BILLING, member.id(), new FencingToken(TERM, now), cursor, release);
   }
 
   private Group group() {

@@ -2,7 +2,7 @@ package dev.keel.broker.topic.shape;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.broker.topic.state.Plan;
+import dev.keel.broker.topic.state.SealPlan;
 import dev.keel.protocol.keys.KeyRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,20 +10,20 @@ import org.junit.jupiter.api.Test;
 class ShapePolicyTest {
   private static final List<KeyRange> QUARTERS = KeyRange.cut(4);
   private static final KeyRange LEFT = KeyRange.ALL.halves().getFirst();
-  private static final ShapePolicy.Demand NOTHING = new ShapePolicy.Demand(1, 0, 0, 3);
+  private static final SplitMergePolicy.Demand NOTHING = new SplitMergePolicy.Demand(1, 0, 0, 3);
 
   @Test
   void aRangeSplitsOnlyOnceItsLoadHasLasted() {
-    assertThat(ShapePolicy.decide(List.of(hotFor(KeyRange.ALL, 2)), NOTHING)).isEmpty();
-    assertThat(ShapePolicy.decide(List.of(hotFor(KeyRange.ALL, 3)), NOTHING))
-        .containsExactly(Plan.split(KeyRange.ALL));
+    assertThat(SplitMergePolicy.decide(List.of(hotFor(KeyRange.ALL, 2)), NOTHING)).isEmpty();
+    assertThat(SplitMergePolicy.decide(List.of(hotFor(KeyRange.ALL, 3)), NOTHING))
+        .containsExactly(SealPlan.split(KeyRange.ALL));
   }
 
   @Test
   void loadSplitsStopWhenEveryBrokerHasSeveralRanges() {
     var ranges = KeyRange.cut(11).stream().map(keys -> hotFor(keys, 9)).toList();
 
-    assertThat(ShapePolicy.decide(ranges, NOTHING)).hasSize(1);
+    assertThat(SplitMergePolicy.decide(ranges, NOTHING)).hasSize(1);
   }
 
   @Test
@@ -35,34 +35,35 @@ class ShapePolicyTest {
             quiet(QUARTERS.get(2)),
             quiet(QUARTERS.get(3)));
 
-    assertThat(ShapePolicy.decide(ranges, NOTHING))
-        .containsExactly(Plan.merge(QUARTERS.get(3).parent()));
+    assertThat(SplitMergePolicy.decide(ranges, NOTHING))
+        .containsExactly(SealPlan.merge(QUARTERS.get(3).parent()));
   }
 
   @Test
   void mergesLeaveEnoughForTheMinimumAndForTheMembers() {
     var ranges = QUARTERS.stream().map(ShapePolicyTest::quiet).toList();
 
-    assertThat(ShapePolicy.decide(ranges, new ShapePolicy.Demand(3, 0, 0, 3)))
-        .containsExactly(Plan.merge(LEFT));
-    assertThat(ShapePolicy.decide(ranges, new ShapePolicy.Demand(1, 4, 0, 3))).isEmpty();
+    assertThat(SplitMergePolicy.decide(ranges, new SplitMergePolicy.Demand(3, 0, 0, 3)))
+        .containsExactly(SealPlan.merge(LEFT));
+    assertThat(SplitMergePolicy.decide(ranges, new SplitMergePolicy.Demand(1, 4, 0, 3))).isEmpty();
   }
 
   @Test
   void aLaggingGroupGetsRangesButNotOutOfOneKey() {
-    var oneKey = new ShapePolicy.Observed(LEFT, 60, 0, 0, 9000, true);
+    var oneKey = new SplitMergePolicy.Observed(LEFT, 60, 0, 0, 9000, true);
     var right = KeyRange.ALL.halves().getLast();
 
     assertThat(
-            ShapePolicy.decide(List.of(oneKey, quiet(right)), new ShapePolicy.Demand(1, 8, 8, 3)))
-        .containsExactly(Plan.split(right));
+            SplitMergePolicy.decide(
+                List.of(oneKey, quiet(right)), new SplitMergePolicy.Demand(1, 8, 8, 3)))
+        .containsExactly(SealPlan.split(right));
   }
 
-  private static ShapePolicy.Observed hotFor(KeyRange keys, int seconds) {
-    return new ShapePolicy.Observed(keys, 60, seconds, 0, 5000, false);
+  private static SplitMergePolicy.Observed hotFor(KeyRange keys, int seconds) {
+    return new SplitMergePolicy.Observed(keys, 60, seconds, 0, 5000, false);
   }
 
-  private static ShapePolicy.Observed quiet(KeyRange keys) {
-    return new ShapePolicy.Observed(keys, 60, 0, 60, 0, false);
+  private static SplitMergePolicy.Observed quiet(KeyRange keys) {
+    return new SplitMergePolicy.Observed(keys, 60, 0, 60, 0, false);
   }
 }

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.Tally;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.topic.TopicSettings;
@@ -27,9 +27,9 @@ class TopicStateTest {
   private static final TopicSettings BRIEF = TopicSettings.DEFAULT.withRetention(1000, 0);
   private static final Placement PLACEMENT =
       new Placement(new DiskId(1), new Boot(1), List.of(new DiskId(2), new DiskId(3)));
-  private static final Plan ROLL = Plan.roll(KeyRange.ALL);
+  private static final SealPlan ROLL = SealPlan.roll(KeyRange.ALL);
 
-  private final Topics topics = new Topics();
+  private final TopicStateMachine topics = new TopicStateMachine();
   private final Topic topic = create();
   private final List<SegmentId> first = List.of(active().id());
 
@@ -37,7 +37,7 @@ class TopicStateTest {
   void aSealThatHasBegunKeepsItsPlan() {
     apply(begin(first, ROLL));
 
-    assertOvertaken(begin(first, Plan.split(KeyRange.ALL)));
+    assertOvertaken(begin(first, SealPlan.split(KeyRange.ALL)));
 
     assertThat(active().sealing()).isEqualTo(ROLL);
   }
@@ -58,7 +58,7 @@ class TopicStateTest {
 
     assertOvertaken(finishFirstAt(7));
 
-    assertThat(topic.history().all()).extracting(SealedSegment::end).containsExactly(5L);
+    assertThat(topic.sealedSegments().all()).extracting(SealedSegment::end).containsExactly(5L);
     assertThat(active().segment().start()).isEqualTo(5);
   }
 
@@ -67,18 +67,18 @@ class TopicStateTest {
     rollFirstAt(5);
     apply(new TopicCommand.Alter(ARRIVALS, ID, 0, TopicSettings.DEFAULT));
 
-    assertOvertaken(new TopicCommand.Expire(ID, BRIEF, first, Steps.flat(5), 1));
+    assertOvertaken(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
 
-    assertThat(topic.history().all()).hasSize(1);
+    assertThat(topic.sealedSegments().all()).hasSize(1);
   }
 
   @Test
   void anOrphanedTailIsInTheSnapshot() {
     rollFirstAt(5);
     apply(
-        new TopicCommand.FinishChore(
-            PLACEMENT.writer(), requireNonNull(topics.sealed(first.getFirst())).settle(), 7));
-    Topics restored = new Topics();
+        new TopicCommand.FinishReplicaTask(
+            PLACEMENT.writer(), requireNonNull(topics.sealed(first.getFirst())).completeCopy(), 7));
+    TopicStateMachine restored = new TopicStateMachine();
 
     topics.save(restored::restore);
 
@@ -88,27 +88,27 @@ class TopicStateTest {
   @Test
   void aFloorIsNotUsedOnceTheKeysAreSlicedMoreFinely() {
     rollFirstAt(5);
-    Plan split = Plan.split(KeyRange.ALL);
+    SealPlan split = SealPlan.split(KeyRange.ALL);
     List<SegmentId> second = List.of(active().id());
     apply(begin(second, split));
     apply(
         new TopicCommand.FinishSeal(
-            ARRIVALS, second, List.of(Tally.EMPTY), split, List.of(PLACEMENT, PLACEMENT), 0));
+            ARRIVALS, second, List.of(CopySummary.EMPTY), split, List.of(PLACEMENT, PLACEMENT), 0));
 
-    assertOvertaken(new TopicCommand.Expire(ID, BRIEF, first, Steps.flat(5), 1));
+    assertOvertaken(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
 
-    assertThat(topic.floor()).isEqualTo(Steps.ZERO);
+    assertThat(topic.floor()).isEqualTo(StepFunction.ZERO);
   }
 
   @Test
   void aRangeInheritsItsLastTimestampAndNotItsHighest() {
     for (long stamp : List.of(9000L, 2000L)) {
       List<SegmentId> ending = List.of(active().id());
-      Tally tally = new Tally(active().segment().start() + 1, 100, stamp, Map.of());
+      CopySummary summary = new CopySummary(active().segment().start() + 1, 100, stamp, Map.of());
       apply(begin(ending, ROLL));
       apply(
           new TopicCommand.FinishSeal(
-              ARRIVALS, ending, List.of(tally), ROLL, List.of(PLACEMENT), 0));
+              ARRIVALS, ending, List.of(summary), ROLL, List.of(PLACEMENT), 0));
     }
 
     assertThat(active().notBeforeMillis()).isEqualTo(2000);
@@ -119,7 +119,7 @@ class TopicStateTest {
     return topics.all().iterator().next();
   }
 
-  private Range active() {
+  private ActiveRange active() {
     return topic.rangeAt(0);
   }
 
@@ -128,13 +128,18 @@ class TopicStateTest {
     apply(finishFirstAt(end));
   }
 
-  private static TopicCommand begin(List<SegmentId> segments, Plan plan) {
+  private static TopicCommand begin(List<SegmentId> segments, SealPlan plan) {
     return new TopicCommand.BeginSeal(ARRIVALS, segments, plan);
   }
 
   private TopicCommand finishFirstAt(long end) {
     return new TopicCommand.FinishSeal(
-        ARRIVALS, first, List.of(new Tally(end, 100, 0, Map.of())), ROLL, List.of(PLACEMENT), 0);
+        ARRIVALS,
+        first,
+        List.of(new CopySummary(end, 100, 0, Map.of())),
+        ROLL,
+        List.of(PLACEMENT),
+        0);
   }
 
   private void apply(TopicCommand command) {

@@ -6,7 +6,6 @@ import dev.keel.lab.bench.system.Operator;
 import dev.keel.lab.workload.Cast;
 import dev.keel.lab.workload.Workload;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.runtime.rpc.Server;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;

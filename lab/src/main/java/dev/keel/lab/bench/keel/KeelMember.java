@@ -2,7 +2,6 @@ package dev.keel.lab.bench.keel;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.broker.identity.Witness;
 import dev.keel.client.group.Delivery;
 import dev.keel.client.group.GroupConsumer;
 import dev.keel.lab.bench.system.Answer;
@@ -11,7 +10,7 @@ import dev.keel.lab.bench.system.GroupMember;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Done;
 import java.time.Duration;
 import java.util.Optional;
@@ -34,7 +33,7 @@ final class KeelMember implements GroupMember {
   private @Nullable Cursor cursor;
   private boolean revoking;
 
-  private @Nullable Seat silenced;
+  private @Nullable MemberRef silenced;
 
   KeelMember(GroupName group, GroupConsumer consumer, Wiretap tap, Witness witness) {
     this.group = group;
@@ -122,7 +121,7 @@ final class KeelMember implements GroupMember {
       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
       assignment = consumer.assignment().join();
     }
-    silenced = new Seat(group, assignment.get().member());
+    silenced = new MemberRef(group, assignment.get().member());
     tap.silence(silenced);
   }
 

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.group.Seat;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.Produce;
@@ -62,7 +62,7 @@ final class Wiretap implements Network {
   private final Totals totals;
 
   /** For each silent member, the sending of what it has tried to say. */
-  private final Map<Seat, List<Runnable>> heldBack = new HashMap<>();
+  private final Map<MemberRef, List<Runnable>> heldBack = new HashMap<>();
 
   /** How many were in the last heartbeat to each. A pulse stands for them all. */
   private final Map<Integer, Integer> groupsByBroker = new HashMap<>();
@@ -73,12 +73,12 @@ final class Wiretap implements Network {
     this.totals = totals;
   }
 
-  void silence(Seat seat) {
-    loop.execute(() -> heldBack.put(seat, new ArrayList<>()));
+  void silence(MemberRef memberRef) {
+    loop.execute(() -> heldBack.put(memberRef, new ArrayList<>()));
   }
 
-  void release(Seat seat) {
-    loop.execute(() -> requireNonNull(heldBack.remove(seat)).forEach(Runnable::run));
+  void release(MemberRef memberRef) {
+    loop.execute(() -> requireNonNull(heldBack.remove(memberRef)).forEach(Runnable::run));
   }
 
   @Override
@@ -91,12 +91,13 @@ final class Wiretap implements Network {
     return new Line(address, plane, handler);
   }
 
-  private static @Nullable Seat speakerOf(Frame frame) {
+  private static @Nullable MemberRef speakerOf(Frame frame) {
     return switch (frame instanceof Frame.Call call ? call.request() : frame) {
-      case Sync sync -> new Seat(sync.group(), sync.member());
-      case Commit commit -> new Seat(commit.group(), commit.member());
-      case Leave leave -> new Seat(leave.group(), leave.member());
-      case Notice.Subscribe subscribe when subscribe.pass() != null -> subscribe.pass().seat();
+      case Sync sync -> new MemberRef(sync.group(), sync.member());
+      case Commit commit -> new MemberRef(commit.group(), commit.member());
+      case Leave leave -> new MemberRef(leave.group(), leave.member());
+      case Notice.Subscribe subscribe when subscribe.memberToken() != null ->
+          subscribe.memberToken().memberRef();
       default -> null;
     };
   }
@@ -188,7 +189,8 @@ final class Wiretap implements Network {
         weights.put(id, 0);
       } else if (request instanceof Heartbeat heartbeat) {
         int groups =
-            (int) heartbeat.beats().stream().map(beat -> beat.seat().group()).distinct().count();
+            (int)
+                heartbeat.beats().stream().map(beat -> beat.memberRef().group()).distinct().count();
         weights.put(id, groups);
         groupsByBroker.merge(
             broker,
@@ -205,7 +207,7 @@ final class Wiretap implements Network {
         case Heartbeat heartbeat ->
             new Heartbeat(
                 heartbeat.beats().stream()
-                    .filter(beat -> !heldBack.containsKey(beat.seat()))
+                    .filter(beat -> !heldBack.containsKey(beat.memberRef()))
                     .toList(),
                 Heartbeat.NO_TICKET);
         case DataRequest.Pulse pulse -> {

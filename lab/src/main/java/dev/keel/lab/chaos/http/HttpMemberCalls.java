@@ -2,7 +2,7 @@ package dev.keel.lab.chaos.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keel.client.group.Delivery;
-import dev.keel.client.group.Fetch;
+import dev.keel.client.group.FetchRequest;
 import dev.keel.client.read.ReadRecord;
 import dev.keel.client.read.RecordId;
 import dev.keel.lab.recording.MemberCalls;
@@ -10,10 +10,10 @@ import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Seat;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Done;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -36,40 +36,41 @@ public record HttpMemberCalls(Caller caller) implements MemberCalls {
   }
 
   @Override
-  public CompletableFuture<Assignment> heartbeat(Seat seat) {
+  public CompletableFuture<Assignment> heartbeat(MemberRef memberRef) {
     return caller
-        .call("POST", pathOf(seat) + "/heartbeat", Map.of())
+        .call("POST", pathOf(memberRef) + "/heartbeat", Map.of())
         .thenApply(HttpMemberCalls::assignment);
   }
 
   @Override
-  public CompletableFuture<Delivery> fetch(Fetch fetch) {
+  public CompletableFuture<Delivery> fetch(FetchRequest fetch) {
     Map<String, Object> body = fieldsOf(fetch.token(), fetch.cursor());
     body.put("max", fetch.max());
     body.put("waitMs", fetch.maxWait().toMillis());
     body.put("skipExpired", fetch.skipExpired());
     return caller
-        .call("POST", pathOf(fetch.seat()) + "/fetch", body)
+        .call("POST", pathOf(fetch.memberRef()) + "/fetch", body)
         .thenApply(HttpMemberCalls::delivery);
   }
 
   @Override
-  public CompletableFuture<Done> commit(Seat seat, Token token, Cursor cursor, boolean release) {
+  public CompletableFuture<Done> commit(
+      MemberRef memberRef, FencingToken token, Cursor cursor, boolean release) {
     Map<String, Object> body = fieldsOf(token, cursor);
     body.put("release", release);
-    return caller.call("POST", pathOf(seat) + "/commit", body).thenApply(empty -> Done.DONE);
+    return caller.call("POST", pathOf(memberRef) + "/commit", body).thenApply(empty -> Done.DONE);
   }
 
   @Override
-  public CompletableFuture<Done> leave(Seat seat) {
-    return caller.call("DELETE", pathOf(seat), Map.of()).thenApply(empty -> Done.DONE);
+  public CompletableFuture<Done> leave(MemberRef memberRef) {
+    return caller.call("DELETE", pathOf(memberRef), Map.of()).thenApply(empty -> Done.DONE);
   }
 
-  private static String pathOf(Seat seat) {
-    return "/v1/groups/" + seat.group().value() + "/members/" + seat.member();
+  private static String pathOf(MemberRef memberRef) {
+    return "/v1/groups/" + memberRef.group().value() + "/members/" + memberRef.member();
   }
 
-  private static Map<String, Object> fieldsOf(Token token, @Nullable Cursor cursor) {
+  private static Map<String, Object> fieldsOf(FencingToken token, @Nullable Cursor cursor) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("term", token.term().value());
     fields.put("generation", token.generation().value());
@@ -82,7 +83,7 @@ public record HttpMemberCalls(Caller caller) implements MemberCalls {
   private static Assignment assignment(JsonNode answer) {
     return new Assignment(
         MemberId.parse(answer.required("member").asText()),
-        new Token(
+        new FencingToken(
             new Term(answer.required("term").asLong()),
             new Generation(answer.required("generation").asLong())),
         List.of());

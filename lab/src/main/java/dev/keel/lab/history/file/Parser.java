@@ -34,13 +34,13 @@ import dev.keel.lab.history.Operation.Serving;
 import dev.keel.lab.history.Operation.Skip;
 import dev.keel.lab.history.Operation.Standing;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
@@ -142,12 +142,12 @@ final class Parser {
         holdings.fields().stream().map(topic -> holding(topic, holdings.object(topic))).toList());
   }
 
-  private static Holding holding(String topic, Line held) {
-    return new Holding(new TopicName(topic), keys(held, "keys").marks(), keys(held, "revoking"));
+  private static OwnedKeys holding(String topic, Line held) {
+    return new OwnedKeys(new TopicName(topic), keys(held, "keys").marks(), keys(held, "revoking"));
   }
 
   private static KeySet keys(Line held, String field) {
-    Steps.Builder keys = new Steps.Builder();
+    StepFunction.Builder keys = new StepFunction.Builder();
     held.list(field, Function.identity())
         .forEach(span -> keys.add(span.path(0).asLong(), span.path(1).asLong(), 0));
     return new KeySet(keys.build());
@@ -159,12 +159,12 @@ final class Parser {
         once(cursor.text("client")), (int) cursor.number("received"), cursor.number("issued"));
   }
 
-  private @Nullable Token carried(Line line) {
+  private @Nullable FencingToken carried(Line line) {
     return line.has("term") ? token(line) : null;
   }
 
-  private Token token(Line line) {
-    return once(new Token(new Term(line.number("term")), generation(line)));
+  private FencingToken token(Line line) {
+    return once(new FencingToken(new Term(line.number("term")), generation(line)));
   }
 
   private Generation generation(Line line) {

@@ -28,9 +28,9 @@ import dev.keel.lab.history.Operation.Reshape;
 import dev.keel.lab.history.Operation.Retain;
 import dev.keel.lab.history.Operation.Serving;
 import dev.keel.lab.history.Operation.Standing;
-import dev.keel.protocol.group.Holding;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Failure;
 import java.util.List;
@@ -151,7 +151,7 @@ final class Printer {
         .put("issued", cursor.issued());
   }
 
-  private void put(@Nullable Token token) {
+  private void put(@Nullable FencingToken token) {
     if (token != null) {
       line.put("term", token.term().value()).put("generation", token.generation().value());
     }
@@ -168,7 +168,7 @@ final class Printer {
     ObjectNode members = line.putObject("members");
     for (Member member : answer.members()) {
       ObjectNode holdings = members.putObject(member.id().toString());
-      for (Holding holding : member.holdings()) {
+      for (OwnedKeys holding : member.holdings()) {
         ObjectNode ofTopic = holdings.putObject(holding.topic().value());
         add(holding.keys(), ofTopic.putArray("keys"));
         add(holding.revoking(), ofTopic.putArray("revoking"));

@@ -59,7 +59,7 @@ final class DiskFaults {
 
   void wipeNextSource() {
     arena.ambush(
-        seen -> seen.asks(DataRequest.Copy.class),
+        seen -> seen.asks(DataRequest.ReadCopy.class),
         Duration.ofSeconds(10),
         seen -> arena.world().after(Duration.ZERO, () -> wipeSource(seen.sent().to())));
   }

@@ -1,6 +1,6 @@
 package dev.keel.lab.simulation.faults;
 
-import dev.keel.broker.raft.Envelope;
+import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -63,7 +63,8 @@ final class Eavesdropper {
           report(sent, asked.request(), asked.sent());
         }
       }
-      case Notice.Raft raft -> report(sent, Envelope.CODEC.decode(raft.message()).message(), null);
+      case Notice.Raft raft ->
+          report(sent, RaftEnvelope.CODEC.decode(raft.message()).message(), null);
       case Notice notice -> report(sent, notice, null);
       default -> {}
     }

@@ -1,6 +1,6 @@
 package dev.keel.lab.simulation.faults;
 
-import dev.keel.broker.raft.Message;
+import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
@@ -17,18 +17,21 @@ public enum Moment {
   FENCING(seen -> seen.asks(DataRequest.Fence.class)),
   WRITER_WARNED(seen -> seen.concerns(Notice.Fenced.class)),
   FENCE_ANSWERED(seen -> seen.answers(DataRequest.Fence.class)),
-  COPYING(seen -> seen.concerns(DataRequest.Fill.class) || seen.concerns(DataRequest.Copy.class)),
+  COPYING(
+      seen ->
+          seen.concerns(DataRequest.FillCopy.class) || seen.concerns(DataRequest.ReadCopy.class)),
   SUBSTITUTING(
       seen ->
-          seen.concerns(DataRequest.Dismiss.class) || seen.concerns(TopicRequest.Substitute.class)),
-  SETTLING(seen -> seen.concerns(DataRequest.Chore.class)),
+          seen.concerns(DataRequest.DropFollower.class)
+              || seen.concerns(TopicRequest.ReplaceFollower.class)),
+  SETTLING(seen -> seen.concerns(DataRequest.ReplicaTask.class)),
   DELIVERING(seen -> seen.subject() instanceof Notice.Deliver sent && !sent.runs().isEmpty()),
   CONFIRMING(seen -> seen.concerns(VnodeRequest.Confirm.class)),
   COMMITTING(seen -> seen.concerns(GroupRequest.Commit.class)),
   CHANGING_MEMBERS(
       seen -> seen.concerns(GroupRequest.Join.class) || seen.concerns(GroupRequest.Leave.class)),
   VOTING(
-      seen -> seen.subject() instanceof Message.AskVote || seen.subject() instanceof Message.Vote),
+      seen -> seen.subject() instanceof RaftRpc.AskVote || seen.subject() instanceof RaftRpc.Vote),
   /** Any kind of message that is new to the run. So nothing that is rare goes untried. */
   NOVELTY(seen -> seen.timesBefore() < 2);
 

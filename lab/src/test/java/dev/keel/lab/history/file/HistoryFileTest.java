@@ -35,14 +35,14 @@ import dev.keel.lab.history.Operation.Serving;
 import dev.keel.lab.history.Operation.Skip;
 import dev.keel.lab.history.Operation.Standing;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.group.Holding;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.group.Token;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.keys.Steps;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
@@ -61,7 +61,7 @@ class HistoryFileTest {
   private static final Call LOST =
       new Call("bob", 3, 4, Failure.unknown(ErrorCode.MINORITY, "Eh."));
   private static final Event EVENT = new Event(new Key("arrivals", "ship\n7"), "\"docked\"");
-  private static final Token TOKEN = new Token(new Term(5), new Generation(6));
+  private static final FencingToken TOKEN = new FencingToken(new Term(5), new Generation(6));
   private static final Mark MARK = new Mark("ann", 7, 8);
 
   @TempDir Path directory;
@@ -69,7 +69,7 @@ class HistoryFileTest {
   @Test
   void everyKindOfOperationIsReadAsItWasWritten() throws IOException {
     KeySet half = KeySet.of(KeyRange.ALL.halves().getLast());
-    Holding holding = new Holding(new TopicName("arrivals"), Steps.ZERO, half);
+    OwnedKeys holding = new OwnedKeys(new TopicName("arrivals"), StepFunction.ZERO, half);
     Member member = new Member(new MemberId(new Generation(1), -9), List.of(holding));
     List<Operation> operations =
         List.of(

@@ -1,0 +1,40 @@
+package dev.keel.broker;
+
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.rpc.ServerConnection;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A client has one connection, which the data loop owns. Its requests for the control loop cross
+ * here.
+ */
+final class ControlRequestForwarder {
+
+  /** Those to the same client are equal, so whoever keeps one need not keep a new one each time. */
+  private record NoticeSender(Loop dataLoop, ServerConnection caller) implements Consumer<Notice> {
+    @Override
+    public void accept(Notice notice) {
+      dataLoop.execute(() -> caller.tell(notice));
+    }
+  }
+
+  private final Loop dataLoop;
+  private final Loop controlLoop;
+  private final Supplier<ControlPlane> control;
+
+  ControlRequestForwarder(Loop dataLoop, Loop controlLoop, Supplier<ControlPlane> control) {
+    this.dataLoop = dataLoop;
+    this.controlLoop = controlLoop;
+    this.control = control;
+  }
+
+  <R> void pass(ServerConnection caller, Request<R> request, Callback<R> done) {
+    Consumer<Notice> reply = new NoticeSender(dataLoop, caller);
+    Callback<R> answer = result -> dataLoop.execute(() -> done.complete(result));
+    controlLoop.execute(() -> control.get().admit(caller, request, reply, answer));
+  }
+}

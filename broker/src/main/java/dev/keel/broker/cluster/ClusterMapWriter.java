@@ -1,0 +1,110 @@
+package dev.keel.broker.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.broker.cluster.map.RootCommand;
+import dev.keel.broker.cluster.map.RootState;
+import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.MemberList;
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.broker.raft.api.RoleListener;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The root's leader, where this broker is it: every change of the map goes through here. */
+final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private final MemberList members;
+  private final ClusterMapStore saved;
+  private final GossipProtocol gossipProtocol;
+  private RootState state = new RootState();
+  private @Nullable Leadership<RootCommand, ClusterMap> leadership;
+
+  ClusterMapWriter(MemberList members, ClusterMapStore saved, GossipProtocol gossipProtocol) {
+
+    this.members = members;
+    this.saved = saved;
+    this.gossipProtocol = gossipProtocol;
+  }
+
+  RootState newState() {
+    state = new RootState();
+    return state;
+  }
+
+  /** The last leader may have committed a map and died before it could tell anyone. */
+  @Override
+  public void lead(Leadership<RootCommand, ClusterMap> won) {
+    leadership = won;
+    if (state.map() != null) {
+      saved.offer(state.map());
+    }
+  }
+
+  @Override
+  public void resign() {
+    leadership = null;
+  }
+
+  @Override
+  public void leaderIs(@Nullable LeaderHint leader) {
+    if (leader != null) {
+      members.hear(leader);
+    }
+  }
+
+  /**
+   * A name passes to a new disk only if gossip does not hold the old one to be up, and it does not
+   * answer at its address either: a leader that has just started may not have heard of it yet.
+   */
+  void register(Broker broker, Callback<ClusterMap> done) {
+    ClusterMap map = saved.current();
+    if (map == null || leadership == null) {
+      done.fail(notLeader());
+      return;
+    }
+    Broker rival = RootState.rivalOf(broker, map).orElse(null);
+    if (rival == null) {
+      propose(map, new RootCommand.RegisterBroker(broker, null), done);
+      return;
+    }
+    gossipProtocol.ping(
+        rival,
+        PATIENCE,
+        reached -> {
+          if (reached || members.isUp(rival.disk())) {
+            done.fail(RootState.nameTaken(broker));
+          } else {
+            propose(map, new RootCommand.RegisterBroker(broker, rival.disk()), done);
+          }
+        });
+  }
+
+  void revise(ClusterMap next, Callback<ClusterMap> done) {
+    propose(requireNonNull(saved.current()), new RootCommand.ReplaceMap(next), done);
+  }
+
+  private void propose(ClusterMap map, RootCommand command, Callback<ClusterMap> done) {
+    if (leadership == null) {
+      done.fail(notLeader());
+    } else if (state.map() == null) {
+      // Nothing has been committed, so the saved map is still the founding one.
+      leadership.propose(
+          new RootCommand.Initialize(map), done.after(begun -> propose(begun, command, done)));
+    } else {
+      leadership.propose(command, done.after(next -> saved.offer(next, () -> done.ok(next))));
+    }
+  }
+
+  private Failure notLeader() {
+    return Failure.notLeader(members.leaderOf(VnodeId.ROOT));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.keel.broker.cluster;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
+import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.broker.liveness.MinorityDetector;
+import dev.keel.broker.liveness.gossip.MemberList;
+import dev.keel.protocol.cluster.BrokerLiveness;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Loop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the map and the beliefs into snapshots, and announces at most one in a turn. Nothing votes
+ * or answers until it has a view, so none is announced until the disk is cleared.
+ */
+final class ClusterViewPublisher {
+  private final MemberList members;
+  private final ClusterMapStore saved;
+  private final MinorityDetector minorityDetector;
+  private final StartupRollbackCheck rollbackCheck;
+  private final Deferred announcement;
+  private final List<Consumer<ClusterView>> listeners = new ArrayList<>();
+  private @Nullable ClusterView cached;
+  private @Nullable ClusterView announced;
+
+  ClusterViewPublisher(
+      Loop loop,
+      MemberList members,
+      ClusterMapStore saved,
+      MinorityDetector minorityDetector,
+      StartupRollbackCheck rollbackCheck) {
+    this.members = members;
+    this.saved = saved;
+    this.minorityDetector = minorityDetector;
+    this.rollbackCheck = rollbackCheck;
+    this.announcement = new Deferred(loop, this::announce);
+    members.onChange(this::invalidate);
+    saved.onChange(this::invalidate);
+    minorityDetector.onChange(this::invalidate);
+    rollbackCheck.whenCleared(this::invalidate);
+  }
+
+  @Nullable ClusterView current() {
+    ClusterMap map = saved.current();
+    if (cached == null && map != null) {
+      Map<DiskId, BrokerLiveness> liveness = new LinkedHashMap<>();
+      members
+          .all()
+          .forEach(memberState -> liveness.put(memberState.disk(), memberState.liveness()));
+
+      excuseIfManyAreSlow(liveness);
+      cached =
+          new ClusterView(
+              map,
+              Collections.unmodifiableMap(liveness),
+              members.leaders(),
+              minorityDetector.inMinority());
+    }
+    return cached;
+  }
+
+  void onChange(Consumer<ClusterView> listener) {
+    check(announced == null, "listeners are added in the turn that starts the broker");
+    listeners.add(listener);
+  }
+
+  /**
+   * When over a third are slow, the cause is the load, and moving work about would only add to it.
+   */
+  private static void excuseIfManyAreSlow(Map<DiskId, BrokerLiveness> liveness) {
+    List<BrokerLiveness> up = liveness.values().stream().filter(BrokerLiveness::up).toList();
+    if (3
+            * up.stream()
+                .map(BrokerLiveness::condition)
+                .filter(each -> each.strained() || each.limping())
+                .count()
+        > up.size()) {
+      liveness.replaceAll((disk, seen) -> seen.excused());
+    }
+  }
+
+  private void invalidate() {
+    cached = null;
+    announcement.request();
+  }
+
+  private void announce() {
+    ClusterView view = current();
+    if (view != null && rollbackCheck.isCleared() && !view.equals(announced)) {
+      announced = view;
+      listeners.forEach(listener -> listener.accept(view));
+    }
+  }
+}

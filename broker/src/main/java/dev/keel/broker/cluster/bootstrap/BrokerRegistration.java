@@ -1,0 +1,59 @@
+package dev.keel.broker.cluster.bootstrap;
+
+import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.broker.liveness.gossip.MemberList;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.runtime.rpc.ConnectionPool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps asking the root's leader, for as long as the roster does not show this broker as it is. */
+public final class BrokerRegistration {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerRegistration.class);
+
+  private final MemberList members;
+  private final ClusterMapStore saved;
+  private final ConnectionPool connections;
+  private boolean registered;
+  private boolean asking;
+  private boolean warned;
+
+  public BrokerRegistration(MemberList members, ClusterMapStore saved, ConnectionPool connections) {
+    this.members = members;
+    this.saved = saved;
+    this.connections = connections;
+    saved.onChange(this::checkRoster);
+    checkRoster();
+  }
+
+  public void askIfNeeded() {
+    LeaderHint root = members.leaderOf(VnodeId.ROOT);
+    if (!registered && !asking && root != null) {
+      asking = true;
+      connections.call(
+          root.leader(), new ClusterRequest.Register(members.self().broker()), this::answered);
+    }
+  }
+
+  private void answered(Result<ClusterMap> result) {
+    asking = false;
+    switch (result) {
+      case Result.Ok<ClusterMap>(var map) -> saved.offer(map);
+      case Result.Failed<ClusterMap>(var failure) -> {
+        if (!failure.isTransient() && !warned) {
+          warned = true;
+          LOG.warn("Not on the roster yet, and still trying. {}", failure.message());
+        }
+      }
+    }
+  }
+
+  private void checkRoster() {
+    ClusterMap map = saved.current();
+    registered = map != null && map.roster().contains(members.self().broker());
+  }
+}

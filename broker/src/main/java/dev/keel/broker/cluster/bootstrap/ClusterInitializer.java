@@ -1,0 +1,220 @@
+package dev.keel.broker.cluster.bootstrap;
+
+import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.MemberList;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.GossipMessage;
+import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.ClusterRequest.Init;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.rpc.ConnectionPool;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Founds a cluster when an operator asks. The broker with the lowest disk id decides, but two
+ * brokers may each take themselves for the lowest. So before it founds, a broker:
+ *
+ * <ol>
+ *   <li>asks its seeds, since gossip may not yet have shown that one of them has a cluster;
+ *   <li>marks its own rumor as founding;
+ *   <li>canvasses every broker that is up, and every one so marked, up or not, and then any more
+ *       that their answers name;
+ *   <li>goes ahead only if all answered, none has a cluster, and it is still the lowest.
+ * </ol>
+ *
+ * <p>It needs most of the brokers that it has ever heard of, so two rivals that know the same
+ * brokers canvass one in common. There the later learns of the earlier, and must hear from it. Then
+ * either that one has founded already, or each knows of the other and the higher yields.
+ */
+public final class ClusterInitializer {
+  private static final int MAX_VNODES = 4_096;
+
+  private final Loop loop;
+  private final MemberList members;
+  private final ClusterMapStore saved;
+  private final GossipProtocol gossipProtocol;
+  private final ConnectionPool connections;
+  private final List<Address> seeds;
+
+  public ClusterInitializer(
+      Loop loop,
+      MemberList members,
+      ClusterMapStore saved,
+      GossipProtocol gossipProtocol,
+      ConnectionPool connections,
+      List<Address> seeds) {
+    this.loop = loop;
+    this.members = members;
+    this.saved = saved;
+    this.gossipProtocol = gossipProtocol;
+    this.connections = connections;
+    this.seeds = seeds;
+  }
+
+  /** Takes an operator's request to the broker that decides. */
+  public void init(Init init, Callback<ClusterMap> done) {
+    MemberState lowest = lowestOf(voters());
+    if (saved.isSpokenFor() || isSelf(lowest)) {
+      found(init, done);
+    } else {
+      connections.call(
+          lowest.address(),
+          new ClusterRequest.DecideInit(init),
+          done.after(view -> adopt(view.map(), done)));
+    }
+  }
+
+  public void found(Init init, Callback<ClusterMap> done) {
+    if (init.vnodes() < 1 || init.vnodes() > MAX_VNODES) {
+      done.refuse(ErrorCode.BAD_REQUEST, "A cluster has from 1 to " + MAX_VNODES + " vnodes.");
+    } else if (init.maxRecordBytes() < 1
+        || init.maxRecordBytes() > ClusterMap.HIGHEST_MAX_RECORD_BYTES) {
+      done.refuse(
+          ErrorCode.BAD_REQUEST,
+          "The limit on a record is from 1 to " + ClusterMap.HIGHEST_MAX_RECORD_BYTES + " bytes.");
+    } else {
+      askSeeds(done, () -> decide(init, new HashSet<>(Set.of(members.self().disk())), done));
+    }
+  }
+
+  public Result<GossipMessage> answerCanvass(GossipMessage gossip) {
+    return saved.isSpokenFor()
+        ? Result.failed(alreadyFounded())
+        : gossipProtocol.answerExchange(gossip);
+  }
+
+  /** A seed that gives no answer is no obstacle: it may have died, or never have started. */
+  private void askSeeds(Callback<?> refused, Runnable noneHasACluster) {
+    Gather.each(
+        seeds,
+        gossipProtocol::canvass,
+        answers ->
+            answers.stream()
+                .flatMap(ClusterInitializer::failureIn)
+                .filter(failure -> failure.code() == ErrorCode.CONFLICT)
+                .findFirst()
+                .ifPresentOrElse(refused::fail, noneHasACluster));
+  }
+
+  private void decide(Init init, Set<DiskId> heard, Callback<ClusterMap> done) {
+    List<MemberState> voters = voters();
+    List<MemberState> unheard =
+        voters.stream().filter(voter -> !heard.contains(voter.disk())).toList();
+    Failure obstacle = obstacleTo(init, voters);
+    if (obstacle != null) {
+      done.fail(obstacle);
+    } else if (!unheard.isEmpty()) {
+      heard.addAll(unheard.stream().map(MemberState::disk).toList());
+      canvass(unheard, done, () -> decide(init, heard, done));
+    } else {
+      var id = new ClusterId(loop.random().nextLong());
+      List<Broker> founders = voters.stream().map(MemberState::broker).toList();
+      adopt(InitialClusterMap.of(id, founders, init.vnodes(), init.maxRecordBytes()), done);
+    }
+  }
+
+  private @Nullable Failure obstacleTo(Init init, List<MemberState> voters) {
+    int needed = Math.max(Math.max(InitialClusterMap.REPLICAS, majority()), init.expectedBrokers());
+    if (saved.isSpokenFor()) {
+      return alreadyFounded();
+    }
+    if (voters.size() < needed) {
+      return notYet(
+          "Only %d of the %d brokers needed have found each other: start the rest, and check their seeds."
+              .formatted(voters.size(), needed));
+    }
+    if (!isSelf(lowestOf(voters))) {
+      return notYet("The brokers are still finding each other: try again.");
+    }
+    var names = new HashSet<BrokerId>();
+    return voters.stream()
+        .map(MemberState::broker)
+        .filter(broker -> !names.add(broker.id()))
+        .findFirst()
+        .map(twin -> notYet("Two brokers have the id " + twin.id() + ": give each its own."))
+        .orElse(null);
+  }
+
+  private void canvass(List<MemberState> voters, Callback<?> refused, Runnable allAgree) {
+    members.announce(true);
+    Gather.<MemberState, GossipMessage>each(
+        voters,
+        (voter, answer) ->
+            gossipProtocol.canvass(
+                voter.address(), result -> answer.complete(result.then(of -> from(voter, of)))),
+        answers ->
+            answers.stream()
+                .flatMap(ClusterInitializer::failureIn)
+                .min(Comparator.comparing(Failure::isTransient))
+                .ifPresentOrElse(
+                    failure -> refused.fail(failure.withOutcome(Outcome.REFUSED)), allAgree));
+  }
+
+  private static Result<GossipMessage> from(MemberState voter, GossipMessage reply) {
+    return reply.sender().disk().equals(voter.disk())
+        ? Result.ok(reply)
+        : Result.failed(notYet("The broker at " + voter.address() + " has changed: try again."));
+  }
+
+  private static Stream<Failure> failureIn(Result<GossipMessage> answer) {
+    return answer instanceof Result.Failed<GossipMessage>(var failure)
+        ? Stream.of(failure)
+        : Stream.empty();
+  }
+
+  private void adopt(ClusterMap map, Callback<ClusterMap> done) {
+    saved.offer(map, () -> done.ok(map));
+  }
+
+  private List<MemberState> voters() {
+    return members.all().stream()
+        .filter(memberState -> memberState.isUp() || memberState.founding())
+        .toList();
+  }
+
+  /** By name, so that a broker that came back with an empty disk counts once. */
+  private int majority() {
+    return (int)
+                members.all().stream()
+                    .map(memberState -> memberState.broker().id())
+                    .distinct()
+                    .count()
+            / 2
+        + 1;
+  }
+
+  private boolean isSelf(MemberState memberState) {
+    return memberState.disk().equals(members.self().disk());
+  }
+
+  private static MemberState lowestOf(List<MemberState> voters) {
+    return Collections.min(voters, Comparator.comparingLong(voter -> voter.disk().value()));
+  }
+
+  private static Failure notYet(String message) {
+    return Failure.refused(ErrorCode.UNAVAILABLE, message);
+  }
+
+  private static Failure alreadyFounded() {
+    return Failure.refused(ErrorCode.CONFLICT, "The cluster has already been initialized.");
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keel.broker.cluster.bootstrap;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Lays out a new cluster: equal arcs, with replicas and leaders spread evenly over its brokers. */
+public final class InitialClusterMap {
+  public static final int REPLICAS = 3;
+
+  private InitialClusterMap() {}
+
+  public static ClusterMap of(ClusterId id, List<Broker> founders, int vnodes, int maxRecordBytes) {
+    check(founders.size() >= REPLICAS, "a cluster has enough brokers for a vnode's replicas");
+    List<Broker> roster =
+        founders.stream().sorted(Comparator.comparing(broker -> broker.id().value())).toList();
+    List<DiskId> disks = roster.stream().map(Broker::disk).toList();
+    long arc = Long.divideUnsigned(-1L, vnodes) + 1;
+    List<Vnode> ring =
+        IntStream.range(0, vnodes)
+            .mapToObj(
+                i ->
+                    new Vnode(
+                        new VnodeId(i + 1),
+                        Long.MIN_VALUE + i * arc,
+                        ReplicaSet.founding(deal(i, disks))))
+            .toList();
+    int rootSize = ClusterMap.rootReplicasAmong(disks.size());
+    List<DiskId> root = disks.reversed().stream().limit(rootSize).toList();
+    return new ClusterMap(
+        id, 1, maxRecordBytes, roster, ReplicaSet.founding(root), new Ring(ring), List.of());
+  }
+
+  /**
+   * Deals replicas round the brokers like cards, three neighbours to a vnode, so that a broker has
+   * four partners at most. Where three divides the number of brokers, the same ones would come
+   * first in every lap, so each lap starts one further on. The other two take turns at being
+   * second, so that a dead broker's vnodes do not all fall to one.
+   */
+  private static List<DiskId> deal(int vnode, List<DiskId> disks) {
+    int dealt = vnode * REPLICAS;
+    int first = dealt + (disks.size() % REPLICAS == 0 ? dealt / disks.size() : 0);
+    int turn = vnode / disks.size() % 2;
+    return IntStream.of(first, first + 1 + turn, first + 2 - turn)
+        .mapToObj(seat -> disks.get(seat % disks.size()))
+        .toList();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.keel.broker.cluster.map;
+
+import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This broker's copy of the cluster's map. A map is on disk before anything acts on it, and the
+ * first one ties the disk to its cluster for good.
+ */
+public final class ClusterMapStore {
+  private static final Duration SCRUB_PERIOD = Duration.ofSeconds(10);
+  private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(250);
+
+  private final Disk disk;
+  private final Loop loop;
+  private final Loop diskLoop;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private @Nullable ClusterMap current;
+  private @Nullable ClusterMap newest;
+
+  // These belong to the disk's loop.
+  private final List<Runnable> awaitingSave = new ArrayList<>();
+  private DiskIdentity identity;
+  private boolean awaitingRoom;
+
+  public ClusterMapStore(DiskIdentity identity, Disk disk, Loop loop, Loop diskLoop) {
+    this.identity = identity;
+    this.disk = disk;
+    this.loop = loop;
+    this.diskLoop = diskLoop;
+    this.current = identity.map();
+    this.newest = identity.map();
+    diskLoop.execute(() -> diskLoop.every(SCRUB_PERIOD, this::mend));
+  }
+
+  public @Nullable ClusterMap current() {
+    return current;
+  }
+
+  public @Nullable ClusterId cluster() {
+    return current == null ? null : current.id();
+  }
+
+  public long epoch() {
+    return current == null ? 0 : current.epoch();
+  }
+
+  /** Whether this broker has a cluster, or will have once a save that is under way ends. */
+  public boolean isSpokenFor() {
+    return newest != null;
+  }
+
+  /** Whether a map of this cluster and epoch would be adopted. */
+  public boolean wants(ClusterId cluster, long epoch) {
+    return newest == null || (newest.id().equals(cluster) && newest.epoch() < epoch);
+  }
+
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Adopts {@code map} if it is wanted. */
+  public void offer(ClusterMap map) {
+    if (wants(map.id(), map.epoch())) {
+      newest = map;
+      diskLoop.execute(() -> take(map));
+    }
+  }
+
+  /** The same, and {@code then} runs once no earlier save is outstanding. */
+  public void offer(ClusterMap map, Runnable then) {
+    offer(map);
+    diskLoop.execute(
+        () -> {
+          if (awaitingRoom) {
+            awaitingSave.add(then);
+          } else {
+            loop.execute(then);
+          }
+        });
+  }
+
+  private void take(ClusterMap map) {
+    identity = identity.with(map);
+    if (!awaitingRoom) {
+      save();
+    }
+  }
+
+  private void save() {
+    try {
+      identity.saveTo(disk);
+    } catch (DiskFullException full) {
+      awaitingRoom = true;
+      diskLoop.schedule(WAIT_FOR_ROOM, this::save);
+      return;
+    }
+    awaitingRoom = false;
+    ClusterMap map = identity.map();
+    loop.execute(
+        () -> {
+          current = map;
+          listeners.forEach(Runnable::run);
+        });
+    awaitingSave.forEach(loop::execute);
+    awaitingSave.clear();
+  }
+
+  /** A file that has rotted would cost the next start the whole disk. */
+  private void mend() {
+    if (!awaitingRoom && !DiskIdentity.isWholeOn(disk)) {
+      save();
+    }
+  }
+}

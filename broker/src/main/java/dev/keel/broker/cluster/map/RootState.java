@@ -1,0 +1,93 @@
+package dev.keel.broker.cluster.map;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.raft.api.StateMachine;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of the root group: the cluster's map. */
+public final class RootState implements StateMachine<RootCommand, ClusterMap> {
+  record Snapshot(@Nullable ClusterMap map) {}
+
+  private static final Codec<Snapshot> CODEC = Codec.of(Snapshot.class);
+
+  private @Nullable ClusterMap map;
+
+  public @Nullable ClusterMap map() {
+    return map;
+  }
+
+  @Override
+  public Result<ClusterMap> apply(RootCommand command, Term term) {
+    return switch (command) {
+      case RootCommand.Initialize(var founding) -> settleOn(map == null ? founding : map);
+      case RootCommand.RegisterBroker(var broker, var replaces) -> enrol(begun(), broker, replaces);
+      case RootCommand.ReplaceMap(var next) ->
+          next.epoch() == begun().epoch() + 1
+              ? settleOn(next)
+              : Result.refused(ErrorCode.CONFLICT, "The map has changed meanwhile.");
+    };
+  }
+
+  private ClusterMap begun() {
+    return requireNonNull(map, "The root is begun before all else.");
+  }
+
+  private Result<ClusterMap> enrol(ClusterMap old, Broker broker, @Nullable DiskId replaces) {
+    if (old.roster().contains(broker)) {
+      return Result.ok(old);
+    }
+    if (rivalOf(broker, old).filter(rival -> !rival.disk().equals(replaces)).isPresent()) {
+      return Result.failed(nameTaken(broker));
+    }
+    List<Broker> roster =
+        Stream.concat(
+                old.roster().stream()
+                    .filter(other -> !other.id().equals(broker.id()))
+                    .filter(other -> !other.disk().equals(broker.disk())),
+                Stream.of(broker))
+            .toList();
+    return settleOn(old.withRoster(roster).inNextEpoch());
+  }
+
+  /** The roster's broker of the same name, if it has another disk. */
+  public static Optional<Broker> rivalOf(Broker broker, ClusterMap map) {
+    return map.roster().stream()
+        .filter(other -> other.id().equals(broker.id()) && !other.disk().equals(broker.disk()))
+        .findFirst();
+  }
+
+  public static Failure nameTaken(Broker broker) {
+    return Failure.refused(
+        ErrorCode.CONFLICT,
+        "Another broker is running with the id %s: stop it, or choose another id."
+            .formatted(broker.id()));
+  }
+
+  private Result<ClusterMap> settleOn(ClusterMap next) {
+    map = next;
+    return Result.ok(next);
+  }
+
+  @Override
+  public List<Bytes> snapshot() {
+    return List.of(CODEC.encode(new Snapshot(map)));
+  }
+
+  @Override
+  public void restore(List<Bytes> snapshot) {
+    map = CODEC.decode(snapshot.getFirst()).map();
+  }
+}

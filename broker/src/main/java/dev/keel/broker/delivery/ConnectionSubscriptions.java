@@ -1,0 +1,145 @@
+package dev.keel.broker.delivery;
+
+import dev.keel.protocol.wire.Notice;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.rpc.ServerConnection;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's streams. What they hold is bounded together, so a slow client slows only itself.
+ */
+final class ConnectionSubscriptions {
+  private static final int MAX_STREAMS = 200_000;
+
+  /** For the positions of all the streams together. */
+  private static final int MAX_STEPS = 1 << 20;
+
+  /** It may have this many however full the broker is, so that greedy ones cannot shut it out. */
+  private static final int OWN_STEPS = 64;
+
+  private static final long MAX_TAIL_BYTES = 4 << 20;
+  private static final int SMALLEST_READ_BYTES = 32 << 10;
+  private static final int LONGEST_NAP_MILLIS = 128;
+
+  private final Loop loop;
+  private final ServerConnection caller;
+  private final DeliveryBudget budget;
+  private final Map<Long, Subscription> streams = new LinkedHashMap<>();
+  private final SequencedSet<Subscription> behind = new LinkedHashSet<>();
+  private int steps;
+  private long tailBytes;
+  private long catchingUpBytes;
+  private int napMillis;
+  private boolean napping;
+
+  ConnectionSubscriptions(Loop loop, ServerConnection caller, DeliveryBudget budget) {
+    this.loop = loop;
+    this.caller = caller;
+    this.budget = budget;
+    budget.addSubscribers(1);
+  }
+
+  boolean isFull() {
+    return streams.size() >= MAX_STREAMS
+        || steps >= (budget.hasTooManyStreams() ? OWN_STEPS : MAX_STEPS);
+  }
+
+  @Nullable Subscription get(long stream) {
+    return streams.get(stream);
+  }
+
+  void add(Subscription subscription) {
+    streams.put(subscription.stream(), subscription);
+    steps += subscription.steps();
+    budget.addStreams(1, subscription.steps());
+    subscription.start();
+  }
+
+  void remove(Subscription subscription) {
+    streams.remove(subscription.stream());
+    steps -= subscription.steps();
+    budget.addStreams(-1, subscription.steps());
+    behind.remove(subscription);
+  }
+
+  void close() {
+    List.copyOf(streams.values()).forEach(Subscription::cancel);
+    budget.addSubscribers(-1);
+  }
+
+  void tell(Notice notice) {
+    caller.tell(notice);
+  }
+
+  /** Counts bytes that are being read or confirmed. */
+  void hold(int bytes, boolean atTail) {
+    if (atTail) {
+      tailBytes += bytes;
+    } else {
+      catchingUpBytes += bytes;
+      budget.hold(bytes);
+      queueUp();
+    }
+  }
+
+  boolean hasRoomAtTail() {
+    return tailBytes < MAX_TAIL_BYTES && caller.backlogBytes() < budget.shareBytes();
+  }
+
+  void awaitTurn(Subscription subscription) {
+    behind.add(subscription);
+    queueUp();
+  }
+
+  /** The same for a stream's first read, when that is likely to be the only one it needs. */
+  void awaitEarlyTurn(Subscription subscription) {
+    behind.addFirst(subscription);
+    budget.hurry(this);
+  }
+
+  /** Counts bytes that have been read, for a stream that is behind. */
+  void spend(int bytes) {
+    budget.spend(bytes);
+  }
+
+  /** Lets other work in between two batches of one stream. */
+  void resumeSoon(Subscription subscription) {
+    loop.execute(subscription::proceed);
+  }
+
+  /** Serves the stream that has waited longest, if the client is taking what it is sent. */
+  void takeTurn() {
+    long roomBytes = budget.shareBytes() - catchingUpBytes - caller.backlogBytes();
+    if (roomBytes > 0 && !behind.isEmpty()) {
+      napMillis = 0;
+      behind.removeFirst().takeTurn((int) Math.max(roomBytes, SMALLEST_READ_BYTES));
+      queueUp();
+    } else if (catchingUpBytes == 0 && !behind.isEmpty() && !napping) {
+      nap();
+    }
+  }
+
+  private void queueUp() {
+    if (!behind.isEmpty() && !napping) {
+      budget.await(this);
+    }
+  }
+
+  /** Nothing says when a connection has drained, so it is looked at, ever less often. */
+  private void nap() {
+    napping = true;
+    napMillis = Math.clamp(2L * napMillis, 1, LONGEST_NAP_MILLIS);
+    loop.schedule(
+        Duration.ofMillis(napMillis),
+        () -> {
+          napping = false;
+          queueUp();
+        });
+  }
+}

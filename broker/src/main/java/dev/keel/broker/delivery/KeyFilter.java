@@ -1,0 +1,65 @@
+package dev.keel.broker.delivery;
+
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.RecordRun;
+import dev.keel.protocol.record.RecordScanner;
+import dev.keel.protocol.segment.Batch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Picks out of a segment's batches the records that lie ahead of one reader's positions. */
+final class KeyFilter {
+  private final StepFunction from;
+
+  /** From this position on the reader wants every record, so none has to be looked at. */
+  private final long wantsAllFrom;
+
+  /** The segment's records all have keys within {@code range}. */
+  KeyFilter(StepFunction from, KeyRange range) {
+    this.from = from;
+    this.wantsAllFrom =
+        new KeySet(from).containsAll(KeySet.of(range)) ? from.highest() : Long.MAX_VALUE;
+  }
+
+  List<RecordRun> sift(List<Batch> batches) {
+    List<RecordRun> runs = new ArrayList<>(batches.size());
+    for (Batch batch : batches) {
+      if (batch.position() >= wantsAllFrom) {
+        runs.add(
+            new RecordRun(
+                batch.position(), batch.count(), batch.timestampMillis(), batch.records()));
+      } else {
+        sift(batch, runs);
+      }
+    }
+    return runs;
+  }
+
+  private void sift(Batch batch, List<RecordRun> runs) {
+    RecordScanner scanner = new RecordScanner(batch.records());
+    int count = 0;
+    int start = 0;
+    int end = 0;
+    for (long position = batch.position(); position <= batch.end(); position++) {
+      if (scanner.next() && wants(scanner.keyHash(), position)) {
+        start = count++ == 0 ? scanner.start() : start;
+        end = scanner.end();
+      } else if (count > 0) {
+        runs.add(
+            new RecordRun(
+                position - count,
+                count,
+                batch.timestampMillis(),
+                batch.records().slice(start, end - start)));
+        count = 0;
+      }
+    }
+  }
+
+  private boolean wants(long keyHash, long position) {
+    long first = from.at(keyHash);
+    return first != StepFunction.ABSENT && position >= first;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.keel.broker.delivery;
+
+import dev.keel.protocol.group.FetchClaim;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.Notice;
+import org.jspecify.annotations.Nullable;
+
+/** Sees one member's stream past the {@link Gate}, or round it while it has a permit. */
+final class StreamPermit {
+  /** A second's worth, or more. Then the member had better try again by itself. */
+  private static final int MOST_QUESTIONS = 40;
+
+  private final Gate gate;
+  private final Permits.Permit permit;
+  private final Notice.Subscribe.MemberToken memberToken;
+  private final TopicId topic;
+  private final KeySet keys;
+  private boolean closed;
+
+  StreamPermit(
+      Gate gate,
+      Permits permits,
+      Notice.Subscribe.MemberToken memberToken,
+      TopicId topic,
+      KeySet keys) {
+    this.gate = gate;
+    this.permit = permits.open(memberToken.memberRef().group());
+    this.memberToken = memberToken;
+    this.topic = topic;
+    this.keys = keys;
+  }
+
+  boolean hasPermit() {
+    return permit.isValid();
+  }
+
+  /**
+   * Asks whether a batch, whose records are fixed, may go.
+   *
+   * @param active the segment's range, while it is being written
+   */
+  void ask(@Nullable KeyRange active, Callback<Done> done) {
+    ask(
+        new FetchClaim(memberToken.memberRef(), memberToken.token(), topic, keys, active),
+        MOST_QUESTIONS,
+        done);
+  }
+
+  void close() {
+    closed = true;
+    permit.close();
+  }
+
+  /** A group that is changing hands will soon have done so, and its member need not be troubled. */
+  private void ask(FetchClaim claim, int questionsLeft, Callback<Done> done) {
+    permit.ask();
+    gate.confirm(
+        claim,
+        Callback.of(
+            permitted -> {
+              if (permitted) {
+                permit.grant();
+              }
+              done.ok(Done.DONE);
+            },
+            refusal -> {
+              if (isChangingHands(refusal) && questionsLeft > 1 && !closed) {
+                gate.afterPause(() -> ask(claim, questionsLeft - 1, done));
+              } else {
+                done.fail(refusal);
+              }
+            }));
+  }
+
+  private static boolean isChangingHands(Failure refusal) {
+    return refusal.code() == ErrorCode.UNAVAILABLE && refusal.redirect() != null;
+  }
+}

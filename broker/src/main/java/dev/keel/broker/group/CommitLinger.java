@@ -1,0 +1,64 @@
+package dev.keel.broker.group;
+
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Holds a broker's commits for a moment, so that many share a round, an entry and a flush.
+ *
+ * <p>A member gives up at most a thirty-second of the time since its last commit, so one that
+ * commits every batch and waits for the answer is not held at all. Nor is anyone on a quiet broker,
+ * where no company would come. Waits end on whole multiples of their length, which is a power of
+ * two, so the shorter end together with the longer.
+ */
+public final class CommitLinger {
+  private static final long SHORTEST_NANOS = 1 << 20;
+  private static final long LONGEST_NANOS = 1 << 25;
+  private static final int SHARE = 32;
+
+  /** More than this would make for long turns, and gain next to nothing. */
+  private static final int MAX_HELD = 512;
+
+  private final Loop loop;
+  private final NavigableMap<Long, List<Runnable>> byPeriod = new TreeMap<>();
+  private long lastArrivalNanos;
+
+  public CommitLinger(Loop loop) {
+    this.loop = loop;
+    this.lastArrivalNanos = loop.nanoTime() - LONGEST_NANOS;
+  }
+
+  /** Runs {@code commit} now or soon. */
+  void admit(long nanosSinceMembersLast, Runnable commit) {
+    long now = loop.nanoTime();
+    long period = Long.highestOneBit(Math.min(nanosSinceMembersLast / SHARE, LONGEST_NANOS));
+    boolean quiet = now - lastArrivalNanos >= period;
+    lastArrivalNanos = now;
+    if (quiet || period < SHORTEST_NANOS) {
+      commit.run();
+      return;
+    }
+    List<Runnable> held = byPeriod.computeIfAbsent(period, unused -> new ArrayList<>());
+    held.add(commit);
+    if (held.size() == 1) {
+      loop.schedule(Duration.ofNanos(period - Math.floorMod(now, period)), () -> release(period));
+    } else if (held.size() == MAX_HELD) {
+      release(period);
+    }
+  }
+
+  /** Lets go now of all that are held. */
+  void release() {
+    release(LONGEST_NANOS);
+  }
+
+  private void release(long longestPeriod) {
+    while (!byPeriod.isEmpty() && byPeriod.firstKey() <= longestPeriod) {
+      byPeriod.pollFirstEntry().getValue().forEach(Runnable::run);
+    }
+  }
+}

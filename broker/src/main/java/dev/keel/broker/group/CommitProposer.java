@@ -1,0 +1,101 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupCommand;
+import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+
+/**
+ * Takes a coordinator's commits to its log.
+ *
+ * <p>A commit's own entry proves the term, so a round before it adds nothing to safety. What the
+ * round gives is certainty: a deposed leader finds out before it proposes, and can refuse where it
+ * would have had to say "unknown". So a leader whose term has just been proved goes without, and
+ * one that wakes from a pause, or has been cut off, does not. An answer that no entry backs always
+ * has its round.
+ */
+final class CommitProposer {
+  /** Less than the silence after which followers would look for another leader. */
+  private static final long FRESH_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final Loop loop;
+  private final Term term;
+  private final GroupStateMachine groups;
+  private final GroupCommandProposer writer;
+  private final PermitRevocations revocations;
+  private final RebalanceBatcher rebalances;
+
+  /** When the last commit that reached a majority was proposed. */
+  private long provedNanos;
+
+  CommitProposer(
+      Loop loop,
+      Term term,
+      GroupStateMachine groups,
+      GroupCommandProposer writer,
+      PermitRevocations revocations,
+      RebalanceBatcher rebalances) {
+    this.loop = loop;
+    this.term = term;
+    this.groups = groups;
+    this.writer = writer;
+    this.revocations = revocations;
+    this.rebalances = rebalances;
+    this.provedNanos = loop.nanoTime() - FRESH_NANOS;
+  }
+
+  /** Proposes it at once if it needs no round, and says whether it has. */
+  boolean takeUnconfirmed(Commit request, Callback<Done> done) {
+    GroupCommand.Advance command = commandOf(request);
+    if (loop.nanoTime() - provedNanos < FRESH_NANOS
+        && groups.find(request.group()) instanceof Result.Ok<Group>(var group)
+        && revocations.isClear(group)
+        && groups.isChangedBy(command, term) instanceof Result.Ok<Boolean>(var changes)
+        && changes) {
+      propose(command, done);
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * For one that has had its round, and whose group is clear. A trial run here spares the log what
+   * would be refused or change nothing. It decides nothing else.
+   */
+  void take(Commit request, Callback<Done> done) {
+    GroupCommand.Advance command = commandOf(request);
+    switch (groups.isChangedBy(command, term)) {
+      case Result.Failed<Boolean>(var refusal) -> done.fail(refusal);
+      case Result.Ok<Boolean>(var changes) when changes -> propose(command, done);
+      case Result.Ok<Boolean> needless -> done.ok(Done.DONE);
+    }
+  }
+
+  private void propose(GroupCommand.Advance command, Callback<Done> done) {
+    long proposedNanos = loop.nanoTime();
+    writer.write(
+        command,
+        result -> {
+          if (result instanceof Result.Ok) {
+            provedNanos = proposedNanos;
+          }
+          if (result instanceof Result.Ok && command.release()) {
+            // The release stands even if the rebalance fails, which is then made again.
+            rebalances.passOnReleased(command.group(), rebalanced -> done.complete(result));
+          } else {
+            done.complete(result);
+          }
+        });
+  }
+
+  private static GroupCommand.Advance commandOf(Commit request) {
+    return new GroupCommand.Advance(
+        request.group(), request.member(), request.token(), request.cursor(), request.release());
+  }
+}

@@ -1,0 +1,61 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupChange;
+import dev.keel.broker.group.state.GroupCommand;
+import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import java.util.function.BooleanSupplier;
+
+/** Proposes changes to groups, and keeps the attendance in step with those that are applied. */
+final class GroupCommandProposer {
+  private final Leadership<GroupCommand, Done> leadership;
+  private final GroupStateMachine groups;
+  private final SessionTimeouts sessionTimeouts;
+  private final BooleanSupplier inMinority;
+
+  GroupCommandProposer(
+      Leadership<GroupCommand, Done> leadership,
+      GroupStateMachine groups,
+      SessionTimeouts sessionTimeouts,
+      BooleanSupplier inMinority) {
+    this.leadership = leadership;
+    this.groups = groups;
+    this.sessionTimeouts = sessionTimeouts;
+    this.inMinority = inMinority;
+  }
+
+  void write(GroupCommand command, Callback<Done> done) {
+    if (inMinority.getAsBoolean()) {
+      done.fail(Failure.MINORITY);
+      return;
+    }
+    leadership.propose(
+        command,
+        done.after(
+            applied -> {
+              note(command);
+              done.ok(applied);
+            }));
+  }
+
+  private void note(GroupCommand applied) {
+    if (applied instanceof GroupCommand.Advance commit && commit.release()) {
+      sessionTimeouts.released(new MemberRef(commit.group(), commit.member()));
+    } else if (applied instanceof GroupCommand.Rebalance(var name, var changes)) {
+      for (GroupChange change : changes) {
+        if (change instanceof GroupChange.Remove(var member)) {
+          sessionTimeouts.forget(new MemberRef(name, member));
+        }
+      }
+      if (groups.find(name) instanceof Result.Ok<Group>(var group)) {
+        sessionTimeouts.update(group);
+      }
+    }
+  }
+}

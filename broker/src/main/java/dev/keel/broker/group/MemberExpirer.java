@@ -1,0 +1,35 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.GroupChange;
+import dev.keel.protocol.group.MemberRef;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Removes the members that have been silent, or slow to release, for a whole timeout. */
+final class MemberExpirer {
+  private final SessionTimeouts sessionTimeouts;
+  private final PermitRevocations revocations;
+  private final RebalanceBatcher rebalances;
+  private final Set<MemberRef> expiring = new HashSet<>();
+
+  MemberExpirer(
+      SessionTimeouts sessionTimeouts, PermitRevocations revocations, RebalanceBatcher rebalances) {
+    this.sessionTimeouts = sessionTimeouts;
+    this.revocations = revocations;
+    this.rebalances = rebalances;
+  }
+
+  /** A tick's expiries share a generation, and wait for no other change. */
+  void tick() {
+    List<MemberRef> overdue =
+        sessionTimeouts.tick(revocations::isUnderWay).stream().filter(expiring::add).toList();
+    for (MemberRef memberRef : overdue) {
+      rebalances.add(
+          memberRef.group(),
+          new GroupChange.Remove(memberRef.member()),
+          result -> expiring.remove(memberRef));
+    }
+    overdue.forEach(memberRef -> rebalances.propose(memberRef.group()));
+  }
+}

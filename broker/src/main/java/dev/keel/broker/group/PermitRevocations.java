@@ -1,0 +1,123 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Keeps a group's new token to itself until no permit under an older one is left.
+ *
+ * <p>A writer that has had one batch confirmed for a member sends it later ones without asking. So
+ * before anyone is shown a new generation or term, or has anything done under it, the vnodes of the
+ * group's topics are asked to reach every writer, or else seal its segment. No permit is granted
+ * meanwhile, so once they have answered there is none.
+ *
+ * <p>After a failure, or else when the first group needs a new term, that is done for all of them,
+ * in a few messages.
+ */
+final class PermitRevocations {
+  private final Leadership<?, ?> leadership;
+  private final RevocationBatcher revocationBatcher;
+  private final GroupStateMachine groups;
+
+  /** The generation under which a group's permits were granted; NONE for those of earlier terms. */
+  private final Map<GroupName, Generation> outstanding = new HashMap<>();
+
+  private final Map<GroupName, List<Callback<Done>>> underWay = new HashMap<>();
+
+  private boolean swept;
+
+  PermitRevocations(
+      Leadership<?, ?> leadership, RevocationBatcher revocationBatcher, GroupStateMachine groups) {
+    this.leadership = leadership;
+    this.revocationBatcher = revocationBatcher;
+    this.groups = groups;
+    groups.all().forEach(group -> outstanding.put(group.name(), Generation.NONE));
+  }
+
+  /** Those who wait are sent on at once: a leader that is cut off would keep them for seconds. */
+  void resign() {
+    List.copyOf(underWay.keySet())
+        .forEach(name -> finish(name, Result.failed(Failure.notLeader(null))));
+  }
+
+  /** Whether every permit of the group is for its current token. */
+  boolean isClear(Group group) {
+    Generation granted = outstanding.get(group.name());
+    return granted == null || granted.equals(group.generation());
+  }
+
+  boolean isUnderWay(GroupName name) {
+    return underWay.containsKey(name);
+  }
+
+  void notePermit(Group group) {
+    outstanding.put(group.name(), group.generation());
+  }
+
+  /** Waits for a quorum round that begins now, and ends at a moment when the group is clear. */
+  void confirmAndClear(GroupName name, Callback<Done> done) {
+    leadership.confirm(done.after(stands -> clear(name, done)));
+  }
+
+  /** The same for a caller that has just had a round. If it must wait, it gets another. */
+  void clear(GroupName name, Callback<Done> done) {
+    if (groups.find(name) instanceof Result.Ok<Group>(var group) && !isClear(group)) {
+      begin(group).add(done.after(revoked -> confirmAndClear(name, done)));
+    } else {
+      done.ok(Done.DONE);
+    }
+  }
+
+  /** Sets about making every group clear of earlier terms, once. */
+  void sweep() {
+    if (!swept) {
+      swept = true;
+      groups.all().stream().filter(group -> !isClear(group)).forEach(this::begin);
+    }
+  }
+
+  /** Sets about making a group clear, and gives those who wait for that. */
+  List<Callback<Done>> begin(Group group) {
+    sweep();
+    List<Callback<Done>> waiting = underWay.get(group.name());
+    if (waiting == null) {
+      waiting = new ArrayList<>();
+      underWay.put(group.name(), waiting);
+      revoke(group);
+    }
+    return waiting;
+  }
+
+  private void revoke(Group group) {
+    GroupName name = group.name();
+    Gather.<SubscribedTopic, Done>all(
+        group.subscribedTopics(),
+        (subscribedTopic, revoked) -> revocationBatcher.revoke(name, subscribedTopic, revoked),
+        Callback.of(
+            all -> {
+              outstanding.remove(name);
+              finish(name, Result.ok(Done.DONE));
+            },
+            failure -> finish(name, Result.failed(failure.withOutcome(Outcome.REFUSED)))));
+  }
+
+  private void finish(GroupName name, Result<Done> result) {
+    Optional.ofNullable(underWay.remove(name))
+        .ifPresent(waiting -> waiting.forEach(done -> done.complete(result)));
+  }
+}

@@ -1,0 +1,63 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.TurnBatcher;
+import dev.keel.runtime.rpc.VnodeRouter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Asks topics' vnodes to end groups' permits, with one request for all that a turn has for each.
+ */
+final class RevocationBatcher {
+  private static final Duration LIMIT = Duration.ofSeconds(4);
+  private static final int MOST_IN_ONE = 1_000;
+
+  private record Wanted(RevokePermits.Readers readers, Callback<Done> done) {}
+
+  private final VnodeRouter router;
+  private final TurnBatcher<VnodeId, Wanted> batcher;
+
+  RevocationBatcher(Loop loop, VnodeRouter router) {
+    this.router = router;
+    this.batcher = new TurnBatcher<>(loop, MOST_IN_ONE, this::send);
+  }
+
+  void revoke(GroupName group, SubscribedTopic subscribedTopic, Callback<Done> done) {
+    batcher.add(
+        router.ring().ownerOf(subscribedTopic.topic().value()),
+        new Wanted(new RevokePermits.Readers(group, subscribedTopic.layout().id()), done));
+  }
+
+  /** Each answer settles at least one, so the asking ends. */
+  private void send(VnodeId vnode, List<Wanted> asked) {
+    router.call(
+        new RevokePermits(vnode, asked.stream().map(Wanted::readers).toList()),
+        LIMIT,
+        Callback.of(
+            answer -> {
+              Set<Integer> ended = new HashSet<>(answer.indexes());
+              List<Wanted> rest = new ArrayList<>();
+              for (int i = 0; i < asked.size(); i++) {
+                if (ended.contains(i)) {
+                  asked.get(i).done().ok(Done.DONE);
+                } else {
+                  rest.add(asked.get(i));
+                }
+              }
+              if (!rest.isEmpty()) {
+                send(vnode, rest);
+              }
+            },
+            failure -> asked.forEach(wanted -> wanted.done().fail(failure))));
+  }
+}

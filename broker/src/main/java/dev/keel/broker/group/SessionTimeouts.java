@@ -1,0 +1,219 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.group.state.MissedHeartbeatRecord;
+import dev.keel.broker.group.state.MissedHeartbeatTable;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.runtime.Loop;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who has been heard from lately. A new leader goes on from the {@link MissedHeartbeatTable}. Time
+ * is counted in the leader's own ticks, so its own pause expires nobody.
+ */
+final class SessionTimeouts {
+  private static final long GONE = Long.MIN_VALUE;
+
+  /** A member's entry. Hearing from it writes no reference, which the collector would follow. */
+  private static final class Entry {
+    Consumer<Notice> reply = notice -> {};
+    long generation;
+    long heardTick;
+    long committedNanos;
+    long knownTick;
+    boolean sentHeartbeat;
+  }
+
+  private final Loop loop;
+  private final MissedHeartbeatTable table;
+  private final Map<MemberRef, Entry> entries = new LinkedHashMap<>();
+
+  /** For how many ticks each has been able to release, and has not. */
+  private final Map<MemberRef, Integer> askedToRelease = new LinkedHashMap<>();
+
+  private final long firstTick;
+  private long graceTicks = SessionTicks.GRACE_AFTER_FAILURE;
+  private long now;
+
+  SessionTimeouts(Loop loop, GroupStateMachine groups) {
+    this.loop = loop;
+    this.table = groups.silences();
+    this.firstTick = table.tick();
+    this.now = firstTick;
+    groups.all().forEach(this::update);
+    entries.forEach(
+        (memberRef, entry) -> {
+          long assumed = table.isPeriodic(memberRef) ? SessionTicks.ASSUMED_SILENCE : 0;
+          entry.heardTick = table.lastHeard().getOrDefault(memberRef, now - assumed);
+        });
+  }
+
+  void afterHandover() {
+    graceTicks = SessionTicks.GRACE_AFTER_HANDOVER;
+  }
+
+  long now() {
+    return now;
+  }
+
+  /** Notes a sign of life, if this is a member. {@code reply} reaches its client. */
+  void hear(MemberRef memberRef, Consumer<Notice> reply) {
+    heard(memberRef, reply);
+  }
+
+  /** The same, and gives null unless it is a member that seems to be up to date. */
+  @Nullable Renewal hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
+    Entry entry = heard(beat.memberRef(), reply);
+    if (entry == null) {
+      return null;
+    }
+    entry.sentHeartbeat = true;
+    long generation = beat.generation().value();
+    return entry.generation == generation ? () -> hearAgain(entry, generation) : null;
+  }
+
+  /** The same, and gives the nanoseconds since its last commit, or since it became known here. */
+  long hearCommit(MemberRef memberRef, Consumer<Notice> reply) {
+    Entry entry = heard(memberRef, reply);
+    if (entry == null) {
+      return 0;
+    }
+    long last = entry.committedNanos;
+    entry.committedNanos = loop.nanoTime();
+    return entry.committedNanos - last;
+  }
+
+  boolean isAskedToRelease(MemberRef memberRef) {
+    return askedToRelease.containsKey(memberRef);
+  }
+
+  /**
+   * Takes in a group that is new to this leader or has a new generation, and nudges its members.
+   */
+  void update(Group group) {
+    for (Member member : group.members()) {
+      MemberRef memberRef = new MemberRef(group.name(), member.id());
+      Entry entry = entries.computeIfAbsent(memberRef, unused -> newcomer());
+      entry.generation = group.generation().value();
+      entry.reply.accept(new Notice.AssignmentChanged(memberRef, null));
+      if (member.isRevoking() && !group.released().contains(member.id())) {
+        askedToRelease.putIfAbsent(memberRef, 0);
+      } else {
+        askedToRelease.remove(memberRef);
+      }
+    }
+  }
+
+  void resign(@Nullable LeaderHint successor) {
+    entries.forEach(
+        (memberRef, entry) -> {
+          entry.generation = GONE;
+          entry.reply.accept(new Notice.AssignmentChanged(memberRef, successor));
+        });
+  }
+
+  void released(MemberRef memberRef) {
+    askedToRelease.remove(memberRef);
+  }
+
+  void forget(MemberRef memberRef) {
+    Entry entry = entries.remove(memberRef);
+    if (entry != null) {
+      entry.generation = GONE;
+    }
+    askedToRelease.remove(memberRef);
+  }
+
+  /**
+   * Moves time on, and gives those who have been silent, or slow to release, for too long.
+   *
+   * @param takesNoCommits the groups whose members could not release now if they tried
+   */
+  Set<MemberRef> tick(Predicate<GroupName> takesNoCommits) {
+    now++;
+    Set<MemberRef> overdue = new LinkedHashSet<>();
+    if (now - firstTick >= graceTicks) {
+      entries.forEach(
+          (memberRef, entry) -> {
+            if (now - entry.heardTick > SessionTicks.TIMEOUT) {
+              overdue.add(memberRef);
+            }
+          });
+    }
+    askedToRelease.replaceAll(
+        (memberRef, ticks) -> takesNoCommits.test(memberRef.group()) ? ticks : ticks + 1);
+    askedToRelease.forEach(
+        (memberRef, ticks) -> {
+          if (ticks > SessionTicks.TIMEOUT) {
+            overdue.add(memberRef);
+          }
+        });
+    return overdue;
+  }
+
+  /** Gives what the table lacks, with one note at most for each member. */
+  void forEachChange(Consumer<MissedHeartbeatRecord.OfMember> out) {
+    entries.forEach(
+        (memberRef, entry) -> {
+          Long recorded = table.lastHeard().get(memberRef);
+          boolean periodic = table.isPeriodic(memberRef);
+          if (recorded != null) {
+            if (recorded != entry.heardTick) {
+              out.accept(new MissedHeartbeatRecord.Heard(memberRef));
+            }
+          } else if (isLate(entry, periodic)) {
+            out.accept(new MissedHeartbeatRecord.Silent(memberRef, entry.heardTick));
+          } else if (!periodic && entry.sentHeartbeat && hasSettled(entry)) {
+            out.accept(new MissedHeartbeatRecord.Periodic(memberRef));
+          }
+        });
+  }
+
+  /** The library's members first have a period in which to find a new leader, or all would be. */
+  private boolean isLate(Entry entry, boolean periodic) {
+    return periodic
+        ? now - Math.max(entry.heardTick, firstTick) >= SessionTicks.MISSED_HEARTBEAT
+        : now - entry.heardTick >= SessionTicks.UNRECORDED;
+  }
+
+  /** A join promises a whole timeout, so no silence may be assumed to have begun before it. */
+  private boolean hasSettled(Entry entry) {
+    return now - entry.knownTick > SessionTicks.ASSUMED_SILENCE;
+  }
+
+  private @Nullable Entry heard(MemberRef memberRef, Consumer<Notice> reply) {
+    Entry entry = entries.get(memberRef);
+    if (entry != null) {
+      entry.heardTick = now;
+      if (!reply.equals(entry.reply)) {
+        entry.reply = reply;
+      }
+    }
+    return entry;
+  }
+
+  private boolean hearAgain(Entry entry, long generation) {
+    entry.heardTick = now;
+    return entry.generation == generation;
+  }
+
+  private Entry newcomer() {
+    Entry entry = new Entry();
+    entry.knownTick = now;
+    entry.heardTick = now;
+    entry.committedNanos = loop.nanoTime();
+    return entry;
+  }
+}

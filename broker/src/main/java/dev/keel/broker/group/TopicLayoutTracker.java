@@ -1,0 +1,143 @@
+package dev.keel.broker.group;
+
+import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupChange;
+import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.OwnedKeys;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.TopicLayout;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
+import dev.keel.protocol.wire.TopicRequest.GetLayout;
+import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.runtime.rpc.VnodeRouter;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A coordinator's dealings with the vnodes of the topics that its groups read. */
+final class TopicLayoutTracker {
+  private static final Duration LIMIT = Duration.ofSeconds(4);
+
+  private record Question(GroupName group, TopicName topic) {}
+
+  private final VnodeRouter router;
+  private final GroupStateMachine groups;
+  private final RebalanceBatcher rebalances;
+  private final Set<Question> asking = new HashSet<>();
+
+  TopicLayoutTracker(VnodeRouter router, GroupStateMachine groups, RebalanceBatcher rebalances) {
+    this.router = router;
+    this.groups = groups;
+    this.rebalances = rebalances;
+  }
+
+  /** Looks up what a joining member subscribes to. A start is resolved only for a new topic. */
+  void lookUp(Join join, Callback<List<GroupChange.Admit.Subscription>> done) {
+    Gather.all(
+        join.topics(),
+        (topic, found) -> lookUp(join, topic, found),
+        Callback.of(done::ok, failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));
+  }
+
+  /** Has the group take up the topic's current layout, unless that is being looked into already. */
+  void refresh(Group group, TopicName topic, boolean lagging) {
+    Question question = new Question(group.name(), topic);
+    if (asking.add(question)) {
+      survey(group, topic, lagging, result -> asking.remove(question));
+    }
+  }
+
+  /** The same for all that a member reads, and {@code then} runs once it is done or has failed. */
+  void refreshAll(Group group, Member member, Runnable then) {
+    Gather.<OwnedKeys, Done>each(
+        member.holdings(),
+        (holding, done) -> survey(group, holding.topic(), false, done),
+        results -> then.run());
+  }
+
+  /** Reminds topics of the members that are using their ranges, so that those are not merged. */
+  void reportUse() {
+    for (Group group : groups.all()) {
+      for (SubscribedTopic subscribedTopic : group.subscribedTopics()) {
+        if (subscribedTopic.layout().ranges().size() > 1
+            && group.subscribersOf(subscribedTopic.topic()) > 1) {
+          refresh(group, subscribedTopic.topic(), false);
+        }
+      }
+    }
+  }
+
+  private void lookUp(Join join, TopicName topic, Callback<GroupChange.Admit.Subscription> done) {
+    if (groups.find(join.group()) instanceof Result.Ok<Group>(var group)
+        && group.subscribedTopic(topic).isPresent()) {
+      router.call(
+          new GetLayout(topic, group.subscribersOf(topic) + 1, false),
+          LIMIT,
+          done.after(layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
+    } else if (join.start() instanceof Start.From(Cursor cursor)) {
+      // It is read here, or every topic would be sent the positions of all the others.
+      router.call(
+          new GetLayout(topic, 1, false),
+          LIMIT,
+          done.after(
+              layout ->
+                  done.<StepFunction>after(
+                          positions -> startAtIfAcknowledged(layout, positions, done))
+                      .complete(cursor.in(topic, layout.id()))));
+    } else {
+      router.call(
+          new Resolve(topic, join.start()),
+          LIMIT,
+          done.after(
+              resolvedStart ->
+                  done.complete(startAt(resolvedStart.layout(), resolvedStart.positions()))));
+    }
+  }
+
+  private void startAtIfAcknowledged(
+      TopicLayout layout, StepFunction positions, Callback<GroupChange.Admit.Subscription> done) {
+    router.call(
+        new CheckAcknowledged(layout.topic(), layout.id(), positions),
+        LIMIT,
+        done.after(checked -> done.complete(startAt(layout, positions))));
+  }
+
+  private static Result<GroupChange.Admit.Subscription> startAt(
+      TopicLayout layout, StepFunction positions) {
+    return new KeySet(positions).equals(KeySet.ALL)
+        ? Result.ok(new GroupChange.Admit.Subscription(layout, positions))
+        : Result.refused(
+            ErrorCode.INVALID_CURSOR,
+            "That cursor covers only one member's keys: start from the group's committed cursor.");
+  }
+
+  private void survey(Group group, TopicName topic, boolean lagging, Callback<Done> done) {
+    long known = group.subscribedTopic(topic).orElseThrow().layout().version();
+    router.call(
+        new GetLayout(topic, group.subscribersOf(topic), lagging),
+        LIMIT,
+        done.after(
+            layout -> {
+              if (layout.version() > known) {
+                rebalances.add(group.name(), new GroupChange.Relayout(layout), done);
+              } else {
+                done.ok(Done.DONE);
+              }
+            }));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.keel.broker.group.state;
+
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Coverage;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.OwnedKeys;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** What one commit does to a group, worked out in full before anything is changed. */
+record CommitEffect(MemberId member, List<Rise> rises, boolean releases) {
+  record Rise(SubscribedTopic subscribedTopic, StepFunction to) {}
+
+  private static final String NOT_READ =
+      "The cursor is for a topic that the member does not read, or that has been deleted";
+
+  static Result<CommitEffect> plan(Group group, GroupCommand.Advance commit, Term term) {
+    return switch (group.member(commit.member(), commit.token(), term)) {
+      case Result.Failed<Member>(var refusal) -> Result.failed(refusal);
+      case Result.Ok<Member>(var member) ->
+          commit
+              .cursor()
+              .issuerIn(group.name(), group.generation())
+              .then(issuer -> plan(group, member, issuer, commit));
+    };
+  }
+
+  boolean changesAnything() {
+    return releases || !rises.isEmpty();
+  }
+
+  /**
+   * A commit is a pointwise maximum, so it cannot move anything back. Its caller bills all that was
+   * handed out under the cursor, so it is ok only if the member still holds each of the cursor's
+   * keys, or had committed that far when it released the key.
+   */
+  private static Result<CommitEffect> plan(
+      Group group, Member member, Cursor.Issuer issuer, GroupCommand.Advance commit) {
+    Generation issued = issuer.generation();
+    Map<TopicId, StepFunction> positions = commit.cursor().positions();
+    if (!issuer.member().equals(member.id())) {
+      return Result.failed(group.coverageOf(positions, issued).notOwner());
+    }
+    List<Rise> rises = new ArrayList<>(positions.size());
+    for (Map.Entry<TopicId, StepFunction> topic : positions.entrySet()) {
+      SubscribedTopic subscribedTopic = group.subscribedTopic(topic.getKey());
+      OwnedKeys holding = subscribedTopic == null ? null : member.holding(subscribedTopic.topic());
+      if (subscribedTopic == null || holding == null) {
+        return Result.failed(
+            group.coverageOf(positions, issued).explain(ErrorCode.INVALID_CURSOR, NOT_READ));
+      }
+      StepFunction lost = holding.lostOf(topic.getValue(), issued);
+      Coverage coverage =
+          lost.isEmpty()
+              ? Coverage.COMMITTED
+              : group.handovers().coverageOf(topic.getKey(), lost, issued, subscribedTopic);
+      if (coverage != Coverage.COMMITTED) {
+        return Result.failed(coverage.notOwner());
+      }
+      StepFunction before = subscribedTopic.committed();
+      StepFunction after = before.max(holding.heldSince(issued).select(topic.getValue()));
+      if (Cursor.bounded(after) instanceof Result.Failed<StepFunction>(var refusal)) {
+        return Result.failed(refusal);
+      }
+      if (!after.equals(before)) {
+        rises.add(new Rise(subscribedTopic, after));
+      }
+    }
+    return Result.ok(new CommitEffect(member.id(), rises, commit.release() && member.isRevoking()));
+  }
+}

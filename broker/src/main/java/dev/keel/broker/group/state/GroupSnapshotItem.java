@@ -1,0 +1,16 @@
+package dev.keel.broker.group.state;
+
+import dev.keel.protocol.codec.Tag;
+import dev.keel.protocol.group.Generation;
+
+/** One item in a snapshot of a vnode's groups. */
+public sealed interface GroupSnapshotItem {
+  @Tag(1)
+  record Count(Generation highestDissolved) implements GroupSnapshotItem {}
+
+  @Tag(2)
+  record Whole(Group group) implements GroupSnapshotItem {}
+
+  @Tag(3)
+  record Silence(MissedHeartbeatRecord note) implements GroupSnapshotItem {}
+}

@@ -1,0 +1,171 @@
+package dev.keel.broker.group.state;
+
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Coverage;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** All the groups of one vnode. */
+public final class GroupStateMachine {
+  private final Map<GroupName, Group> byName = new LinkedHashMap<>();
+
+  /**
+   * New groups count on from here, so one made again never repeats a generation of its namesake.
+   */
+  private Generation highestDissolved = Generation.NONE;
+
+  private final MissedHeartbeatTable silences = new MissedHeartbeatTable();
+
+  public MissedHeartbeatTable silences() {
+    return silences;
+  }
+
+  public Collection<Group> all() {
+    return Collections.unmodifiableCollection(byName.values());
+  }
+
+  public Result<Group> find(GroupName name) {
+    Group group = byName.get(name);
+    return group != null
+        ? Result.ok(group)
+        : Result.refused(
+            ErrorCode.NO_SUCH_GROUP,
+            "There is no group '" + name + "': a group is made by joining it.");
+  }
+
+  /** The same, for a caller that takes itself to be a member. */
+  public Result<Group> findAsMember(GroupName name) {
+    Group group = byName.get(name);
+    return group != null ? Result.ok(group) : Result.failed(Group.unknownMember(name));
+  }
+
+  /** Just after the rebalance that had this join in it: why it was left out, if it was. */
+  public Result<Done> outcomeOf(GroupName name, GroupChange.Admit admit) {
+    Group group = findOrEmpty(name);
+    return group.memberWithNonce(admit.nonce()).isPresent()
+        ? Result.ok(Done.DONE)
+        : group.canAdmit(admit);
+  }
+
+  /** Whether a commit would change anything, or why it would fail. */
+  public Result<Boolean> isChangedBy(GroupCommand.Advance commit, Term term) {
+    return findToCommit(commit).then(group -> group.isChangedBy(commit, term));
+  }
+
+  /** Whether a cursor's member had committed its positions by the time that it lost those keys. */
+  public Coverage coverageOf(GroupName name, Cursor cursor) {
+    Cursor.Issuer issuer = cursor.issuer();
+    if (issuer == null || !issuer.group().equals(name) || cursor.positions().isEmpty()) {
+      return Coverage.UNCOMMITTED;
+    }
+    Group group = byName.get(name);
+    return group == null
+        ? Coverage.UNCERTAIN
+        : group.coverageOf(cursor.positions(), issuer.generation());
+  }
+
+  public Result<Done> apply(GroupCommand command, Term term) {
+    return switch (command) {
+      case GroupCommand.Rebalance(var name, var changes) -> rebalance(name, changes);
+      case GroupCommand.Advance commit -> advance(commit, term);
+      case GroupCommand.NoteSilence(var note) -> noteSilence(note);
+      case GroupCommand.Dissolve(var name, var seen) -> dissolve(name, seen);
+    };
+  }
+
+  private Group findOrEmpty(GroupName name) {
+    return byName.getOrDefault(name, Group.empty(name, highestDissolved));
+  }
+
+  /** A group is made by its first member, and not by a change that outlived its deletion. */
+  private Result<Done> rebalance(GroupName name, List<GroupChange> changes) {
+    Group next = findOrEmpty(name).rebalance(changes);
+    if (byName.containsKey(name) || !next.members().isEmpty()) {
+      byName.put(name, next);
+    }
+    for (GroupChange change : changes) {
+      if (change instanceof GroupChange.Remove(var member)) {
+        silences.forget(new MemberRef(name, member));
+      }
+    }
+    return Result.ok(Done.DONE);
+  }
+
+  /** Most commits leave the same group in place, and so write nothing to the map. */
+  @SuppressWarnings("ReferenceEquality")
+  private Result<Done> advance(GroupCommand.Advance commit, Term term) {
+    return findToCommit(commit)
+        .then(
+            group -> {
+              Result<Group> next = group.advance(commit, term);
+              return next instanceof Result.Ok<Group>(var same) && same == group
+                  ? Result.ok(Done.DONE)
+                  : keep(next);
+            });
+  }
+
+  /** A commit of a member that is gone may be the resend of one that took effect. */
+  private Result<Group> findToCommit(GroupCommand.Advance commit) {
+    Group group = byName.get(commit.group());
+    return group != null && group.member(commit.member()) instanceof Result.Ok
+        ? Result.ok(group)
+        : Result.failed(coverageOf(commit.group(), commit.cursor()).unknownMember());
+  }
+
+  private Result<Done> noteSilence(MissedHeartbeatRecord note) {
+    if (note instanceof MissedHeartbeatRecord.OfMember about
+        && findAsMember(about.memberRef().group())
+                .then(group -> group.member(about.memberRef().member()))
+            instanceof Result.Failed<?>(var gone)) {
+      return Result.failed(gone);
+    }
+    silences.apply(note);
+    return Result.ok(Done.DONE);
+  }
+
+  private Result<Done> keep(Result<Group> changed) {
+    return changed.map(
+        group -> {
+          byName.put(group.name(), group);
+          return Done.DONE;
+        });
+  }
+
+  /** Members would only join again and make the group afresh, and so be given everything twice. */
+  private Result<Done> dissolve(GroupName name, Generation seen) {
+    Group group = byName.get(name);
+    if (group != null) {
+      if (group.idleSince(seen) instanceof Result.Failed<Done> inUse) {
+        return inUse;
+      }
+      byName.remove(name);
+      highestDissolved = seen.next().isAfter(highestDissolved) ? seen.next() : highestDissolved;
+    }
+    return Result.ok(Done.DONE);
+  }
+
+  public void save(Consumer<GroupSnapshotItem> out) {
+    out.accept(new GroupSnapshotItem.Count(highestDissolved));
+    byName.values().forEach(group -> out.accept(new GroupSnapshotItem.Whole(group)));
+    silences.save(note -> out.accept(new GroupSnapshotItem.Silence(note)));
+  }
+
+  public void restore(GroupSnapshotItem item) {
+    switch (item) {
+      case GroupSnapshotItem.Silence silence -> silences.apply(silence.note());
+      case GroupSnapshotItem.Count count -> highestDissolved = count.highestDissolved();
+      case GroupSnapshotItem.Whole whole -> byName.put(whole.group().name(), whole.group());
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.keel.broker.group.state;
+
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.topic.TopicLayout;
+import dev.keel.protocol.topic.TopicName;
+
+/**
+ * A topic that a group reads: its layout as last heard, and the committed position of every key.
+ */
+public record SubscribedTopic(TopicLayout layout, CommittedPositions cursor) {
+  static SubscribedTopic from(TopicLayout layout, StepFunction start) {
+    return new SubscribedTopic(layout, CommittedPositions.of(start));
+  }
+
+  public TopicName topic() {
+    return layout.topic();
+  }
+
+  public StepFunction committed() {
+    return cursor.steps();
+  }
+}

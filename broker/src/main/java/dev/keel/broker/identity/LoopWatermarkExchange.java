@@ -1,0 +1,47 @@
+package dev.keel.broker.identity;
+
+import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.runtime.rpc.WatermarkExchange;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's share in telling and hearing marks. It belongs to that loop. */
+final class LoopWatermarkExchange implements WatermarkExchange {
+  private final DiskIdentity identity;
+  private final LongSupplier journalUnits;
+  private final PeerWatermarks heard = new PeerWatermarks();
+  private @Nullable FlushWatermark own;
+
+  LoopWatermarkExchange(DiskIdentity identity, LongSupplier journalUnits) {
+    this.identity = identity;
+    this.journalUnits = journalUnits;
+  }
+
+  @Override
+  public @Nullable FlushWatermark own() {
+    if (own != null) {
+      raise(journalUnits.getAsLong());
+    }
+    return own;
+  }
+
+  @Override
+  public void hear(FlushWatermark watermark) {
+    heard.add(watermark);
+  }
+
+  /** From now on it tells of at least this many units. */
+  void raise(long units) {
+    if (own == null || own.units() < units) {
+      own = new FlushWatermark(identity.disk(), identity.boot(), units);
+    }
+  }
+
+  /** What was heard since the last call. */
+  List<FlushWatermark> takeHeard() {
+    List<FlushWatermark> taken = heard.all();
+    heard.clear();
+    return taken;
+  }
+}

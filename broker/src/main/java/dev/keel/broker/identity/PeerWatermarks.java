@@ -1,0 +1,53 @@
+package dev.keel.broker.identity;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.FlushWatermark;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The highest marks seen of other disks. A new boot does not displace the one before it, whose mark
+ * may be the very proof that the new one began from an old copy.
+ */
+final class PeerWatermarks {
+  private static final int BOOTS_PER_DISK = 3;
+
+  /** Disks that have left the roster are remembered too, since their copies may yet turn up. */
+  private static final int MOST_DISKS = 2048;
+
+  private final SequencedMap<DiskId, List<FlushWatermark>> byDisk = new LinkedHashMap<>();
+
+  List<FlushWatermark> of(DiskId disk) {
+    return List.copyOf(byDisk.getOrDefault(disk, List.of()));
+  }
+
+  /** Takes a mark, and says whether it was news. */
+  boolean add(FlushWatermark watermark) {
+    List<FlushWatermark> boots = byDisk.getOrDefault(watermark.disk(), new ArrayList<>());
+    for (FlushWatermark known : boots) {
+      if (known.boot().equals(watermark.boot()) && known.units() >= watermark.units()) {
+        return false;
+      }
+    }
+    boots.removeIf(known -> known.boot().equals(watermark.boot()));
+    boots.add(watermark);
+    if (boots.size() > BOOTS_PER_DISK) {
+      boots.removeFirst();
+    }
+    byDisk.putLast(watermark.disk(), boots);
+    if (byDisk.size() > MOST_DISKS) {
+      byDisk.pollFirstEntry();
+    }
+    return true;
+  }
+
+  List<FlushWatermark> all() {
+    return byDisk.values().stream().flatMap(List::stream).toList();
+  }
+
+  void clear() {
+    byDisk.clear();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.keel.broker.identity;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Where the files of a disowned identity go. They stay in the directory, as {@code
+ * aside-1.identity} and so on, until an operator deletes them.
+ *
+ * <p>A note with the reason is written first and moved last. A start that finds one does all the
+ * rest again, so a crash at any step leaves nothing half set aside in use.
+ */
+final class QuarantinedFiles {
+  private static final String NOTE = "disowned";
+  private static final String PREFIX = "aside-";
+  private static final Logger LOG = LoggerFactory.getLogger(QuarantinedFiles.class);
+
+  private final Disk disk;
+
+  QuarantinedFiles(Disk disk) {
+    this.disk = disk;
+  }
+
+  static boolean holds(String file) {
+    return file.startsWith(PREFIX);
+  }
+
+  /** It is the name that counts, so a full disk may cut the reason short. */
+  void leaveNote(String reason) {
+    try (DiskFile note = disk.open(NOTE)) {
+      note.truncate(0);
+      try {
+        note.write(0, Bytes.utf8(reason).buffer());
+      } catch (DiskFullException full) {
+        LOG.warn("{} There is no room to note this down.", reason);
+      }
+      note.flush();
+    }
+    disk.flushDirectory();
+  }
+
+  boolean hasNote() {
+    return disk.list().contains(NOTE);
+  }
+
+  /**
+   * Moves every file, and leaves {@code successor} as the identity of what is then an empty disk.
+   */
+  void setAsideFor(DiskIdentity successor) {
+    String reason = disk.readAll(NOTE).orElseThrow().toUtf8();
+    String identity = DiskIdentity.FILE.name();
+    String shelf = freeShelf();
+    for (String file : disk.list()) {
+      if (!holds(file) && !file.equals(NOTE) && !file.equals(identity)) {
+        disk.rename(file, shelf + file);
+      }
+    }
+    // The identity is copied and then replaced, so that the cluster's map is never missing.
+    if (!disk.list().contains(shelf + identity)) {
+      disk.readAll(identity).ifPresent(old -> disk.replace(shelf + identity, old));
+    }
+    successor.saveTo(disk);
+    disk.rename(NOTE, shelf + NOTE);
+    disk.flushDirectory();
+    LOG.warn(
+        "{} The broker has set its files aside as {}*, and carries on as the new and empty disk {}.",
+        reason,
+        shelf,
+        successor.disk());
+  }
+
+  private String freeShelf() {
+    List<String> files = disk.list();
+    return IntStream.rangeClosed(1, files.size())
+        .mapToObj(number -> PREFIX + number + ".")
+        .filter(shelf -> !files.contains(shelf + NOTE))
+        .findFirst()
+        .orElseThrow();
+  }
+}

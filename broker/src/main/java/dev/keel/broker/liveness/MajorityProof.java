@@ -1,0 +1,38 @@
+package dev.keel.broker.liveness;
+
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import java.util.OptionalLong;
+
+/**
+ * The time until which this broker may rely on not being in a minority. The control loop extends
+ * it, and both loops read it for each request, since a stalled control loop can send no message.
+ *
+ * <p>It is no lease: it only bounds how late a minority refuses, and no answer's rightness rests on
+ * it.
+ */
+public final class MajorityProof {
+  public static final Failure EXPIRED =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "The broker has stalled, and has not heard from half of the cluster since: try again.");
+
+  /** Empty while no proof is needed. */
+  private volatile OptionalLong expiryNanos = OptionalLong.empty();
+
+  /** Any loop of this broker may ask. */
+  public boolean hasExpired(long nowNanos) {
+    OptionalLong expiry = expiryNanos;
+    return expiry.isPresent() && nowNanos - expiry.getAsLong() >= 0;
+  }
+
+  void extendTo(long nanos) {
+    if (expiryNanos.isEmpty() || nanos - expiryNanos.getAsLong() > 0) {
+      expiryNanos = OptionalLong.of(nanos);
+    }
+  }
+
+  void waive() {
+    expiryNanos = OptionalLong.empty();
+  }
+}

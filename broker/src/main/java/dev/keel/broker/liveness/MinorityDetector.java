@@ -1,0 +1,173 @@
+package dev.keel.broker.liveness;
+
+import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.MemberList;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether this broker is in a minority, by pinging the whole roster. That costs as much
+ * as the cluster is large, so it is done only when the probes or the rumors give cause, and a
+ * broker that is in a minority counts again only once one of the missing has answered.
+ */
+public final class MinorityDetector {
+  private static final Duration PATIENCE = Duration.ofMillis(700);
+
+  /** A count is cheap in a small cluster, so fewer failed probes are cause for one. */
+  private static final int PINGS_PER_FAILED_PROBE = 8;
+
+  private static final int HAILED_PER_ROUND = 2;
+
+  /** One asking of everybody. It ends as soon as half have answered. */
+  private final class Count {
+    private final List<Broker> silent = new ArrayList<>();
+    private final boolean decisive = gracePeriod.isOver();
+    private int answersWanted;
+    private int outstanding;
+
+    void begin(List<Broker> others, int wanted) {
+      answersWanted = wanted;
+      outstanding = others.size();
+      others.forEach(peer -> gossipProtocol.ping(peer, PATIENCE, reached -> note(peer, reached)));
+    }
+
+    private void note(Broker peer, boolean reached) {
+      outstanding--;
+      if (!reached) {
+        silent.add(peer);
+      } else if (--answersWanted == 0) {
+        foundEnough();
+      }
+      if (outstanding == 0 && equals(underWay)) {
+        underWay = null;
+        foundTooFew(silent, decisive);
+      }
+    }
+  }
+
+  private final MemberList members;
+  private final RosterPeers rosterPeers;
+  private final GossipProtocol gossipProtocol;
+  private final ReconnectGracePeriod gracePeriod;
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final Deque<Broker> missing = new ArrayDeque<>();
+
+  /** By how many the failed probes have lately outrun the others. */
+  private int failedProbes;
+
+  private long alive;
+  private @Nullable Count underWay;
+  private boolean inMinority;
+
+  public MinorityDetector(
+      Loop loop, MemberList members, RosterPeers rosterPeers, GossipProtocol gossipProtocol) {
+    this.gracePeriod = new ReconnectGracePeriod(loop);
+    this.members = members;
+    this.rosterPeers = rosterPeers;
+    this.gossipProtocol = gossipProtocol;
+  }
+
+  public boolean inMinority() {
+    return inMinority;
+  }
+
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Probes are a fair sample of the cluster: only in a minority do failures keep gaining. */
+  public void noteProbe(boolean reached) {
+    failedProbes = Math.max(0, failedProbes + (reached ? -1 : 1));
+    if (!inMinority && !gracePeriod.hasBegun() && probesGiveCause()) {
+      doubt();
+    }
+  }
+
+  /** Half of a new roster may be within reach, where half of the old one was not. */
+  public void rosterChanged() {
+    if (inMinority) {
+      count();
+    }
+  }
+
+  public void runRound() {
+    gracePeriod.noteRound();
+    if (inMinority) {
+      hailTheMissing();
+    } else if (gracePeriod.hasBegun() || rumorsGiveCause()) {
+      doubt();
+    }
+  }
+
+  private void doubt() {
+    gracePeriod.begin();
+    count();
+  }
+
+  /** This is how a small minority notices. */
+  private boolean probesGiveCause() {
+    return failedProbes
+        > Math.min(members.doublings(), members.up().size() / PINGS_PER_FAILED_PROBE);
+  }
+
+  /** A large minority notices by the rumors of all its probers. */
+  private boolean rumorsGiveCause() {
+    long before = alive;
+    alive = rosterPeers.others().stream().filter(peer -> members.isAlive(peer.disk())).count();
+    int half = rosterPeers.othersForHalf();
+    // Probing at random is slow to find the last few who are gone, so near half any fall counts.
+    return alive < half || (alive < before && alive < half + half / 4);
+  }
+
+  private void hailTheMissing() {
+    for (int i = 0; i < Math.min(HAILED_PER_ROUND, missing.size()); i++) {
+      missing.addLast(missing.removeFirst());
+      gossipProtocol.ping(
+          rosterPeers.whereabouts(missing.getLast()),
+          PATIENCE,
+          reached -> {
+            if (reached) {
+              count();
+            }
+          });
+    }
+  }
+
+  /** A count that may decide does not wait for one that may not. */
+  private void count() {
+    if (rosterPeers.othersForHalf() == 0) {
+      foundEnough();
+    } else if (underWay == null || (!underWay.decisive && gracePeriod.isOver())) {
+      underWay = new Count();
+      underWay.begin(rosterPeers.others(), rosterPeers.othersForHalf());
+    }
+  }
+
+  private void foundEnough() {
+    underWay = null;
+    failedProbes = 0;
+    gracePeriod.reset();
+    conclude(false);
+  }
+
+  private void foundTooFew(List<Broker> silent, boolean decisive) {
+    missing.clear();
+    missing.addAll(silent);
+    if (decisive) {
+      conclude(true);
+    }
+  }
+
+  private void conclude(boolean minority) {
+    if (inMinority != minority) {
+      inMinority = minority;
+      listeners.forEach(Runnable::run);
+    }
+  }
+}

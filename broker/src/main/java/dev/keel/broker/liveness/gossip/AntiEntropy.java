@@ -1,0 +1,151 @@
+package dev.keel.broker.liveness.gossip;
+
+import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.GossipMessage;
+import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.runtime.Loop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the brokers that probing cannot, because they are not believed to be up: all of them at a
+ * start, and the other side after a partition. It also makes good any news that was missed.
+ */
+public final class AntiEntropy {
+  private static final int GREETED_AT_ONCE = 8;
+  private static final int ROUNDS_PER_HAIL = 5;
+  private static final int LEAST_ROUNDS_PER_EXCHANGE = 25;
+
+  /** How long a broker whose seeds disown it looks for its own cluster before it gives up. */
+  private static final int ROUNDS_OF_GRACE = 15;
+
+  private final Loop loop;
+  private final MemberList members;
+  private final ClusterMapStore saved;
+  private final GossipProtocol gossipProtocol;
+  private final List<Address> seeds;
+  private final Consumer<Failure> onWrongCluster;
+  private @Nullable Address foreignSeed;
+  private boolean introduced;
+  private boolean metAnyone;
+  private long roundsDisowned;
+  private long round;
+
+  public AntiEntropy(
+      Loop loop,
+      MemberList members,
+      ClusterMapStore saved,
+      GossipProtocol gossipProtocol,
+      List<Address> seeds,
+      Consumer<Failure> onWrongCluster) {
+    this.loop = loop;
+    this.members = members;
+    this.saved = saved;
+    this.gossipProtocol = gossipProtocol;
+    this.seeds = seeds;
+    this.onWrongCluster = onWrongCluster;
+  }
+
+  public void runRound() {
+    round++;
+    if (!introduced) {
+      introduce();
+    } else if (round % ROUNDS_PER_HAIL == 0) {
+      hailAStray();
+    }
+    // An exchange grows with the cluster, so it grows rarer in step.
+    if (round % Math.max(LEAST_ROUNDS_PER_EXCHANGE, members.up().size()) == 0) {
+      members
+          .sample(1, loop.random())
+          .forEach(peer -> gossipProtocol.exchange(peer.address(), Callback.ignore()));
+    }
+    giveUpIfDisowned();
+  }
+
+  private void introduce() {
+    Stream.concat(someOf(seeds.stream(), GREETED_AT_ONCE), someOf(roster(), GREETED_AT_ONCE))
+        .distinct()
+        .forEach(this::greet);
+  }
+
+  private void greet(Address address) {
+    gossipProtocol.exchange(
+        address,
+        Callback.of(
+            reply -> introduced |= isFellow(reply),
+            failure -> {
+              if (failure.code() == ErrorCode.WRONG_CLUSTER && seeds.contains(address)) {
+                foreignSeed = address;
+              }
+            }));
+  }
+
+  private boolean isFellow(GossipMessage reply) {
+    return Objects.equals(reply.cluster(), saved.cluster())
+        && !reply.sender().disk().equals(members.self().disk());
+  }
+
+  private void hailAStray() {
+    List<MemberState> known = members.all();
+    Set<Address> live =
+        known.stream()
+            .filter(MemberState::isUp)
+            .map(MemberState::address)
+            .collect(Collectors.toSet());
+    Stream<Address> strays =
+        Stream.concat(
+                Stream.concat(seeds.stream(), roster()), known.stream().map(MemberState::address))
+            .filter(address -> !live.contains(address));
+    someOf(strays, 1).forEach(this::hail);
+  }
+
+  /** A seed that is just another name for a live broker stays a stray, and earns no exchange. */
+  private void hail(Address stray) {
+    gossipProtocol.hail(
+        stray,
+        result -> {
+          if (result instanceof Result.Ok<GossipMessage>(var reply)
+              && reply.sender().address().equals(stray)) {
+            gossipProtocol.exchange(stray, Callback.ignore());
+          }
+        });
+  }
+
+  private void giveUpIfDisowned() {
+    metAnyone |= !members.up().isEmpty();
+    if (foreignSeed != null && !metAnyone && ++roundsDisowned == ROUNDS_OF_GRACE) {
+      onWrongCluster.accept(
+          Failure.refused(
+              ErrorCode.WRONG_CLUSTER,
+              ("This data directory belongs to cluster %s, but the seed %s belongs to another:"
+                      + " correct the seeds, or use an empty directory.")
+                  .formatted(saved.cluster(), foreignSeed)));
+    }
+  }
+
+  private Stream<Address> roster() {
+    return Stream.ofNullable(saved.current())
+        .flatMap(map -> map.roster().stream())
+        .map(Broker::address);
+  }
+
+  private Stream<Address> someOf(Stream<Address> addresses, int count) {
+    Address own = members.self().address();
+    var others = new ArrayList<>(addresses.filter(other -> !other.equals(own)).distinct().toList());
+    Collections.shuffle(others, loop.random());
+    return others.stream().limit(count);
+  }
+}

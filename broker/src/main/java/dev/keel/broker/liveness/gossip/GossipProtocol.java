@@ -1,0 +1,141 @@
+package dev.keel.broker.liveness.gossip;
+
+import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.GossipMessage;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Puts this broker's beliefs into messages, and takes in what the messages of others say. */
+public final class GossipProtocol {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final MemberList members;
+  private final ClusterMapStore saved;
+  private final TimedCalls calls;
+  private boolean pulling;
+
+  public GossipProtocol(MemberList members, ClusterMapStore saved, TimedCalls calls) {
+    this.members = members;
+    this.saved = saved;
+    this.calls = calls;
+  }
+
+  /** Trades news with a broker, and answers whether that very disk replied in time. */
+  public void ping(Broker peer, Duration patience, Consumer<Boolean> reached) {
+    call(
+        peer.address(),
+        new ClusterRequest.Ping(newsFor(peer.disk())),
+        patience,
+        Callback.of(
+            reply -> reached.accept(reply.sender().disk().equals(peer.disk())),
+            failure -> reached.accept(false)));
+  }
+
+  /** Trades news with whoever is at an address. */
+  void hail(Address address, Callback<GossipMessage> done) {
+    call(address, new ClusterRequest.Ping(gossip(List.of(), List.of())), PATIENCE, done);
+  }
+
+  /** Trades all that each side believes. */
+  void exchange(Address address, Callback<GossipMessage> done) {
+    call(address, new ClusterRequest.Exchange(everything()), PATIENCE, done);
+  }
+
+  /** An exchange that is refused by any broker that already has a cluster. */
+  public void canvass(Address address, Callback<GossipMessage> done) {
+    call(address, new ClusterRequest.PreInitExchange(everything()), PATIENCE, done);
+  }
+
+  public Result<GossipMessage> answerPing(GossipMessage gossip) {
+    return hear(gossip).map(heard -> newsFor(heard.sender().disk()));
+  }
+
+  public Result<GossipMessage> answerExchange(GossipMessage gossip) {
+    return hear(gossip).map(heard -> everything());
+  }
+
+  private void call(
+      Address address,
+      ClusterRequest<GossipMessage> request,
+      Duration patience,
+      Callback<GossipMessage> done) {
+    calls.call(address, request, patience, reply -> done.complete(reply.then(this::hear)));
+  }
+
+  /** A broker always learns what is believed of it, so that it can refute it in its reply. */
+  private GossipMessage newsFor(DiskId listener) {
+    List<MemberState> memberStates =
+        Stream.concat(members.tellMemberStates().stream(), Stream.ofNullable(members.of(listener)))
+            .toList();
+    return gossip(memberStates, members.tellLeaders());
+  }
+
+  private GossipMessage everything() {
+    return gossip(members.all(), members.leaders());
+  }
+
+  private GossipMessage gossip(List<MemberState> memberStates, List<LeaderHint> leaders) {
+    return new GossipMessage(saved.cluster(), saved.epoch(), members.self(), memberStates, leaders);
+  }
+
+  /**
+   * Rumors pass only within one cluster, or among brokers that have none. Otherwise a new broker
+   * with a seed in each of two clusters would carry the members of one into the other.
+   */
+  private Result<GossipMessage> hear(GossipMessage gossip) {
+    ClusterId ours = saved.cluster();
+    ClusterId theirs = gossip.cluster();
+    if (Objects.equals(ours, theirs)) {
+      members.meet(gossip.sender());
+      gossip.memberStates().forEach(members::hear);
+      gossip.leaders().forEach(members::hear);
+    } else if (ours != null && theirs != null) {
+      return Result.refused(
+          ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + ours + ", not " + theirs + ".");
+    }
+    if (theirs != null && saved.wants(theirs, gossip.epoch())) {
+      pullMap(gossip.sender().address());
+    }
+    return Result.ok(gossip);
+  }
+
+  private void pullMap(Address from) {
+    if (pulling) {
+      return;
+    }
+    pulling = true;
+    calls.call(
+        from,
+        new ClusterRequest.PullMap(),
+        PATIENCE,
+        result -> {
+          pulling = false;
+          if (result instanceof Result.Ok<ClusterMap>(var map)) {
+            adopt(map, from);
+          }
+        });
+  }
+
+  private void adopt(ClusterMap map, Address from) {
+    if (saved.isSpokenFor()) {
+      saved.offer(map);
+    } else {
+      // Whatever the cluster said before this broker belonged to it went unheard.
+      saved.offer(map, () -> exchange(from, Callback.ignore()));
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package dev.keel.broker.liveness.gossip;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.BrokerCondition;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.cluster.MemberState.Health;
+import dev.keel.protocol.cluster.VnodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this broker believes of itself, of the others and of who leads what, and SWIM's rules for
+ * changing its mind. Time passes here in rounds of probing, so a pause ages no suspicion.
+ */
+public final class MemberList {
+  /** About an hour. The roster still names a broker that gossip has forgotten. */
+  private static final int ROUNDS_TO_FORGET = 18_000;
+
+  private final Map<DiskId, MemberState> others = new LinkedHashMap<>();
+  private final List<DiskId> up = new ArrayList<>();
+  private final Map<BrokerId, DiskId> lastAlive = new HashMap<>();
+  private final Map<VnodeId, LeaderHint> leaders = new LinkedHashMap<>();
+  private final BroadcastQueue<DiskId, MemberState> rumorNews = new BroadcastQueue<>();
+  private final BroadcastQueue<VnodeId, LeaderHint> leaderNews = new BroadcastQueue<>();
+  private final Map<DiskId, Long> suspectSince = new LinkedHashMap<>();
+  private final SequencedMap<DiskId, Long> deadSince = new LinkedHashMap<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private final LocalHealth doubt = new LocalHealth();
+  private MemberState self;
+  private long round;
+
+  public MemberList(MemberState self) {
+    this.self = self;
+    rumorNews.add(self.disk(), self);
+  }
+
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  public MemberState self() {
+    return self;
+  }
+
+  LocalHealth doubt() {
+    return doubt;
+  }
+
+  public @Nullable MemberState of(DiskId disk) {
+    return others.get(disk);
+  }
+
+  public boolean isUp(DiskId disk) {
+    MemberState known = disk.equals(self.disk()) ? self : others.get(disk);
+    return known != null && known.isUp();
+  }
+
+  /** Whether another broker is up, and not even suspected. */
+  public boolean isAlive(DiskId disk) {
+    MemberState known = others.get(disk);
+    return known != null && known.health() == Health.ALIVE;
+  }
+
+  /** The disk that was last heard to be alive under a name. */
+  public @Nullable MemberState lastAliveAs(BrokerId name) {
+    return others.get(lastAlive.get(name));
+  }
+
+  /** Everyone, dead or not, this broker included. */
+  public List<MemberState> all() {
+    return Stream.concat(Stream.of(self), others.values().stream()).toList();
+  }
+
+  /** The others that are up. */
+  public List<DiskId> up() {
+    return Collections.unmodifiableList(up);
+  }
+
+  /** Up to {@code count} of the others that are up, each once, at random. */
+  List<MemberState> sample(int count, RandomGenerator random) {
+    List<MemberState> chosen = new ArrayList<>();
+    for (int i = 0; i < Math.min(count, up.size()); i++) {
+      Collections.swap(up, i, random.nextInt(i, up.size()));
+      chosen.add(requireNonNull(others.get(up.get(i))));
+    }
+    return chosen;
+  }
+
+  public List<LeaderHint> leaders() {
+    return List.copyOf(leaders.values());
+  }
+
+  public @Nullable LeaderHint leaderOf(VnodeId vnode) {
+    return leaders.get(vnode);
+  }
+
+  boolean hasNews() {
+    return !rumorNews.isEmpty() || !leaderNews.isEmpty();
+  }
+
+  List<MemberState> tellMemberStates() {
+    return rumorNews.tell(tellings());
+  }
+
+  List<LeaderHint> tellLeaders() {
+    return leaderNews.tell(tellings());
+  }
+
+  public void hear(LeaderHint hint) {
+    LeaderHint known = leaders.get(hint.vnode());
+    if (known == null || hint.term().isAfter(known.term())) {
+      leaders.put(hint.vnode(), hint);
+      leaderNews.add(hint.vnode(), hint);
+      changed();
+    }
+  }
+
+  /** A broker's own word. Any other disk that had its name and its address has evidently gone. */
+  void meet(MemberState speaker) {
+    hear(speaker);
+    up.stream()
+        .map(disk -> requireNonNull(others.get(disk)))
+        .filter(
+            known ->
+                known.broker().id().equals(speaker.broker().id())
+                    && known.address().equals(speaker.address())
+                    && !known.disk().equals(speaker.disk()))
+        .toList()
+        .forEach(former -> believe(former.with(Health.DEAD)));
+  }
+
+  public void hear(MemberState memberState) {
+    if (memberState.disk().equals(self.disk())) {
+      refute(memberState);
+      return;
+    }
+    MemberState known = others.get(memberState.disk());
+    if (known == null) {
+      if (memberState.isUp() || memberState.founding()) {
+        believe(memberState);
+      }
+      return;
+    }
+    // Nobody is dead on hearsay: each side of a partition has declared the other side so.
+    MemberState credible =
+        known.isUp() && !memberState.isUp() ? memberState.with(Health.SUSPECT) : memberState;
+    if (credible.overrules(known)) {
+      believe(credible);
+    }
+  }
+
+  /** Speaks up afresh, which also carries the epoch of this broker's map to others. */
+  public void announce(boolean founding) {
+    become(self.reborn(self.incarnation() + 1, founding));
+  }
+
+  public void declare(BrokerCondition condition) {
+    if (!condition.equals(self.condition())) {
+      become(self.in(condition));
+    }
+  }
+
+  public void endRound() {
+    round++;
+    List<DiskId> overdue =
+        suspectSince.entrySet().stream()
+            .takeWhile(since -> round - since.getValue() > roundsOfSuspicion())
+            .map(Map.Entry::getKey)
+            .toList();
+    overdue.forEach(disk -> believe(requireNonNull(others.get(disk)).with(Health.DEAD)));
+  }
+
+  public void forgetTheLongDead() {
+    if (!deadSince.isEmpty() && round - deadSince.firstEntry().getValue() > ROUNDS_TO_FORGET) {
+      DiskId forgotten = deadSince.pollFirstEntry().getKey();
+      others.remove(forgotten);
+      lastAlive.values().remove(forgotten);
+      changed();
+    }
+  }
+
+  /** Besides suspicions, this answers what others recall of a boot that a restored disk forgot. */
+  private void refute(MemberState memberState) {
+    if (memberState.overrules(self)) {
+      doubt.raise();
+      become(self.reborn(memberState.incarnation() + 1, self.founding()));
+    }
+  }
+
+  private void become(MemberState newSelf) {
+    self = newSelf;
+    rumorNews.add(self.disk(), self);
+    changed();
+  }
+
+  private void believe(MemberState memberState) {
+    DiskId disk = memberState.disk();
+    if (memberState.isUp() && !isUp(disk)) {
+      up.add(disk);
+    }
+    others.put(disk, memberState);
+    suspectSince.remove(disk);
+    deadSince.remove(disk);
+    if (memberState.health() == Health.SUSPECT) {
+      suspectSince.put(disk, round);
+    } else if (memberState.health() == Health.ALIVE) {
+      lastAlive.put(memberState.broker().id(), disk);
+    }
+    if (memberState.isUp()) {
+      rumorNews.add(disk, memberState);
+    } else {
+      up.remove(disk);
+      deadSince.put(disk, round);
+    }
+    changed();
+  }
+
+  private void changed() {
+    listeners.forEach(Runnable::run);
+  }
+
+  private int tellings() {
+    return 3 * doublings();
+  }
+
+  private int roundsOfSuspicion() {
+    return 4 + 2 * doublings();
+  }
+
+  /** How often the number of those who know something must double before all do. */
+  public int doublings() {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(up.size() + 1);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.keel.broker.liveness.health;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A stopping broker's wait for its segments and its vnodes to pass to others. */
+final class GracefulShutdown {
+  private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
+
+  /** What is left after this fails over, as after a crash. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final Runnable mayStop;
+  private long ticksLeft;
+
+  GracefulShutdown(Duration tick, Runnable mayStop) {
+    this.mayStop = mayStop;
+    this.ticksLeft = PATIENCE.dividedBy(tick);
+  }
+
+  void tick(@Nullable HandoverProgress handoverProgress, DataLoopStatus data) {
+    if (ticksLeft == 0) {
+      return;
+    }
+    if (handoverProgress == null
+        || !handoverProgress.canBeTakenOver()
+        || !(handoverProgress.leadsAnything() || data.writing())) {
+      ticksLeft = 0;
+      mayStop.run();
+    } else if (--ticksLeft == 0) {
+      LOG.warn(
+          "Some of this broker's work was not taken over in time, and will fail over instead.");
+      mayStop.run();
+    }
+  }
+}

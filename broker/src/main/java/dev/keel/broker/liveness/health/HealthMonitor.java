@@ -1,0 +1,97 @@
+package dev.keel.broker.liveness.health;
+
+import dev.keel.protocol.cluster.BrokerCondition;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides this broker's {@link BrokerCondition}. It has a loop with nothing else to do, so a tick
+ * that is late shows a process that stalled, and not one that is merely busy. Any thread may call
+ * it.
+ */
+public final class HealthMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  private final Loop loop;
+  private final DiskId self;
+  private final Consumer<BrokerCondition> onChange;
+
+  /** It is declared sooner, so that when all are overloaded, that is known before any one limps. */
+  private final StallDetector strain =
+      new StallDetector(Duration.ofMillis(30), Duration.ofMillis(700));
+
+  private final StallDetector limp =
+      new StallDetector(Duration.ofMillis(100), Duration.ofMillis(1500));
+  private BrokerCondition condition = BrokerCondition.FINE;
+  private DataLoopStatus data = DataLoopStatus.NONE;
+  private @Nullable HandoverProgress handoverProgress;
+  private @Nullable GracefulShutdown shutdown;
+  private long lastTickNanos;
+
+  /** {@code onChange} is called on {@code loop}. */
+  public HealthMonitor(Loop loop, DiskId self, Consumer<BrokerCondition> onChange) {
+    this.loop = loop;
+    this.self = self;
+    this.onChange = onChange;
+    loop.execute(
+        () -> {
+          lastTickNanos = loop.nanoTime();
+          loop.every(TICK, this::tick);
+        });
+  }
+
+  public void note(DataLoopStatus report) {
+    loop.execute(() -> data = report);
+  }
+
+  public void note(ClusterView view) {
+    loop.execute(() -> handoverProgress = new HandoverProgress(self, view));
+  }
+
+  /**
+   * Asks others to take this broker's work. {@code mayStop} hears once that is done or hopeless.
+   */
+  public void handOver(Runnable mayStop) {
+    loop.execute(
+        () -> {
+          shutdown = new GracefulShutdown(TICK, mayStop);
+          review();
+        });
+  }
+
+  private void tick() {
+    Duration elapsed = Duration.ofNanos(loop.nanoTime() - lastTickNanos);
+    lastTickNanos += elapsed.toNanos();
+    Duration longestWait = Collections.max(List.of(elapsed.minus(TICK), data.flushDelay()));
+    strain.note(elapsed, longestWait);
+    limp.note(elapsed, longestWait);
+    review();
+    if (shutdown != null) {
+      shutdown.tick(handoverProgress, data);
+    }
+  }
+
+  private void review() {
+    BrokerCondition now =
+        new BrokerCondition(shutdown != null, strain.isLimping(), limp.isLimping(), data.full());
+    if (now.limping() && !condition.limping()) {
+      LOG.warn(
+          "This broker keeps stalling, or its disk is slow, so it asks others to take its work.");
+    } else if (condition.limping() && !now.limping()) {
+      LOG.info("This broker has stopped stalling, and takes work again.");
+    }
+    if (!now.equals(condition)) {
+      condition = now;
+      onChange.accept(now);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.keel.broker.raft.context;
+
+import dev.keel.broker.raft.api.RaftTransport;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.RaftLogStore;
+import java.util.function.Predicate;
+
+/**
+ * What all the replicas on one host share.
+ *
+ * @param isFit whether a disk's broker should lead
+ * @param isStrained whether it is slow just now, though fit
+ */
+public record RaftContext(
+    Loop loop,
+    PauseExcludingClock clock,
+    RaftLogStore raftLogs,
+    RaftTransport transport,
+    Predicate<DiskId> isFit,
+    Predicate<DiskId> isStrained) {}

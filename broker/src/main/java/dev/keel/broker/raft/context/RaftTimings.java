@@ -1,0 +1,9 @@
+package dev.keel.broker.raft.context;
+
+/** Raft's heartbeat period and election timeout. */
+public final class RaftTimings {
+  public static final long HEARTBEAT_MILLIS = 100;
+  public static final long SILENCE_MILLIS = 500;
+
+  private RaftTimings() {}
+}

@@ -1,0 +1,62 @@
+package dev.keel.broker.raft.context;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.VnodeId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** What the cluster's map and its gossip say of one group, as one of its replicas sees it. */
+public final class ReplicaSetView {
+  private final VnodeId group;
+  private final ReplicaIncarnation self;
+  private final Predicate<DiskId> isFit;
+  private ReplicaSet replicaSet;
+
+  public ReplicaSetView(
+      VnodeId group, ReplicaIncarnation self, ReplicaSet replicaSet, Predicate<DiskId> isFit) {
+    this.group = group;
+    this.self = self;
+    this.replicaSet = replicaSet;
+    this.isFit = isFit;
+  }
+
+  public void update(ReplicaSet next) {
+    check(next.hosts().contains(self), "a replica is stopped when its tenure ends");
+    replicaSet = next;
+  }
+
+  public VnodeId group() {
+    return group;
+  }
+
+  public ReplicaIncarnation self() {
+    return self;
+  }
+
+  public ReplicaSet replicaSet() {
+    return replicaSet;
+  }
+
+  public boolean isFit(ReplicaIncarnation replica) {
+    return isFit.test(replica.disk());
+  }
+
+  public boolean isFirstChoice(ReplicaIncarnation replica) {
+    return replica.equals(replicaSet.hosts().getFirst()) && isFit(replica);
+  }
+
+  /** Who should lead, best first: the fit in the map's order, and then the others. */
+  public List<ReplicaIncarnation> succession() {
+    return replicaSet.hosts().stream().sorted(Comparator.comparing(host -> !isFit(host))).toList();
+  }
+
+  public boolean ranksAbove(ReplicaIncarnation peer) {
+    List<ReplicaIncarnation> succession = succession();
+    return !succession.contains(peer) || succession.indexOf(self) < succession.indexOf(peer);
+  }
+}

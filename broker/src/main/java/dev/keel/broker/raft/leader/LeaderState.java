@@ -1,0 +1,137 @@
+package dev.keel.broker.raft.leader;
+
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.broker.raft.context.RaftContext;
+import dev.keel.broker.raft.context.ReplicaSetView;
+import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.broker.raft.node.FollowerProgressTracker;
+import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** One term of office, from when its leader has caught up until it learns that it is over. */
+public final class LeaderState<C, R> implements Leadership<C, R> {
+  private final Loop loop;
+  private final MicroRaftNode node;
+  private final Codec<C> codec;
+  private final Deferred onChange;
+  private final Term term;
+  private final ProposalQueue<R> proposals;
+  private final ReadIndexBatcher readIndex;
+  private final FollowerProgressTracker followers;
+  private final VoterLivenessCheck voterCheck;
+  private final RaftReconfiguration reconfiguration;
+  private final LeadershipTransfer transfer;
+  private boolean over;
+
+  public LeaderState(
+      RaftContext host,
+      ReplicaSetView replicaSetView,
+      MicroRaftNode node,
+      Codec<C> codec,
+      Deferred onChange) {
+    this.loop = host.loop();
+    this.node = node;
+    this.codec = codec;
+    this.onChange = onChange;
+    this.term = node.term();
+    this.proposals = new ProposalQueue<>(node, term);
+    this.readIndex = new ReadIndexBatcher(node, term);
+    this.followers = new FollowerProgressTracker(node, host.clock());
+    this.voterCheck = new VoterLivenessCheck(node, host.clock(), followers);
+    this.reconfiguration = new RaftReconfiguration(node, replicaSetView.self(), followers);
+    this.transfer = new LeadershipTransfer(node, replicaSetView, host, followers);
+  }
+
+  @Override
+  public Term term() {
+    return term;
+  }
+
+  @Override
+  public void propose(C command, Callback<R> done) {
+    admit(over ? notLeader() : proposals.offer(codec.encode(command), done), done);
+  }
+
+  @Override
+  public void confirm(Callback<Term> done) {
+    admit(over ? notLeader() : readIndex.offer(done), done);
+  }
+
+  private void admit(@Nullable Failure refusal, Callback<?> done) {
+    if (refusal == null) {
+      onChange.request();
+    } else {
+      loop.execute(() -> done.fail(refusal));
+    }
+  }
+
+  public boolean stands() {
+    return node.leads(term);
+  }
+
+  public void heard(ReplicaIncarnation from, RaftRpc message) {
+    if (message instanceof RaftRpc.Appended ack && ack.term() == term.value()) {
+      followers.answered(from, ack.round());
+    }
+  }
+
+  public void suspect(DiskId peer) {
+    transfer.suspect(peer);
+  }
+
+  /** Says whether an unhurried handover has now begun. */
+  public boolean review(boolean mayBegin) {
+    boolean begun = transfer.review(mayBegin);
+    followers.review();
+    return begun;
+  }
+
+  /** See {@code RaftHost.order}. */
+  public ReplicaMove.Stage order(ReplicaMove move) {
+    onChange.request();
+    return reconfiguration.order(move);
+  }
+
+  /** See {@code RaftHost.callRoll}. */
+  public void callRoll(Callback<Boolean> done) {
+    confirm(voterCheck.begin(done));
+  }
+
+  public void answer() {
+    proposals.answer();
+    readIndex.answer();
+  }
+
+  /** Hands MicroRaft what this turn has gathered. */
+  public void advance() {
+    if (stands()) {
+      transfer.advance(reconfiguration.mustStepAside());
+      if (!transfer.holdsProposals()) {
+        reconfiguration.advance();
+        proposals.log();
+      }
+      readIndex.beginRound();
+      voterCheck.answer();
+    }
+  }
+
+  public void end() {
+    over = true;
+    proposals.abandon(notLeader());
+    readIndex.abandon(notLeader());
+    voterCheck.abandon(notLeader());
+  }
+
+  private Failure notLeader() {
+    return Failure.notLeader(node.likelyLeader());
+  }
+}

@@ -1,0 +1,97 @@
+package dev.keel.broker.raft.leader;
+
+import dev.keel.broker.raft.log.PackedCommands;
+import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
+import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import io.microraft.Ordered;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One leader's commands, from the queue, through the entry that they share, to their answers. */
+final class ProposalQueue<R> {
+  /** Few, so that the next leader's first entry always fits, and load makes entries fuller. */
+  private static final int MAX_UNCOMMITTED_ENTRIES = 8;
+
+  private static final int FULL_ENTRY_BYTES = 256 << 10;
+  private static final int MAX_COMMAND_BYTES = 4 << 20;
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+  private static final int MAX_QUEUED_COMMANDS = 32_768;
+
+  private record Queued<R>(Bytes command, Callback<R> done) {}
+
+  private record Logged<R>(
+      CompletableFuture<Ordered<List<Result<R>>>> results, List<Callback<R>> waiting) {}
+
+  private final MicroRaftNode node;
+  private final Term term;
+  private final Queue<Queued<R>> queue = new ArrayDeque<>();
+  private final Queue<Logged<R>> logged = new ArrayDeque<>();
+  private int queuedBytes;
+
+  ProposalQueue(MicroRaftNode node, Term term) {
+    this.node = node;
+    this.term = term;
+  }
+
+  /** Queues a command, or says why not. */
+  @Nullable Failure offer(Bytes command, Callback<R> done) {
+    if (command.length() > MAX_COMMAND_BYTES) {
+      return Failure.refused(ErrorCode.TOO_LARGE, "The change is too large to replicate.");
+    }
+    if (queue.size() == MAX_QUEUED_COMMANDS || queuedBytes + command.length() > MAX_QUEUED_BYTES) {
+      return Failure.refused(ErrorCode.OVERLOADED, "Too many changes are waiting for this vnode.");
+    }
+    queue.add(new Queued<>(command, done));
+    queuedBytes += command.length();
+    return null;
+  }
+
+  void log() {
+    while (!queue.isEmpty() && logged.size() < MAX_UNCOMMITTED_ENTRIES) {
+      List<Bytes> commands = new ArrayList<>();
+      List<Callback<R>> waiting = new ArrayList<>();
+      int bytes = 0;
+      while (!queue.isEmpty() && bytes < FULL_ENTRY_BYTES) {
+        Queued<R> next = queue.remove();
+        commands.add(next.command());
+        waiting.add(next.done());
+        bytes += next.command().length();
+      }
+      queuedBytes -= bytes;
+      logged.add(
+          new Logged<>(node.replicate(new Commands(term, new PackedCommands(commands))), waiting));
+    }
+  }
+
+  void answer() {
+    while (!logged.isEmpty() && node.hasSucceeded(logged.element().results(), term)) {
+      Logged<R> entry = logged.remove();
+      Iterator<Result<R>> results = entry.results().join().getResult().iterator();
+      entry.waiting().forEach(done -> done.complete(results.next()));
+    }
+  }
+
+  /**
+   * What entered the log is unknown, whatever MicroRaft says of it: an entry that was truncated
+   * here may live on elsewhere, and a later leader may commit it.
+   */
+  void abandon(Failure refusal) {
+    Failure unknown = refusal.withOutcome(Outcome.UNKNOWN);
+    logged.forEach(entry -> entry.waiting().forEach(done -> done.fail(unknown)));
+    queue.forEach(queued -> queued.done().fail(refusal));
+    logged.clear();
+    queue.clear();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.keel.broker.raft.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.raft.log.RaftConfiguration;
+import dev.keel.broker.raft.node.FollowerProgressTracker;
+import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.ReplicaMove;
+import io.microraft.MembershipChangeMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out a {@link ReplicaMove}, one committed entry at a time.
+ *
+ * <ol>
+ *   <li>The move itself is logged. Leaders act on that entry and never on their own maps, so one
+ *       with an old map cannot bring back a replica that has deleted its ledger.
+ *   <li>The newcomer joins as a learner, and catches up.
+ *   <li>It becomes a voter.
+ *   <li>The old replica is removed. If that is the leader, it hands over, and its heir does this.
+ * </ol>
+ *
+ * <p>A move that is called off before its last step is undone, by removing the newcomer.
+ */
+final class RaftReconfiguration {
+  private final MicroRaftNode node;
+  private final ReplicaIncarnation self;
+  private final FollowerProgressTracker followers;
+  private @Nullable ReplicaMove ordered;
+  private @Nullable ReplicaMove toLog;
+
+  /** A move that was found to be over, which saves looking at the members in every turn. */
+  private @Nullable ReplicaMove ended;
+
+  RaftReconfiguration(
+      MicroRaftNode node, ReplicaIncarnation self, FollowerProgressTracker followers) {
+    this.node = node;
+    this.self = self;
+    this.followers = followers;
+  }
+
+  /** Takes up a move, unless it has been already, and says how far it has come. */
+  ReplicaMove.Stage order(ReplicaMove move) {
+    ReplicaMove aim = node.aim();
+    if (move.supersedes(aim) && move.supersedes(ordered)) {
+      ordered = move;
+      toLog = move;
+    }
+    return aim != null && aim.epoch() == move.epoch() && !node.isChangingMembers()
+        ? stageOf(aim, node.configuration())
+        : ReplicaMove.Stage.UNDER_WAY;
+  }
+
+  /** Whether the next step is to remove this replica, which it cannot do itself. */
+  boolean mustStepAside() {
+    ReplicaMove move = underWay();
+    return move != null && self.equals(nextToLeave(move, node.configuration()));
+  }
+
+  void advance() {
+    if (toLog != null) {
+      node.aimAt(toLog);
+      toLog = null;
+    }
+    ReplicaMove move = underWay();
+    if (move == null) {
+      return;
+    }
+    RaftConfiguration configuration = node.configuration();
+    ReplicaIncarnation leaver = nextToLeave(move, configuration);
+    if (leaver == null) {
+      admit(requireNonNull(move.newcomer()), configuration);
+    } else if (!leaver.equals(self)) {
+      node.change(leaver, MembershipChangeMode.REMOVE_MEMBER);
+    }
+  }
+
+  private void admit(ReplicaIncarnation newcomer, RaftConfiguration configuration) {
+    if (!configuration.learners().contains(newcomer)) {
+      // Or the newcomer would apply every commit since the last one, which takes far longer.
+      node.takeSnapshot();
+      node.change(newcomer, MembershipChangeMode.ADD_LEARNER);
+    } else if (hasCaughtUp(newcomer, configuration.index())) {
+      node.change(newcomer, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+    }
+  }
+
+  /** A slow disk never quite keeps up with a busy group, but is better than no third replica. */
+  private boolean hasCaughtUp(ReplicaIncarnation newcomer, long joinedAt) {
+    return (followers.keepsUp(newcomer) && followers.has(newcomer, joinedAt))
+        || followers.trails(newcomer, joinedAt);
+  }
+
+  /** The logged move, if it has a step left and the last one is committed. */
+  private @Nullable ReplicaMove underWay() {
+    ReplicaMove aim = node.aim();
+    if (aim == null || aim.equals(ended) || node.isChangingMembers()) {
+      return null;
+    }
+    if (stageOf(aim, node.configuration()) != ReplicaMove.Stage.UNDER_WAY) {
+      ended = aim;
+      return null;
+    }
+    return aim;
+  }
+
+  private static ReplicaMove.Stage stageOf(ReplicaMove move, RaftConfiguration configuration) {
+    if (hasJoined(move, configuration) && configuration.on(move.out()).isEmpty()) {
+      return ReplicaMove.Stage.MADE;
+    }
+    return move.calledOff() && configuration.on(move.in()).isEmpty()
+        ? ReplicaMove.Stage.UNDONE
+        : ReplicaMove.Stage.UNDER_WAY;
+  }
+
+  private static @Nullable ReplicaIncarnation nextToLeave(
+      ReplicaMove move, RaftConfiguration configuration) {
+    if (move.calledOff()) {
+      return move.newcomer();
+    }
+    return hasJoined(move, configuration) ? configuration.on(move.out()).orElseThrow() : null;
+  }
+
+  private static boolean hasJoined(ReplicaMove move, RaftConfiguration configuration) {
+    ReplicaIncarnation newcomer = move.newcomer();
+    return newcomer == null || configuration.voters().contains(newcomer);
+  }
+}

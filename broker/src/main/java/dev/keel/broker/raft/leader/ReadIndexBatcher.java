@@ -1,0 +1,67 @@
+package dev.keel.broker.raft.leader;
+
+import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers all who want a term confirmed behind one linearizable query at a time. Whoever comes
+ * while a round is under way waits for the next, since the answers to this one may already be in
+ * flight.
+ */
+final class ReadIndexBatcher {
+  private static final int MAX_WAITING = 1 << 17;
+
+  private record Round(CompletableFuture<?> quorum, List<Callback<Term>> served) {}
+
+  private final MicroRaftNode node;
+  private final Term term;
+  private List<Callback<Term>> waiting = new ArrayList<>();
+  private @Nullable Round round;
+
+  ReadIndexBatcher(MicroRaftNode node, Term term) {
+    this.node = node;
+    this.term = term;
+  }
+
+  /** Adds to those who wait for the next round, or says why not. */
+  @Nullable Failure offer(Callback<Term> done) {
+    if (waiting.size() == MAX_WAITING) {
+      return Failure.refused(ErrorCode.OVERLOADED, "Too many reads are waiting for this vnode.");
+    }
+    waiting.add(done);
+    return null;
+  }
+
+  void beginRound() {
+    if (round == null && !waiting.isEmpty()) {
+      round = new Round(node.beginRound(), waiting);
+      waiting = new ArrayList<>();
+    }
+  }
+
+  void answer() {
+    Round current = round;
+    if (current != null && node.hasSucceeded(current.quorum(), term)) {
+      round = null;
+      Result<Term> confirmed = Result.ok(term);
+      current.served().forEach(done -> done.complete(confirmed));
+    }
+  }
+
+  void abandon(Failure refusal) {
+    if (round != null) {
+      waiting.addAll(0, round.served());
+      round = null;
+    }
+    waiting.forEach(done -> done.fail(refusal));
+    waiting.clear();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.keel.broker.raft.log;
+
+import dev.keel.broker.raft.context.ReplicaSetView;
+import dev.keel.broker.raft.log.RaftLogRecord.Ballot;
+import dev.keel.broker.raft.log.RaftLogRecord.Entry;
+import dev.keel.broker.raft.log.RaftLogRecord.Opened;
+import dev.keel.broker.raft.log.RaftLogRecord.Piece;
+import dev.keel.broker.raft.log.RaftLogRecord.Truncated;
+import dev.keel.storage.RaftLogStore;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft's store, on a ledger. It never waits for the disk: MicroRaft believes that every write
+ * is durable at once, and the flush barrier keeps anyone else from finding out too early.
+ *
+ * <p>A snapshot is stored whole or not at all, by rewriting the ledger after the task that took or
+ * installed it. So single chunks need not be written or deleted.
+ */
+public final class MicroRaftStore implements RaftStore {
+  private final RaftLogStore raftLogs;
+  private final ReplicaSetView replicaSetView;
+  private final UnflushedWrites unflushed;
+  private final Queue<Runnable> writes = new ArrayDeque<>();
+  private boolean hasNewSnapshot;
+
+  public MicroRaftStore(
+      RaftLogStore raftLogs, ReplicaSetView replicaSetView, UnflushedWrites unflushed) {
+    this.raftLogs = raftLogs;
+    this.replicaSetView = replicaSetView;
+    this.unflushed = unflushed;
+  }
+
+  /** Makes the writes that a task asked for. Inside it, MicroRaft would swallow what they throw. */
+  public void write(RaftState state) {
+    while (!writes.isEmpty()) {
+      writes.remove().run();
+    }
+    if (hasNewSnapshot) {
+      hasNewSnapshot = false;
+      rewrite(state);
+      unflushed.wrote(UnflushedWrites.WHOLE_LOG);
+    }
+  }
+
+  /** Replaces the ledger with the fewest records that say the same. */
+  public void rewrite(RaftState state) {
+    RaftLog log = state.log();
+    List<RaftLogRecord> records = new ArrayList<>();
+    records.add(new Opened(replicaSetView.self()));
+    records.add(ballot(state.term(), state.votedEndpoint()));
+    if (log.snapshotIndex() > 0) {
+      for (Object chunk : (List<?>) log.snapshotEntry().getOperation()) {
+        records.add(Piece.of((SnapshotChunk) chunk));
+      }
+    }
+    for (long index = log.snapshotIndex() + 1; index <= log.lastLogOrSnapshotIndex(); index++) {
+      records.add(Entry.of(log.getLogEntry(index)));
+    }
+    raftLogs.replace(
+        replicaSetView.group(), records.stream().map(RaftLogRecord.CODEC::encode).toList());
+  }
+
+  @Override
+  public void persistAndFlushTerm(RaftTermPersistentState term) {
+    writes.add(() -> append(ballot(term.getTerm(), term.getVotedFor()), UnflushedWrites.WHOLE_LOG));
+  }
+
+  @Override
+  public void persistLogEntries(List<LogEntry> entries) {
+    entries.forEach(entry -> writes.add(() -> append(Entry.of(entry), entry.getIndex())));
+  }
+
+  @Override
+  public void truncateLogEntriesFrom(long index) {
+    writes.add(() -> append(new Truncated(index), index));
+  }
+
+  @Override
+  public void truncateLogEntriesUntil(long index) {
+    hasNewSnapshot = true;
+  }
+
+  /** Whether this replica votes follows from the members in its ledger. */
+  @Override
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {}
+
+  @Override
+  public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk chunk) {}
+
+  @Override
+  public void deleteSnapshotChunks(long index, int count) {}
+
+  @Override
+  public void flush() {}
+
+  private void append(RaftLogRecord record, long firstIndex) {
+    raftLogs.append(replicaSetView.group(), RaftLogRecord.CODEC.encode(record));
+    unflushed.wrote(firstIndex);
+  }
+
+  private static Ballot ballot(int term, @Nullable RaftEndpoint votedFor) {
+    return new Ballot(term, votedFor == null ? null : ReplicaEndpoint.tenureOf(votedFor));
+  }
+}

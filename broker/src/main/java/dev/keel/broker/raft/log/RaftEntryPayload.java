@@ -1,0 +1,93 @@
+package dev.keel.broker.raft.log;
+
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.codec.Tag;
+import io.microraft.MembershipChangeMode;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import java.util.List;
+
+/** What one entry of the log holds. */
+public sealed interface RaftEntryPayload {
+  static RaftEntryPayload of(LogEntry entry) {
+    return entry.getOperation() instanceof UpdateRaftGroupMembersOp change
+        ? new Change(
+            RaftConfiguration.of(entry.getIndex(), change.getMembers(), change.getVotingMembers()),
+            ReplicaEndpoint.tenureOf(change.getEndpoint()))
+        : (RaftEntryPayload) entry.getOperation();
+  }
+
+  /**
+   * What MicroRaft keeps in its log. It shares no memory with the frame or file that this is from.
+   */
+  Object forLog();
+
+  /**
+   * For the group's state machine.
+   *
+   * @param term that of the {@link Leadership} which proposed them
+   */
+  @Tag(1)
+  record Commands(Term term, List<Bytes> encoded) implements RaftEntryPayload {
+    /** The entry with which each term begins. */
+    public static final Commands NONE = new Commands(Term.NONE, List.of());
+
+    @Override
+    public long bytes() {
+      long bytes = 0;
+      for (Bytes command : encoded) {
+        bytes += command.length();
+      }
+      return bytes;
+    }
+
+    @Override
+    public Object forLog() {
+      return new Commands(term, new PackedCommands(encoded));
+    }
+  }
+
+  /** Tells this and every later leader which move to carry out. */
+  @Tag(2)
+  record Aim(ReplicaMove move) implements RaftEntryPayload {
+    @Override
+    public Object forLog() {
+      return this;
+    }
+  }
+
+  /** Adds, promotes or removes one replica. MicroRaft applies it itself. */
+  @Tag(3)
+  record Change(RaftConfiguration after, ReplicaIncarnation subject) implements RaftEntryPayload {
+    @Override
+    public Object forLog() {
+      RaftGroupMembersView view = after.view();
+      return MicroRaftModels.FACTORY
+          .createUpdateRaftGroupMembersOpBuilder()
+          .setMembers(view.getMembers())
+          .setVotingMembers(view.getVotingMembers())
+          .setEndpoint(new ReplicaEndpoint(subject))
+          .setMode(mode())
+          .build();
+    }
+
+    private MembershipChangeMode mode() {
+      if (after.voters().contains(subject)) {
+        return MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+      }
+      return after.learners().contains(subject)
+          ? MembershipChangeMode.ADD_LEARNER
+          : MembershipChangeMode.REMOVE_MEMBER;
+    }
+  }
+
+  /** The size of its commands. */
+  default long bytes() {
+    return 0;
+  }
+}

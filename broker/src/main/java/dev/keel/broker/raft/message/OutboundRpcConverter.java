@@ -1,0 +1,99 @@
+package dev.keel.broker.raft.message;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.broker.raft.log.RaftConfiguration;
+import dev.keel.broker.raft.log.RaftLogRecord.Entry;
+import dev.keel.broker.raft.log.RaftLogRecord.Piece;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
+import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns what MicroRaft sends into a {@link RaftRpc}. */
+public final class OutboundRpcConverter {
+  /** No entry is added to a message that has this much. The follower's answer fetches the rest. */
+  private static final int FULL_MESSAGE_BYTES = 1 << 20;
+
+  private OutboundRpcConverter() {}
+
+  public static RaftRpc translate(RaftMessage message) {
+    int term = message.getTerm();
+    return switch (message) {
+      case AppendEntriesRequest m ->
+          new RaftRpc.Append(
+              term,
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              m.getPreviousLogIndex(),
+              m.getPreviousLogTerm(),
+              m.getCommitIndex(),
+              prefixThatFits(m.getLogEntries()));
+      case AppendEntriesSuccessResponse m ->
+          new RaftRpc.Appended(
+              term,
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              m.getLastLogIndex());
+      case AppendEntriesFailureResponse m ->
+          new RaftRpc.Mismatch(
+              term,
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              m.getExpectedNextIndex());
+      case InstallSnapshotRequest m -> snapshot(m);
+      case InstallSnapshotResponse m ->
+          new RaftRpc.PieceWanted(
+              term,
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              m.getSnapshotIndex(),
+              m.getRequestedSnapshotChunkIndex());
+      case PreVoteRequest m ->
+          new RaftRpc.AskPreVote(term, m.getLastLogIndex(), m.getLastLogTerm());
+      case PreVoteResponse m -> new RaftRpc.PreVote(term, m.isGranted());
+      case VoteRequest m ->
+          new RaftRpc.AskVote(term, m.getLastLogIndex(), m.getLastLogTerm(), m.isSticky());
+      case VoteResponse m -> new RaftRpc.Vote(term, m.isGranted());
+      case TriggerLeaderElectionRequest m ->
+          new RaftRpc.TakeOver(term, m.getLastLogIndex(), m.getLastLogTerm());
+      default -> throw new IllegalArgumentException("Not a Raft message: " + message);
+    };
+  }
+
+  private static RaftRpc snapshot(InstallSnapshotRequest request) {
+    check(request.isSenderLeader(), "only a leader sends snapshots");
+    SnapshotChunk chunk = request.getSnapshotChunk();
+    return new RaftRpc.Snapshot(
+        request.getTerm(),
+        request.getQuerySequenceNumber(),
+        request.getFlowControlSequenceNumber(),
+        request.getSnapshotIndex(),
+        request.getSnapshotTerm(),
+        request.getTotalSnapshotChunkCount(),
+        RaftConfiguration.of(request.getGroupMembersView()),
+        chunk == null ? null : Piece.of(chunk));
+  }
+
+  private static List<Entry> prefixThatFits(List<LogEntry> entries) {
+    List<Entry> prefix = new ArrayList<>(entries.size());
+    long bytes = 0;
+    while (prefix.size() < entries.size() && bytes < FULL_MESSAGE_BYTES) {
+      Entry entry = Entry.of(entries.get(prefix.size()));
+      bytes += entry.payload().bytes();
+      prefix.add(entry);
+    }
+    return prefix;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.keel.broker.raft.message;
+
+import dev.keel.broker.raft.log.RaftConfiguration;
+import dev.keel.broker.raft.log.RaftLogRecord.Entry;
+import dev.keel.broker.raft.log.RaftLogRecord.Piece;
+import dev.keel.protocol.codec.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft's messages as they travel, each in an {@link RaftEnvelope}.
+ *
+ * <p>A {@code round} numbers the leader's confirming rounds within its term. A {@code flow} numbers
+ * the requests to one follower whose answer the leader waits for, and is zero on the others.
+ */
+public sealed interface RaftRpc {
+
+  @Tag(1)
+  record Append(
+      int term,
+      long round,
+      long flow,
+      long previousIndex,
+      int previousTerm,
+      long commitIndex,
+      List<Entry> entries)
+      implements RaftRpc {}
+
+  @Tag(2)
+  record Appended(int term, long round, long flow, long lastIndex) implements RaftRpc {}
+
+  @Tag(3)
+  record Mismatch(int term, long round, long flow, long nextIndex) implements RaftRpc {}
+
+  /** Offers a snapshot, or with a {@code piece}, delivers part of it. */
+  @Tag(4)
+  record Snapshot(
+      int term,
+      long round,
+      long flow,
+      long lastIndex,
+      int lastTerm,
+      int pieceCount,
+      RaftConfiguration configuration,
+      @Nullable Piece piece)
+      implements RaftRpc {}
+
+  @Tag(5)
+  record PieceWanted(int term, long round, long flow, long lastIndex, int number)
+      implements RaftRpc {}
+
+  @Tag(6)
+  record AskPreVote(int term, long lastIndex, int lastTerm) implements RaftRpc {}
+
+  @Tag(7)
+  record PreVote(int term, boolean granted) implements RaftRpc {}
+
+  /** A voter that has a live leader refuses it if it is {@code sticky}. */
+  @Tag(8)
+  record AskVote(int term, long lastIndex, int lastTerm, boolean sticky) implements RaftRpc {}
+
+  @Tag(9)
+  record Vote(int term, boolean granted) implements RaftRpc {}
+
+  @Tag(10)
+  record TakeOver(int term, long lastIndex, int lastTerm) implements RaftRpc {}
+}

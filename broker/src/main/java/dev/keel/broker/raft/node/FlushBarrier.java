@@ -1,0 +1,107 @@
+package dev.keel.broker.raft.node;
+
+import dev.keel.broker.raft.context.RaftContext;
+import dev.keel.broker.raft.context.RaftTimings;
+import dev.keel.broker.raft.context.ReplicaSetView;
+import dev.keel.broker.raft.log.UnflushedWrites;
+import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.broker.raft.message.RaftRpc.Append;
+import dev.keel.broker.raft.message.RaftRpc.Appended;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+
+/**
+ * Makes up for a store that does not wait for the disk, by holding messages back in two places.
+ *
+ * <ol>
+ *   <li>Nothing leaves until the group's writes are flushed, except a leader's appends. They
+ *       promise nothing, and let the followers flush while the leader does.
+ *   <li>A follower's acknowledgement reaches the leader only once the leader's own copy of those
+ *       entries is flushed, since MicroRaft counts that copy toward the majority.
+ * </ol>
+ *
+ * <p>A held acknowledgement also says "I know of no later term", which rests on no write. That part
+ * goes ahead as a receipt, so neither a confirming round nor the leader's patience waits on a disk.
+ */
+public final class FlushBarrier {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final RaftContext host;
+  private final ReplicaSetView replicaSetView;
+  private final UnflushedWrites unflushed;
+  private final MicroRaftNode node;
+  private long lastRoundAnswered;
+  private long laggingSinceMillis = NEVER;
+
+  public FlushBarrier(
+      RaftContext host,
+      ReplicaSetView replicaSetView,
+      UnflushedWrites unflushed,
+      MicroRaftNode node) {
+    this.host = host;
+    this.replicaSetView = replicaSetView;
+    this.unflushed = unflushed;
+    this.node = node;
+  }
+
+  public void send(ReplicaIncarnation to, RaftRpc message) {
+    if (message instanceof Append || unflushed.isEmpty()) {
+      transmit(to, message);
+    } else if (message instanceof Appended ack) {
+      holdAck(to, ack);
+    } else {
+      holdUntilFlushed(to, message);
+    }
+    if (message instanceof Appended ack) {
+      lastRoundAnswered = ack.round();
+    }
+  }
+
+  private void holdAck(ReplicaIncarnation leader, Appended ack) {
+    if (ack.round() != lastRoundAnswered || unflushed.ageMillis() > 0) {
+      transmit(leader, receipt(ack));
+    }
+    // The leader waits for no answer to a heartbeat, and a receipt has said all that it would.
+    if (ack.flow() != 0) {
+      holdUntilFlushed(leader, ack);
+    }
+  }
+
+  private void holdUntilFlushed(ReplicaIncarnation to, RaftRpc message) {
+    unflushed.hold(Long.MAX_VALUE, () -> transmit(to, message));
+  }
+
+  private void transmit(ReplicaIncarnation to, RaftRpc message) {
+    RaftEnvelope envelope = new RaftEnvelope(replicaSetView.self().since(), to.since(), message);
+    host.transport().send(to.disk(), replicaSetView.group(), RaftEnvelope.CODEC.encode(envelope));
+  }
+
+  public void deliver(ReplicaIncarnation from, RaftRpc message) {
+    if (message instanceof Appended ack
+        && ack.lastIndex() > 0
+        && unflushed.hold(ack.lastIndex(), () -> release(from, ack))) {
+      laggingSinceMillis = Math.min(laggingSinceMillis, host.clock().millis());
+      node.handle(from, receipt(ack));
+    } else {
+      node.handle(from, message);
+    }
+    // Receipts would keep in office a leader that can commit nothing, though its followers could.
+    if (ownDiskLags() && node.leads(node.term())) {
+      node.stepDown();
+    }
+  }
+
+  private boolean ownDiskLags() {
+    return unflushed.ageMillis() >= RaftTimings.SILENCE_MILLIS
+        && host.clock().millis() - laggingSinceMillis >= RaftTimings.SILENCE_MILLIS;
+  }
+
+  private void release(ReplicaIncarnation from, Appended ack) {
+    laggingSinceMillis = NEVER;
+    node.handle(from, ack);
+  }
+
+  private static Appended receipt(Appended ack) {
+    return new Appended(ack.term(), ack.round(), 0, 0);
+  }
+}

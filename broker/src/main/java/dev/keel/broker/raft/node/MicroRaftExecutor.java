@@ -1,0 +1,90 @@
+package dev.keel.broker.raft.node;
+
+import dev.keel.broker.raft.context.PauseExcludingClock;
+import dev.keel.broker.raft.log.ReplicaEndpoint;
+import dev.keel.broker.raft.message.OutboundRpcConverter;
+import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import io.microraft.RaftEndpoint;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * MicroRaft's executor and transport. Both only collect, because MicroRaft catches whatever they
+ * throw. The tasks are run, and the messages sent, from outside it.
+ */
+final class MicroRaftExecutor implements RaftNodeExecutor, Transport {
+  private record Letter(RaftEndpoint to, RaftMessage message) {}
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Letter> outbox = new ArrayDeque<>();
+  private final PauseExcludingClock clock;
+  private final Runnable onTimer;
+  private boolean closed;
+
+  /** Calls {@code onTimer} when a task is due that no call to MicroRaft has just added. */
+  MicroRaftExecutor(PauseExcludingClock clock, Runnable onTimer) {
+    this.clock = clock;
+    this.onTimer = onTimer;
+  }
+
+  /** No task runs after this, and so no timer is set again. */
+  void close() {
+    closed = true;
+  }
+
+  /** Runs one task, or says that there is none. */
+  boolean runNext() {
+    if (closed) {
+      tasks.clear();
+    }
+    Runnable task = tasks.poll();
+    if (task != null) {
+      task.run();
+    }
+    return task != null;
+  }
+
+  void emptyOutbox(BiConsumer<ReplicaIncarnation, RaftRpc> post) {
+    while (!outbox.isEmpty()) {
+      Letter letter = outbox.remove();
+      post.accept(
+          ReplicaEndpoint.tenureOf(letter.to()), OutboundRpcConverter.translate(letter.message()));
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    clock.schedule(
+        unit.toMillis(delay),
+        () -> {
+          tasks.add(task);
+          onTimer.run();
+        });
+  }
+
+  @Override
+  public void send(RaftEndpoint to, RaftMessage message) {
+    outbox.add(new Letter(to, message));
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+}

@@ -1,0 +1,285 @@
+package dev.keel.broker.raft.node;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.broker.raft.context.RaftContext;
+import dev.keel.broker.raft.context.RaftTimings;
+import dev.keel.broker.raft.context.ReplicaSetView;
+import dev.keel.broker.raft.log.MicroRaftModels;
+import dev.keel.broker.raft.log.MicroRaftStore;
+import dev.keel.broker.raft.log.RaftConfiguration;
+import dev.keel.broker.raft.log.RaftEntryPayload;
+import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
+import dev.keel.broker.raft.log.RaftLogRecovery;
+import dev.keel.broker.raft.log.ReplicaEndpoint;
+import dev.keel.broker.raft.log.UnflushedWrites;
+import dev.keel.broker.raft.message.InboundRpcConverter;
+import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.runtime.Deferred;
+import io.microraft.MembershipChangeMode;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.log.BaseLogEntry;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One MicroRaft node, run on the caller's thread. Each call does all the work that it causes before
+ * it returns. Nothing is called back from inside MicroRaft, where an exception would be lost: the
+ * owner is told that something may have changed, and looks at the state and at its futures.
+ */
+public final class MicroRaftNode {
+
+  private static final RaftConfig CONFIG =
+      RaftConfig.newBuilder()
+          .setLeaderHeartbeatPeriodMillis(RaftTimings.HEARTBEAT_MILLIS)
+          .setLeaderHeartbeatTimeoutMillis(RaftTimings.SILENCE_MILLIS)
+          .setLeaderElectionTimeoutMillis(150)
+          .setCommitCountToTakeSnapshot(2_000)
+          .setMaxPendingLogEntryCount(500)
+          .setAppendEntriesRequestBatchSize(256)
+          .setTransferSnapshotsFromFollowersEnabled(false)
+          .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+          .build();
+
+  private final ReplicaSetView replicaSetView;
+  private final MicroRaftStore store;
+  private final EntryApplier<?, ?> applier;
+  private final Deferred onChange;
+  private final MicroRaftExecutor bench;
+  private final RaftNodeImpl raft;
+
+  public MicroRaftNode(
+      RaftContext host,
+      RaftLogRecovery recovery,
+      UnflushedWrites unflushed,
+      EntryApplier<?, ?> applier,
+      Deferred onChange) {
+    this.replicaSetView = recovery.replicaSetView();
+    this.store = new MicroRaftStore(host.raftLogs(), replicaSetView, unflushed);
+    this.applier = applier;
+    this.onChange = onChange;
+    this.bench = new MicroRaftExecutor(host.clock(), this::work);
+    this.raft =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(replicaSetView.group())
+                .setRestoredState(recovery.state())
+                .setConfig(CONFIG)
+                .setExecutor(bench)
+                .setTransport(bench)
+                .setStore(store)
+                .setStateMachine(applier)
+                .setModelFactory(MicroRaftModels.FACTORY)
+                .setClock(host.clock())
+                .setRandom(Random.from(host.loop().random()))
+                .build();
+  }
+
+  public void start() {
+    finish(raft.start());
+    work();
+  }
+
+  public void stop() {
+    bench.close();
+  }
+
+  void handle(ReplicaIncarnation from, RaftRpc message) {
+    // MicroRaft would go on serving a snapshot after stepping down. Here only a leader sends one.
+    if (raft.state().role() == RaftRole.LEADER || !(message instanceof RaftRpc.PieceWanted)) {
+      raft.handle(InboundRpcConverter.translate(replicaSetView.group(), from, message));
+      work();
+    }
+  }
+
+  /** Gives up on the leader, if that is on this disk. */
+  public void suspect(DiskId peer) {
+    RaftEndpoint leader = raft.state().leader();
+    if (leader != null && ReplicaEndpoint.tenureOf(leader).disk().equals(peer)) {
+      raft.suspect(leader);
+      work();
+    }
+  }
+
+  public void reachable(ReplicaIncarnation peer) {
+    raft.reachable(new ReplicaEndpoint(peer));
+    work();
+  }
+
+  public <T> CompletableFuture<Ordered<T>> replicate(Commands commands) {
+    return worked(raft.replicate(commands));
+  }
+
+  public void aimAt(ReplicaMove move) {
+    begin(raft.replicate(new RaftEntryPayload.Aim(move)));
+  }
+
+  public void change(ReplicaIncarnation subject, MembershipChangeMode mode) {
+    begin(raft.changeMembership(new ReplicaEndpoint(subject), mode, configuration().index()));
+  }
+
+  public CompletableFuture<?> beginRound() {
+    return worked(
+        raft.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
+  }
+
+  public CompletableFuture<?> transferTo(ReplicaIncarnation heir) {
+    return worked(raft.transferLeadership(new ReplicaEndpoint(heir)));
+  }
+
+  void stepDown() {
+    raft.toFollower(raft.state().term());
+    work();
+  }
+
+  public void takeSnapshot() {
+    finish(raft.takeSnapshot());
+  }
+
+  /** The logs of hundreds of vnodes, each too short for a snapshot, could outgrow a full disk. */
+  public void rewriteLedger() {
+    if (applier.isWorthCompacting()) {
+      takeSnapshot();
+    } else {
+      store.rewrite(raft.state());
+    }
+  }
+
+  public void emptyOutbox(BiConsumer<ReplicaIncarnation, RaftRpc> post) {
+    bench.emptyOutbox(post);
+  }
+
+  public Term term() {
+    return new Term(raft.state().term());
+  }
+
+  public @Nullable LeaderHint leader() {
+    return hint(raft.state().leader());
+  }
+
+  /** The leader, or failing that the candidate that this replica has voted for. */
+  public @Nullable LeaderHint likelyLeader() {
+    LeaderHint leader = leader();
+    LeaderHint likely = leader != null ? leader : hint(raft.state().votedEndpoint());
+    return likely == null || likely.leader().equals(replicaSetView.self().disk()) ? null : likely;
+  }
+
+  public boolean leads(Term term) {
+    return raft.state().role() == RaftRole.LEADER && raft.state().term() == term.value();
+  }
+
+  /** Whether work that was begun in {@code term} is done. Only the term's end may make it fail. */
+  public boolean hasSucceeded(CompletableFuture<?> work, Term term) {
+    if (work.isCompletedExceptionally() && leads(term)) {
+      throw new IllegalStateException("MicroRaft failed its own leader.", work.exceptionNow());
+    }
+    return work.isDone() && !work.isCompletedExceptionally();
+  }
+
+  /** Whether it leads, and has applied an entry of its own term, and so all that came before. */
+  public boolean isEstablished() {
+    return raft.state().role() == RaftRole.LEADER && raft.canQueryLinearizable();
+  }
+
+  boolean isLeaderlessFollower() {
+    return raft.state().role() == RaftRole.FOLLOWER && raft.state().leader() == null;
+  }
+
+  BaseLogEntry lastEntry() {
+    return raft.state().log().lastLogOrSnapshotEntry();
+  }
+
+  public long commitIndex() {
+    return raft.state().commitIndex();
+  }
+
+  public boolean isAllCommitted() {
+    return commitIndex() == lastEntry().getIndex();
+  }
+
+  /** The number of a leader's latest confirming round. */
+  public long lastRound() {
+    return raft.state().leaderState().queryState().querySequenceNumber();
+  }
+
+  /** What a leader knows of {@code peer}, if that is a member. */
+  @Nullable FollowerState follower(ReplicaIncarnation peer) {
+    return raft.state().leaderState().getFollowerStateOrNull(new ReplicaEndpoint(peer));
+  }
+
+  /** By the latest change in the log, committed or not. */
+  public RaftConfiguration configuration() {
+    return RaftConfiguration.of(raft.getEffectiveMembers());
+  }
+
+  public List<ReplicaIncarnation> otherVoters() {
+    return raft.state().remoteVotingMembers().stream().map(ReplicaEndpoint::tenureOf).toList();
+  }
+
+  boolean isVoter() {
+    return raft.state().isVotingMember(raft.getLocalEndpoint());
+  }
+
+  public boolean isChangingMembers() {
+    return raft.getEffectiveMembers().getLogIndex() != raft.getCommittedMembers().getLogIndex();
+  }
+
+  public @Nullable ReplicaMove aim() {
+    return applier.aim();
+  }
+
+  private @Nullable LeaderHint hint(@Nullable RaftEndpoint endpoint) {
+    return endpoint == null
+        ? null
+        : new LeaderHint(replicaSetView.group(), term(), ReplicaEndpoint.tenureOf(endpoint).disk());
+  }
+
+  private void work() {
+    runTasks();
+    if (applier.wantsSnapshot()) {
+      takeSnapshot();
+    }
+    onChange.request();
+  }
+
+  private void runTasks() {
+    while (bench.runNext()) {
+      applier.throwIfBroken();
+      store.write(raft.state());
+    }
+  }
+
+  private <F> F worked(F future) {
+    work();
+    return future;
+  }
+
+  /** For an entry whose commit shows in the state, so that nobody need wait for its future. */
+  private void begin(CompletableFuture<?> entry) {
+    work();
+    check(!entry.isCompletedExceptionally(), "a leader's entry enters its log");
+  }
+
+  private void finish(CompletableFuture<?> future) {
+    runTasks();
+    check(future.isDone(), "a local task needs no other replica");
+    future.join();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.keel.broker.root;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.cluster.Membership;
+import dev.keel.broker.liveness.LostBrokerDetector;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Result;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Timer;
+import dev.keel.runtime.rpc.VnodeRouter;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the root's leader does unasked, for one term. In each round it works out what the map should
+ * be, and proposes that as one change.
+ */
+final class ClusterController {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterController.class);
+  private static final Duration ROUND = Duration.ofMillis(200);
+  private static final Duration BETWEEN_INSPECTIONS = Duration.ofSeconds(2);
+
+  private final Membership membership;
+  private final LostBrokerDetector lostBrokers;
+  private final VnodeLeaderPoller poller;
+  private final List<Timer> timers;
+  private boolean revising;
+
+  ClusterController(Loop loop, Membership membership, VnodeRouter router, Duration lostAfter) {
+    this.membership = membership;
+    this.lostBrokers = new LostBrokerDetector(lostAfter.dividedBy(ROUND));
+    this.poller = new VnodeLeaderPoller(router);
+    this.timers =
+        List.of(
+            loop.every(ROUND, this::runRound),
+            loop.every(BETWEEN_INSPECTIONS, () -> poller.askAboutTheLost(view().map())));
+  }
+
+  void resign() {
+    timers.forEach(Timer::cancel);
+  }
+
+  private void runRound() {
+    ClusterView view = view();
+    lostBrokers.endRound(view);
+    poller.orderMoves(view.map());
+    if (revising || view.inMinority()) {
+      return;
+    }
+    ClusterMap map = view.map();
+    ClusterMap next =
+        ReplicaPlanner.plan(poller.applyTo(map.withLost(lostBrokers.lost(view))), view);
+    if (!next.equals(map)) {
+      revising = true;
+      membership.revise(
+          next.inNextEpoch(),
+          result -> {
+            revising = false;
+            if (result instanceof Result.Ok<ClusterMap>(var revised)) {
+              announce(map, revised);
+            }
+          });
+    }
+  }
+
+  private static void announce(ClusterMap before, ClusterMap after) {
+    for (Broker broker : before.roster()) {
+      DiskId disk = broker.disk();
+      if (after.broker(disk).isEmpty()) {
+        LOG.info(
+            "All that broker {} held has been rebuilt, and it is off the roster.", broker.id());
+      } else if (before.isServing(disk) && !after.isServing(disk)) {
+        LOG.warn("Broker {} is taken for lost. What it held will be rebuilt.", broker.id());
+      } else if (!before.isServing(disk) && after.isServing(disk)) {
+        LOG.info("Broker {} was taken for lost, but is back.", broker.id());
+      }
+    }
+  }
+
+  private ClusterView view() {
+    return requireNonNull(membership.view());
+  }
+}

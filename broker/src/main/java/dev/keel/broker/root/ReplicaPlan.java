@@ -1,0 +1,174 @@
+package dev.keel.broker.root;
+
+import static dev.keel.protocol.Invariant.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.BrokerLiveness;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.VnodeId;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The next map's lineups while they are being planned, and what they will ask of each broker. */
+final class ReplicaPlan {
+  private final ClusterMap map;
+  private final ClusterView view;
+  private final Map<VnodeId, ReplicaSet> replicaSets;
+
+  /** For each serving disk, in the roster's order, its vnodes once all moves have been made. */
+  private final Map<DiskId, Set<VnodeId>> shares = new LinkedHashMap<>();
+
+  private final Map<DiskId, Integer> arrivals = new HashMap<>();
+
+  ReplicaPlan(ClusterMap map, ClusterView view) {
+    this.map = map;
+    this.view = view;
+    this.replicaSets = map.replicaSets();
+    map.serving().forEach(broker -> shares.put(broker.disk(), new LinkedHashSet<>()));
+    replicaSets.replaceAll((group, replicaSet) -> withoutHopelessMove(replicaSet));
+    replicaSets.keySet().forEach(this::count);
+  }
+
+  ClusterMap map() {
+    return map.withLineups(replicaSets);
+  }
+
+  /** The root, and then the vnodes. */
+  List<VnodeId> groups() {
+    return List.copyOf(replicaSets.keySet());
+  }
+
+  ReplicaSet replicaSet(VnodeId group) {
+    return requireNonNull(replicaSets.get(group));
+  }
+
+  Set<DiskId> serving() {
+    return shares.keySet();
+  }
+
+  boolean isServing(DiskId disk) {
+    return shares.containsKey(disk);
+  }
+
+  boolean isFit(DiskId disk) {
+    return isServing(disk) && view.isFit(disk);
+  }
+
+  boolean mayJoin(ReplicaSet replicaSet, DiskId disk) {
+    return isFit(disk) && replicaSet.tenureOf(disk).isEmpty();
+  }
+
+  /** A limping disk is better for a group than a missing replica. One that is stopping is not. */
+  boolean mayStandIn(ReplicaSet replicaSet, DiskId disk) {
+    BrokerLiveness seen = view.liveness().get(disk);
+    boolean staying = seen != null && seen.up() && !seen.condition().stopping();
+    return staying && isServing(disk) && replicaSet.tenureOf(disk).isEmpty();
+  }
+
+  boolean isFull(DiskId disk) {
+    BrokerLiveness seen = view.liveness().get(disk);
+    return seen != null && seen.condition().full();
+  }
+
+  /** Whether enough of a group is up for it to make a move. */
+  boolean hasMajority(VnodeId group) {
+    List<DiskId> disks = replicaSet(group).disks();
+    return 2 * disks.stream().filter(view::isUp).count() > disks.size();
+  }
+
+  /** Whether a group is in such good order that it may make a move that it does not need. */
+  boolean isAtEase(VnodeId group) {
+    return replicaSet(group).move() == null
+        && replicaSet(group).disks().stream().allMatch(this::isFit);
+  }
+
+  /** How many vnodes a disk will have. */
+  int share(DiskId disk) {
+    return shares.getOrDefault(disk, Set.of()).size();
+  }
+
+  /** How many replicas are on their way to a disk. */
+  int arrivals(DiskId disk) {
+    return arrivals.getOrDefault(disk, 0);
+  }
+
+  /** With how many brokers {@code in} would share a vnode for the first time. */
+  long newPartners(VnodeId group, DiskId in, @Nullable DiskId out) {
+    return replicaSet(group).disks().stream()
+        .filter(other -> !other.equals(out))
+        .filter(
+            other ->
+                Collections.disjoint(
+                    shares.getOrDefault(in, Set.of()), shares.getOrDefault(other, Set.of())))
+        .count();
+  }
+
+  void move(VnodeId group, @Nullable DiskId in, @Nullable DiskId out) {
+    check(replicaSet(group).move() == null, "a group makes one move at a time");
+    replicaSets.put(
+        group, replicaSet(group).with(new ReplicaMove(map.epoch() + 1, in, out, false)));
+    if (out != null && isServing(out)) {
+      requireNonNull(shares.get(out)).remove(group);
+    }
+    count(group);
+  }
+
+  boolean isFirst(VnodeId group, DiskId disk) {
+    return replicaSet(group).disks().getFirst().equals(disk);
+  }
+
+  /**
+   * Gives the first place of one that has gone to whoever took over, or its stand-in would get it.
+   */
+  void keepLeader(VnodeId group, DiskId gone) {
+    if (isFirst(group, gone)) {
+      view.leaders().stream()
+          .filter(hint -> hint.vnode().equals(group) && isFit(hint.leader()))
+          .forEach(hint -> putFirst(group, hint.leader()));
+    }
+  }
+
+  void putFirst(VnodeId group, DiskId leader) {
+    replicaSets.put(group, replicaSet(group).ledBy(leader));
+  }
+
+  /** A newcomer that is up but unfit may never catch up. It is kept only for want of another. */
+  private ReplicaSet withoutHopelessMove(ReplicaSet replicaSet) {
+    ReplicaMove move = replicaSet.move();
+    DiskId in = move == null ? null : move.in();
+    if (move == null || in == null || isFit(in)) {
+      return replicaSet;
+    }
+    boolean hasRival = serving().stream().anyMatch(disk -> mayJoin(replicaSet, disk));
+    return isServing(in) && view.isUp(in) && !hasRival
+        ? replicaSet
+        : replicaSet.with(move.callOff());
+  }
+
+  /** A move that cannot go on, for want of a majority, keeps no other from its newcomer. */
+  private void count(VnodeId group) {
+    ReplicaSet replicaSet = replicaSet(group);
+    ReplicaMove move = replicaSet.move();
+    boolean moving = move != null && !move.calledOff();
+    DiskId in = move == null ? null : move.in();
+    if (moving && in != null && hasMajority(group)) {
+      arrivals.merge(in, 1, Integer::sum);
+    }
+    if (!group.equals(VnodeId.ROOT)) {
+      (moving ? replicaSet.moved() : replicaSet)
+          .disks().stream()
+              .filter(this::isServing)
+              .forEach(disk -> requireNonNull(shares.get(disk)).add(group));
+    }
+  }
+}

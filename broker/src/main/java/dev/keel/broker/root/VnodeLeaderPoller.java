@@ -1,0 +1,130 @@
+package dev.keel.broker.root;
+
+import dev.keel.broker.cluster.bootstrap.InitialClusterMap;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.protocol.wire.VnodeStatus;
+import dev.keel.runtime.rpc.VnodeRouter;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What the root's leader asks of the groups' leaders, and what they have answered. */
+final class VnodeLeaderPoller {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private record Ending(long moveEpoch, ReplicaMove.Stage stage) {}
+
+  /** The lost disks that no segment needed, by the map of one epoch. */
+  private record Unneeded(long epoch, List<DiskId> disks) {}
+
+  private final VnodeRouter router;
+  private final Set<VnodeId> ordering = new HashSet<>();
+  private final Map<VnodeId, Ending> endings = new HashMap<>();
+  private Unneeded unneeded = new Unneeded(0, List.of());
+  private boolean inspecting;
+
+  VnodeLeaderPoller(VnodeRouter router) {
+    this.router = router;
+  }
+
+  /** Tells each group that has a move to make of it, and hears how far it has come. */
+  void orderMoves(ClusterMap map) {
+    map.replicaSets()
+        .forEach(
+            (group, replicaSet) -> {
+              ReplicaMove move = replicaSet.move();
+              if (move != null && ordering.add(group)) {
+                order(group, move);
+              }
+            });
+  }
+
+  /** Asks every vnode about the lost brokers that no longer have a replica of any. */
+  void askAboutTheLost(ClusterMap map) {
+    Collection<ReplicaSet> replicaSets = map.replicaSets().values();
+    List<DiskId> idle =
+        map.lost().stream()
+            .filter(
+                disk ->
+                    replicaSets.stream()
+                        .allMatch(replicaSet -> replicaSet.tenureOf(disk).isEmpty()))
+            .toList();
+    if (idle.isEmpty() || inspecting) {
+      return;
+    }
+    inspecting = true;
+    Gather.<Vnode, VnodeStatus>all(
+        map.ring().vnodes(),
+        (vnode, done) -> router.call(new VnodeRequest.Inspect(vnode.id()), PATIENCE, done),
+        result -> {
+          inspecting = false;
+          if (result instanceof Result.Ok<List<VnodeStatus>>(var vnodes)) {
+            unneeded =
+                new Unneeded(
+                    map.epoch(),
+                    idle.stream().filter(disk -> noneMisses(disk, map, vnodes)).toList());
+          }
+        });
+  }
+
+  /** The map without the moves that have ended, and without the lost whom nothing needs. */
+  ClusterMap applyTo(ClusterMap map) {
+    Map<VnodeId, ReplicaSet> ended = new HashMap<>();
+    map.replicaSets()
+        .forEach(
+            (group, replicaSet) -> {
+              Ending ending = endings.get(group);
+              if (ending != null && ending.moveEpoch() == replicaSet.epoch()) {
+                ended.put(
+                    group,
+                    ending.stage() == ReplicaMove.Stage.MADE
+                        ? replicaSet.moved()
+                        : replicaSet.unmoved());
+              }
+            });
+    List<DiskId> dropped = unneeded.epoch() == map.epoch() ? droppedFrom(map) : List.of();
+    return map.withLineups(ended)
+        .withRoster(
+            map.roster().stream().filter(broker -> !dropped.contains(broker.disk())).toList());
+  }
+
+  /** Enough must stay for a new segment to name all its replicas, even if some are lost. */
+  private List<DiskId> droppedFrom(ClusterMap map) {
+    return unneeded.disks().stream()
+        .filter(map.lost()::contains)
+        .limit(map.roster().size() - InitialClusterMap.REPLICAS)
+        .toList();
+  }
+
+  private void order(VnodeId group, ReplicaMove move) {
+    router.call(
+        group,
+        new Request.MoveReplica(group, move),
+        PATIENCE,
+        result -> {
+          ordering.remove(group);
+          if (result instanceof Result.Ok<ReplicaMove.Report>(var report)
+              && report.stage() != ReplicaMove.Stage.UNDER_WAY) {
+            endings.put(group, new Ending(move.epoch(), report.stage()));
+          }
+        });
+  }
+
+  private static boolean noneMisses(DiskId disk, ClusterMap map, List<VnodeStatus> vnodes) {
+    return vnodes.stream()
+        .allMatch(vnode -> vnode.epoch() == map.epoch() && !vnode.missed().contains(disk));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.storage.SegmentStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Lengthens this broker's copies, with batches that it is sent or that it fetches. Each chunk comes
+ * from whoever has it, the remains of a damaged copy here included, so replicas that are damaged in
+ * different places make each other whole.
+ */
+final class CopyFetcher {
+  /** That a copy should hold its segment from {@code start} to {@code end}, and who else may. */
+  record Want(SegmentId segment, long start, long end, List<DiskId> replicas) {}
+
+  static final Failure NO_ROOM =
+      Failure.refused(
+          ErrorCode.DISK_FULL,
+          "The brokers' disks are nearly full: delete a topic, set a shorter retention, or add room.");
+
+  private static final int CHUNK_BYTES = 512 << 10;
+
+  private final DataContext context;
+  private final SegmentStore store;
+  private final AppendAdmission admission;
+
+  CopyFetcher(DataContext context, AppendAdmission admission) {
+    this.admission = admission;
+    this.context = context;
+    this.store = context.store();
+  }
+
+  /** Appends those of the batches that the copy lacks. False if they begin beyond its end. */
+  boolean extend(SegmentId segment, long start, List<Batch> batches) {
+    long end = Math.max(start, store.end(segment));
+    for (Batch batch : batches) {
+      if (batch.position() == end) {
+        store.append(segment, batch);
+        end = batch.end();
+      } else if (batch.end() > end) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isMet(Want want) {
+    return reach(want) >= want.end();
+  }
+
+  /** Fetches all that the copy lacks as fast as it can, for a seal that is waiting. */
+  void fillNow(Want want, Callback<Done> done) {
+    if (isMet(want)) {
+      done.ok(Done.DONE);
+    } else {
+      fetchChunk(
+          want, true, done.after(chunk -> context.loop().execute(() -> fillNow(want, done))));
+    }
+  }
+
+  /** Lengthens the copy by the next chunk of what it lacks, and gives that chunk. */
+  void fetchChunk(Want want, boolean urgent, Callback<List<Batch>> done) {
+    // A full disk helps a seal if it can, for without seals no topic could be deleted.
+    if (urgent ? !store.hasHeadroom() : store.isFull()) {
+      done.fail(NO_ROOM);
+      return;
+    }
+    long from = reach(want);
+    ReadCopy request = new ReadCopy(want.segment(), from, want.end(), CHUNK_BYTES, urgent);
+    Gather.<DiskId, List<Batch>>first(
+        sourcesFor(want),
+        (source, fetched) -> fetch(source, request, fetched),
+        done.after(
+            chunk ->
+                admission.admit(
+                    recordBytes(chunk), done, () -> addChunk(want, from, chunk, done))));
+  }
+
+  static long recordBytes(List<Batch> batches) {
+    long bytes = 0;
+    for (Batch batch : batches) {
+      bytes += batch.records().length();
+    }
+    return bytes;
+  }
+
+  private void addChunk(Want want, long from, List<Batch> chunk, Callback<List<Batch>> done) {
+    extend(want.segment(), want.start(), chunk);
+    if (reach(want) > from) {
+      done.ok(chunk);
+    } else {
+      done.refuse(ErrorCode.MOVED, "The copy has been deleted or damaged meanwhile.");
+    }
+  }
+
+  /** This broker first, which has something only after damage; then the others, by chance. */
+  private List<DiskId> sourcesFor(Want want) {
+    List<DiskId> sources = new ArrayList<>(want.replicas());
+    sources.remove(context.self());
+    Collections.shuffle(sources, context.loop().random());
+    sources.sort(Comparator.comparing(context.peers()::isDown));
+    sources.addFirst(context.self());
+    return sources;
+  }
+
+  private void fetch(DiskId source, ReadCopy request, Callback<List<Batch>> done) {
+    if (source.equals(context.self())) {
+      store.read(request.segment(), request.from(), request.until(), request.maxBytes(), done);
+    } else {
+      context
+          .peers()
+          .call(source, request, lent -> done.complete(lent.map(ReadCopy.Batches::batches)));
+    }
+  }
+
+  private long reach(Want want) {
+    return Math.max(want.start(), store.end(want.segment()));
+  }
+}

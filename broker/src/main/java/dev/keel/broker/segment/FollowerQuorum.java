@@ -1,0 +1,141 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.runtime.rpc.ConnectionPool;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The followers that one writer counts on, and what a majority of its replicas can do. */
+final class FollowerQuorum {
+  private final SegmentWriter writer;
+  private final SegmentWriters owner;
+  private final ConnectionPool peers;
+  private final int size;
+  private final int majority;
+  private final List<FollowerProgress> followers = new ArrayList<>(2);
+
+  FollowerQuorum(
+      SegmentWriter writer, SegmentWriters owner, ConnectionPool peers, Placement placement) {
+    this.writer = writer;
+    this.owner = owner;
+    this.peers = peers;
+    this.size = placement.followers().size();
+    this.majority = placement.majority();
+    enlist(placement);
+  }
+
+  /** Takes on those that are new in a placement, which the vnode must have on record. */
+  void enlist(Placement placement) {
+    for (DiskId disk : placement.followers()) {
+      if (!includes(disk)) {
+        FollowerProgress follower = new FollowerProgress(writer, owner.replicatorTo(disk));
+        followers.add(follower);
+        peers.watch(disk);
+        if (follower.sent < writer.end()) {
+          follower.replicator.fallBehind(follower);
+        }
+      }
+    }
+  }
+
+  boolean includes(DiskId disk) {
+    return followers.stream().anyMatch(follower -> follower.isOn(disk));
+  }
+
+  /**
+   * Whether the others make a majority with the writer, have flushed up to {@code position}, and
+   * can take more.
+   */
+  boolean canSpare(DiskId disk, long position) {
+    return followers.size() >= majority
+        && followers.stream()
+            .filter(other -> !other.isOn(disk))
+            .allMatch(other -> other.flushed >= position && other.replicator.takesRecords());
+  }
+
+  void dismiss(DiskId disk) {
+    followers.stream().filter(follower -> follower.isOn(disk)).forEach(this::release);
+    followers.removeIf(follower -> follower.isOn(disk));
+  }
+
+  void disband() {
+    followers.forEach(this::release);
+  }
+
+  void offer(Batch batch) {
+    for (FollowerProgress follower : followers) {
+      follower.replicator.offer(follower, batch);
+    }
+  }
+
+  /** Whether none is missing, and each has flushed up to {@code position}. */
+  boolean allHave(long position) {
+    return followers.size() == size && flushedOnAll() >= position;
+  }
+
+  /**
+   * How far every follower has flushed. One that awaits its substitute counts as having nothing.
+   */
+  long flushedOnAll() {
+    long lowest = followers.size() == size ? Long.MAX_VALUE : 0;
+    for (FollowerProgress follower : followers) {
+      lowest = Math.min(lowest, follower.flushed);
+    }
+    return lowest;
+  }
+
+  /** Whether no follower is missing, down or full. */
+  boolean allTakeRecords() {
+    for (FollowerProgress follower : followers) {
+      if (!follower.replicator.takesRecords()) {
+        return false;
+      }
+    }
+    return followers.size() == size;
+  }
+
+  /** Whether too few can be reached to commit anything more. */
+  boolean isCutOff() {
+    long reachable =
+        followers.stream().filter(follower -> !peers.isDown(follower.replicator.disk())).count();
+    return 1 + reachable < majority;
+  }
+
+  /** Whether full disks leave too few to commit anything more. */
+  boolean lacksRoom() {
+    int others = 0;
+    boolean anyFull = false;
+    for (FollowerProgress follower : followers) {
+      anyFull |= follower.replicator.isFull();
+      others += follower.replicator.takesRecords() ? 1 : 0;
+    }
+    return anyFull && 1 + others < majority;
+  }
+
+  /** How far a majority has flushed, the writer's own copy included, and at least {@code known}. */
+  long flushedOnMajority(long flushedHere, long known) {
+    long reached =
+        flushedHere > known && isOnMajority(flushedHere, flushedHere) ? flushedHere : known;
+    for (FollowerProgress follower : followers) {
+      if (follower.flushed > reached && isOnMajority(follower.flushed, flushedHere)) {
+        reached = follower.flushed;
+      }
+    }
+    return reached;
+  }
+
+  private boolean isOnMajority(long position, long flushedHere) {
+    int holders = flushedHere >= position ? 1 : 0;
+    for (FollowerProgress follower : followers) {
+      holders += follower.flushed >= position ? 1 : 0;
+    }
+    return holders >= majority;
+  }
+
+  private void release(FollowerProgress follower) {
+    follower.replicator.forget(follower);
+    peers.unwatch(follower.replicator.disk());
+  }
+}

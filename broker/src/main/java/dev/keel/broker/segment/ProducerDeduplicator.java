@@ -1,0 +1,148 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.RecordPacker;
+import dev.keel.protocol.record.RecordScanner;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.ProducerTable;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Decides which of a producer's records a segment takes: each once, and none out of turn. */
+final class ProducerDeduplicator {
+  /** The records of one request that are not stored yet, which may be none. */
+  record Fresh(int count, long lastSequence, Bytes records) {}
+
+  private static final int CROWDED_PRODUCERS = 10_000;
+
+  /** Keeps the segment's tally small enough to be sealed, however long the roll takes. */
+  private static final int MAX_PRODUCERS = 2 * CROWDED_PRODUCERS;
+
+  private static final Failure FORGOTTEN =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "So many producers have written to the range since the record was sent that it cannot tell whether it has it.");
+  private static final Failure NO_ROOM_FOR_NAME =
+      Failure.refused(
+          ErrorCode.CONFLICT,
+          "The range remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");
+
+  private final KeyRange keys;
+  private final ProducerTable inherited;
+  private final int maxRecordBytes;
+  private final long openedMillis;
+
+  /** Every record of a producer in this range up to this number is stored, here or before. */
+  private final Map<ProducerId, Long> accepted = new HashMap<>();
+
+  private int names;
+
+  ProducerDeduplicator(
+      KeyRange keys, ProducerTable inherited, int maxRecordBytes, long openedMillis) {
+    this.openedMillis = openedMillis;
+    this.keys = keys;
+    this.inherited = inherited;
+    this.maxRecordBytes = maxRecordBytes;
+    this.names = inherited.names();
+  }
+
+  /**
+   * Whether the segment should be rolled: before new producers have to be turned away, or so that
+   * old names age, which they do only at a seal.
+   */
+  boolean isCrowded(long nowMillis) {
+    return accepted.size() >= CROWDED_PRODUCERS
+        || (names >= ProducerTable.MAX_PRODUCERS
+            && nowMillis - openedMillis >= ProducerTable.MOST_A_SEGMENT.toMillis());
+  }
+
+  /** Takes the request or refuses it, whole. The caller must store what is fresh. */
+  Result<Fresh> accept(Produce request, LoadMeter meter) {
+    long last = accepted.getOrDefault(request.producer(), 0L);
+    if (request.previous() > last) {
+      return Result.refused(ErrorCode.OUT_OF_ORDER, "The producer's previous batch was not taken.");
+    }
+    if (accepted.size() >= MAX_PRODUCERS && !accepted.containsKey(request.producer())) {
+      return Result.refused(ErrorCode.OVERLOADED, "The range has too many new producers at once.");
+    }
+    if (!inherited.remembersSince(request.triedSince(), request.producer(), keys)) {
+      return Result.failed(FORGOTTEN);
+    }
+    boolean newName =
+        request.producer().isNamed()
+            && last == 0
+            && inherited.lastSequenceOf(request.producer()).isEmpty();
+    if (newName && names >= ProducerTable.MAX_PRODUCERS) {
+      return Result.failed(NO_ROOM_FOR_NAME);
+    }
+    try {
+      long[] hashes = validate(request);
+      Fresh fresh = dropStored(request, hashes, last);
+      accepted.put(request.producer(), Math.max(last, request.sequences()[hashes.length - 1]));
+      names += newName ? 1 : 0;
+      meter.add(hashes, request.records().length());
+      return Result.ok(fresh);
+    } catch (KeelException e) {
+      return Result.failed(e.failure());
+    }
+  }
+
+  /**
+   * Whatever is stored here reaches every reader, so all of it is checked. Gives the key hashes.
+   */
+  private long[] validate(Produce request) {
+    long[] sequences = request.sequences();
+    require(
+        sequences.length == 1
+            || (sequences.length > 1 && request.records().length() <= Produce.MAX_BYTES));
+    long[] hashes = new long[sequences.length];
+    RecordScanner scanner = new RecordScanner(request.records());
+    for (int i = 0; i < sequences.length; i++) {
+      require(scanner.next() && sequences[i] > (i == 0 ? 0 : sequences[i - 1]));
+      if (scanner.size() > maxRecordBytes) {
+        throw KeelException.refused(
+            ErrorCode.TOO_LARGE,
+            "A record may hold at most " + maxRecordBytes + " bytes: send a smaller one.");
+      }
+      var unused = scanner.headers();
+      hashes[i] = scanner.keyHash();
+      require(keys.contains(hashes[i]));
+    }
+    require(!scanner.next());
+    return hashes;
+  }
+
+  private Fresh dropStored(Produce request, long[] hashes, long last) {
+    long[] sequences = request.sequences();
+    StepFunction before = inherited.lastSequenceOf(request.producer());
+    if (sequences[0] > last && (before.isEmpty() || sequences[0] > before.highest())) {
+      return new Fresh(sequences.length, sequences[sequences.length - 1], request.records());
+    }
+    RecordPacker packer = new RecordPacker(request.records().length());
+    RecordScanner scanner = new RecordScanner(request.records());
+    int count = 0;
+    long lastFresh = 0;
+    for (int i = 0; scanner.next(); i++) {
+      if (sequences[i] > Math.max(last, before.at(hashes[i]))) {
+        packer.addPacked(request.records().slice(scanner.start(), scanner.end() - scanner.start()));
+        lastFresh = sequences[i];
+        count++;
+      }
+    }
+    return new Fresh(count, lastFresh, packer.finish());
+  }
+
+  private static void require(boolean wellFormed) {
+    if (!wellFormed) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST, "The batch's records, numbers and range do not fit together.");
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.SegmentStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Reads this broker's copies for replicas that are filling theirs. After a loss, hundreds may turn
+ * to the same few brokers, so those that are in no hurry take turns.
+ *
+ * <p>The queue is bounded by time, since a turn of small batches takes ten times as long as one of
+ * large batches. A turn that came after its caller had given up would be wasted, and with enough
+ * callers every turn would be. The wait also keeps the callers that are refused from asking often.
+ */
+final class RepairReadQueue {
+  private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** Well within the 10 s for which a caller waits. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
+
+  /** This only bounds memory: each broker has a few requests out, so 4,000 brokers fit. */
+  private static final int MAX_WAITING = 32_768;
+
+  private static final Failure CROWDED =
+      Failure.refused(ErrorCode.OVERLOADED, "Too many replicas are copying from this one.");
+
+  private record Turn(ReadCopy request, Callback<ReadCopy.Batches> done, long askedNanos) {}
+
+  private final Loop loop;
+  private final SegmentStore store;
+  private final RepairRateLimiter rateLimiter;
+  private final Deque<Turn> turns = new ArrayDeque<>();
+
+  RepairReadQueue(DataContext context) {
+    this.loop = context.loop();
+    this.store = context.store();
+    this.rateLimiter = new RepairRateLimiter(loop);
+  }
+
+  void lend(ReadCopy request, Callback<ReadCopy.Batches> done) {
+    if (request.urgent()) {
+      read(request, done);
+    } else if (turns.size() >= MAX_WAITING) {
+      done.fail(CROWDED);
+    } else {
+      turns.add(new Turn(request, done, loop.nanoTime()));
+      if (turns.size() == 1) {
+        serveFirst();
+      }
+    }
+  }
+
+  private void serveFirst() {
+    Turn turn = turns.element();
+    read(
+        turn.request(),
+        result -> {
+          turn.done().complete(result);
+          rateLimiter.after(
+              result instanceof Result.Ok<ReadCopy.Batches>(var lent) ? lent.batches() : List.of(),
+              this::endTurn);
+        });
+  }
+
+  private void endTurn() {
+    turns.remove();
+    long oldestNanos = loop.nanoTime() - LONGEST_WAIT.toNanos();
+    while (!turns.isEmpty() && turns.element().askedNanos() < oldestNanos) {
+      turns.remove().done().fail(CROWDED);
+    }
+    if (!turns.isEmpty()) {
+      serveFirst();
+    }
+  }
+
+  private void read(ReadCopy request, Callback<ReadCopy.Batches> done) {
+    store.read(
+        request.segment(),
+        request.from(),
+        request.until(),
+        Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES),
+        result -> done.complete(result.map(ReadCopy.Batches::new)));
+  }
+}

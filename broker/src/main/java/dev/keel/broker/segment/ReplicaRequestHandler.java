@@ -1,0 +1,162 @@
+package dev.keel.broker.segment;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
+import dev.keel.protocol.wire.DataRequest.DeleteCopy;
+import dev.keel.protocol.wire.DataRequest.FillCopy;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.protocol.wire.DataRequest.ReplicaTask.CopyEnd;
+import dev.keel.protocol.wire.DataRequest.Replicate;
+import dev.keel.protocol.wire.DataRequest.Seek;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.storage.SegmentStore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** This broker as a replica: it follows writers, and answers those who seal, fill and delete. */
+public final class ReplicaRequestHandler {
+
+  private final DataContext context;
+  private final SegmentStore store;
+  private final SegmentWriters writers;
+  private final CopyFetcher copyFetcher;
+  private final Backfill backfill;
+  private final RepairReadQueue repairReadQueue;
+
+  public ReplicaRequestHandler(DataContext context, SegmentWriters writers) {
+    this.context = context;
+    this.store = context.store();
+    this.writers = writers;
+    this.copyFetcher = new CopyFetcher(context, writers.admission());
+    this.backfill = new Backfill(context.loop(), copyFetcher);
+    this.repairReadQueue = new RepairReadQueue(context);
+  }
+
+  public void replicate(Replicate request, Callback<Replicate.Shortfalls> done) {
+    long bytes = 0;
+    for (Replicate.Append append : request.appends()) {
+      bytes += CopyFetcher.recordBytes(append.batches());
+    }
+    writers.admission().admit(bytes, done, () -> replicateAdmitted(request, done));
+  }
+
+  private void replicateAdmitted(Replicate request, Callback<Replicate.Shortfalls> done) {
+    if (store.isFull()) {
+      done.fail(CopyFetcher.NO_ROOM);
+      return;
+    }
+    Map<Integer, Replicate.Shortfall> shortfalls = new LinkedHashMap<>();
+    for (int i = 0; i < request.appends().size(); i++) {
+      Replicate.Append append = request.appends().get(i);
+      boolean fenced = store.isFenced(append.segment());
+      if (fenced || !copyFetcher.extend(append.segment(), append.start(), append.batches())) {
+        shortfalls.put(
+            i,
+            new Replicate.Shortfall(fenced, Math.max(append.start(), store.end(append.segment()))));
+      }
+    }
+    store.afterFlush(() -> done.ok(new Replicate.Shortfalls(shortfalls)));
+  }
+
+  /**
+   * The fence is flushed before the answer, or a restart could let the writer gain a majority
+   * beyond the length that was reported. That flush also covers every record in the tally.
+   *
+   * <p>A damaged copy may have lost what it acknowledged, so it gives no length. The seal may not
+   * be able to do without it, so it is mended meanwhile, which needs no agreed end.
+   */
+  public void fence(Segment segment, Callback<CopySummary> done) {
+    DiskId writer = segment.placement().writer();
+    if (!store.isFenced(segment.id()) && !writer.equals(context.self())) {
+      // The sealer may be unable to reach a writer that we and its readers still can.
+      context.peers().tell(writer, new Notice.Fenced(segment.id()));
+    }
+    fence(segment.id());
+    OptionalLong damagedEnd = store.damagedEnd(segment.id());
+    if (damagedEnd.isPresent()) {
+      backfill.hasten(want(segment, damagedEnd.getAsLong(), segment.placement().replicas()));
+      done.refuse(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
+    } else {
+      CopySummary summary = store.summary(segment.id());
+      store.afterFlush(() -> done.ok(summary));
+    }
+  }
+
+  public void fill(FillCopy request, Callback<Done> done) {
+    fence(request.segment().id());
+    copyFetcher.fillNow(
+        want(request.segment(), request.end(), List.of(request.source())),
+        done.after(full -> flushThen(done)));
+  }
+
+  /** Records beyond the sealed end may have been acknowledged, so only the vnode gives them up. */
+  public void settle(CompleteCopy request, Callback<CopyEnd> done) {
+    if (request.end() == request.start() && store.end(request.id()) == 0) {
+      discard(new DeleteCopy(request.id(), 0), done);
+      return;
+    }
+    fence(request.id());
+    backfill.fill(
+        new CopyFetcher.Want(request.id(), request.start(), request.end(), request.replicas()),
+        done.after(
+            full -> {
+              store.settle(request.id());
+              reportEnd(request.id(), done);
+            }));
+  }
+
+  public void discard(DeleteCopy request, Callback<CopyEnd> done) {
+    writers.abandon(request.id());
+    store.delete(request.id());
+    // This looks at every segment here, which a failover's thousands of rolls must not each do.
+    if (request.lowestKept() > 0) {
+      SegmentId lowestKept = new SegmentId(request.id().topic(), request.lowestKept());
+      writers.abandonBelow(lowestKept);
+      store.deleteBelow(lowestKept);
+    }
+    reportEnd(request.id(), done);
+  }
+
+  public void copy(ReadCopy request, Callback<ReadCopy.Batches> done) {
+    repairReadQueue.lend(request, done);
+  }
+
+  public void seek(Seek request, Callback<Seek.Found> done) {
+    if (store.end(request.segment()) < request.end()) {
+      done.refuse(ErrorCode.MOVED, "This broker's copy of the segment is not whole.");
+    } else {
+      store.seek(
+          request.segment(),
+          request.timestampMillis(),
+          result ->
+              done.complete(
+                  result.map(position -> new Seek.Found(Math.min(position, request.end())))));
+    }
+  }
+
+  private void fence(SegmentId segment) {
+    writers.abandon(segment);
+    store.fence(segment);
+  }
+
+  private static CopyFetcher.Want want(Segment segment, long end, List<DiskId> sources) {
+    return new CopyFetcher.Want(segment.id(), segment.start(), end, sources);
+  }
+
+  private void reportEnd(SegmentId segment, Callback<CopyEnd> done) {
+    CopyEnd end = new CopyEnd(store.end(segment));
+    store.afterFlush(() -> done.ok(end));
+  }
+
+  private void flushThen(Callback<Done> done) {
+    store.afterFlush(() -> done.ok(Done.DONE));
+  }
+}

@@ -1,0 +1,193 @@
+package dev.keel.broker.segment;
+
+import dev.keel.broker.clock.TimestampClock;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.WriterProgress;
+import dev.keel.protocol.wire.DataRequest.DropFollower;
+import dev.keel.protocol.wire.DataRequest.Open;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.runtime.rpc.ConnectionPool;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The segments that this boot of the broker is writing. */
+public final class SegmentWriters implements ConnectionPool.Listener {
+  private static final long MAX_UNCOMMITTED_BYTES = 128 << 20;
+
+  private final DataContext context;
+  private final Map<SegmentId, SegmentWriter> writing = new LinkedHashMap<>();
+  private final Map<DiskId, Replicator> replicators = new HashMap<>();
+  private final LoadReporter loads;
+  private final AppendAdmission admission;
+  private final RepairRateLimiter dismissals;
+  private final AnnouncementTimer announcementTimer;
+  private final TimestampClock clock;
+  private long uncommittedBytes;
+
+  public SegmentWriters(DataContext context) {
+    this.context = context;
+    this.loads = new LoadReporter(context);
+    this.admission = new AppendAdmission(context.loop(), context.store()::isOverloaded);
+    this.dismissals = new RepairRateLimiter(context.loop());
+    this.announcementTimer = new AnnouncementTimer(context.loop());
+    this.clock = new TimestampClock(context.loop(), context.self(), context.peers());
+    context.peers().listen(this);
+  }
+
+  /** Takes up a segment, unless another boot was to write it or this one has stopped writing it. */
+  public void open(Open request, int maxRecordBytes, Callback<WriterProgress> done) {
+    clock.afterFirstPoll(
+        request.segment().placement(), () -> done.complete(open(request, maxRecordBytes)));
+  }
+
+  private Result<WriterProgress> open(Open request, int maxRecordBytes) {
+    Segment segment = request.segment();
+    SegmentWriter writer = writing.get(segment.id());
+    if (writer == null) {
+      if (!isMine(segment)
+          || context.store().isFenced(segment.id())
+          || isCutOff(segment.placement())) {
+        return Result.failed(SegmentWriter.GONE);
+      }
+      writer = new SegmentWriter(context, this, request, maxRecordBytes);
+      writing.put(segment.id(), writer);
+    }
+    return writer.reopen(request.settings());
+  }
+
+  public void produce(Produce request, Callback<Done> done) {
+    if (writing.containsKey(request.segment())) {
+      admission.admit(request.records().length(), done, () -> produceAdmitted(request, done));
+    } else {
+      done.fail(SegmentWriter.GONE);
+    }
+  }
+
+  private void produceAdmitted(Produce request, Callback<Done> done) {
+    SegmentWriter writer = writing.get(request.segment());
+    if (writer == null) {
+      done.fail(SegmentWriter.GONE);
+    } else if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
+      done.fail(AppendAdmission.OVERLOADED);
+    } else {
+      loads.note(writer);
+      writer.produce(request, done);
+    }
+  }
+
+  public void stop(Segment segment, Callback<CopySummary> done) {
+    SegmentWriter writer = writing.get(segment.id());
+    if (writer != null) {
+      writer.stop(done);
+    } else if (isMine(segment) && !context.store().isFenced(segment.id())) {
+      context.store().fence(segment.id()); // It was never opened, and now it never will be.
+      done.ok(CopySummary.EMPTY);
+    } else {
+      done.fail(SegmentWriter.GONE);
+    }
+  }
+
+  /** It waits its turn, since all that the segment holds will be copied to the next follower. */
+  public void dismiss(DropFollower request, Callback<Done> done) {
+    SegmentWriter writer = writing.get(request.segment());
+    if (writer == null) {
+      done.fail(SegmentWriter.GONE);
+    } else {
+      writer.awaitTurnToCopy(dismissals, () -> writer.dismiss(request.follower(), done));
+    }
+  }
+
+  /** Stops writing a segment at once, if it is being written here. */
+  public void abandon(SegmentId segment) {
+    SegmentWriter writer = writing.get(segment);
+    if (writer != null) {
+      writer.abandon();
+    }
+  }
+
+  /** The same for every segment of a topic with a lower number. */
+  void abandonBelow(SegmentId lowestKept) {
+    abandonAll(
+        writer ->
+            writer.segment().id().topic().equals(lowestKept.topic())
+                && writer.segment().id().number() < lowestKept.number());
+  }
+
+  public boolean isEmpty() {
+    return writing.isEmpty();
+  }
+
+  public @Nullable SegmentTail tail(SegmentId segment) {
+    return writing.get(segment);
+  }
+
+  @Override
+  public void up(DiskId peer) {
+    replicatorTo(peer).linkIsUp();
+  }
+
+  /**
+   * A writer that is cut off can commit nothing, so it sends its clients away to find a successor.
+   */
+  @Override
+  public void down(DiskId peer) {
+    abandonAll(SegmentWriter::isCutOff);
+  }
+
+  /**
+   * For a broker in a minority. The other side may revive such a segment from the missing follower,
+   * and whatever was acknowledged here after the heal would then be lost.
+   */
+  public void abandonThoseMissingAFollower() {
+    abandonAll(SegmentWriter::missesAFollower);
+  }
+
+  AnnouncementTimer announcementTimer() {
+    return announcementTimer;
+  }
+
+  TimestampClock clock() {
+    return clock;
+  }
+
+  AppendAdmission admission() {
+    return admission;
+  }
+
+  Replicator replicatorTo(DiskId disk) {
+    return replicators.computeIfAbsent(disk, unused -> new Replicator(context, disk));
+  }
+
+  void hold(int bytes) {
+    uncommittedBytes += bytes;
+  }
+
+  void remove(SegmentWriter writer) {
+    writing.remove(writer.segment().id());
+  }
+
+  private void abandonAll(Predicate<SegmentWriter> test) {
+    writing.values().stream().filter(test).toList().forEach(SegmentWriter::abandon);
+  }
+
+  private boolean isMine(Segment segment) {
+    return segment.placement().writer().equals(context.self())
+        && segment.placement().boot().equals(context.boot());
+  }
+
+  private boolean isCutOff(Placement placement) {
+    long reachable =
+        placement.followers().stream().filter(disk -> !context.peers().isDown(disk)).count();
+    return 1 + reachable < placement.majority();
+  }
+}

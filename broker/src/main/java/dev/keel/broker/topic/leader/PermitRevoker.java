@@ -1,0 +1,147 @@
+package dev.keel.broker.topic.leader;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.seal.SegmentSealer;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.DataRequest.DropPermits;
+import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
+import dev.keel.runtime.Timer;
+import dev.keel.runtime.TurnBatcher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends groups' permits in topics. Each writer says that it has dropped them, or its segment is
+ * sealed. Where a seal cannot finish, one fenced replica is enough: a permit covers only records
+ * that every follower took before its fence.
+ */
+final class PermitRevoker {
+  /** How long those that have ended wait for the rest of their request, to share an answer. */
+  private static final Duration COMPANY = Duration.ofMillis(30);
+
+  private static final int MOST_IN_ONE = 1_000;
+
+  private record Drop(GroupName group, Callback<Done> done) {}
+
+  private final TopicContext context;
+  private final SegmentSealer sealer;
+  private final TurnBatcher<DiskId, Drop> drops;
+
+  PermitRevoker(TopicContext context, SegmentSealer sealer) {
+    this.context = context;
+    this.sealer = sealer;
+    this.drops = new TurnBatcher<>(context.loop(), MOST_IN_ONE, this::tell);
+  }
+
+  /** A topic that is stuck holds up no other: the answer goes without it. */
+  void revoke(List<RevokePermits.Readers> all, Callback<RevokePermits.Ended> done) {
+    Answer answer = new Answer(done);
+    Gather.<Integer, Done>all(
+        IntStream.range(0, all.size()).boxed().toList(),
+        (index, settled) ->
+            revoke(
+                all.get(index),
+                settled.after(
+                    ended -> {
+                      answer.add(index);
+                      settled.ok(ended);
+                    })),
+        answer::close);
+  }
+
+  private void revoke(RevokePermits.Readers readers, Callback<Done> done) {
+    Topic topic = context.topics().find(readers.topic());
+    if (topic == null) {
+      done.ok(Done.DONE);
+      return;
+    }
+    Gather.<ActiveRange, Done>all(
+        List.copyOf(topic.ranges()),
+        (range, ended) -> revoke(readers.group(), topic, range, ended),
+        done.after(all -> done.ok(Done.DONE)));
+  }
+
+  private void revoke(GroupName group, Topic topic, ActiveRange range, Callback<Done> done) {
+    if (context.replicas().isDown(range.writer())) {
+      seal(topic, range, done);
+    } else {
+      drops.add(
+          range.writer(),
+          new Drop(group, Callback.of(done::ok, silent -> seal(topic, range, done))));
+    }
+  }
+
+  private void tell(DiskId writer, List<Drop> bundle) {
+    context
+        .replicas()
+        .call(
+            writer,
+            new DropPermits(bundle.stream().map(Drop::group).distinct().toList()),
+            result -> bundle.forEach(drop -> drop.done().complete(result)));
+  }
+
+  /** A roll also ends when another's attempt has come to nothing, so its word is not enough. */
+  private void seal(Topic topic, ActiveRange range, Callback<Done> done) {
+    if (coversNothingNew(topic, range)) {
+      done.ok(Done.DONE);
+    } else {
+      sealer.roll(
+          topic,
+          range,
+          Callback.of(
+              changed -> seal(topic, range, done),
+              failure ->
+                  done.complete(
+                      coversNothingNew(topic, range)
+                          ? Result.ok(Done.DONE)
+                          : Result.failed(failure))));
+    }
+  }
+
+  private boolean coversNothingNew(Topic topic, ActiveRange range) {
+    return !context.topics().isActive(topic, range) || sealer.hasFencedAReplicaOf(range);
+  }
+
+  /** Given once: soon after the first has ended, or when all have ended or failed. */
+  private final class Answer {
+    private final Callback<RevokePermits.Ended> done;
+    private final List<Integer> ended = new ArrayList<>();
+    private @Nullable Timer due;
+    private boolean given;
+
+    Answer(Callback<RevokePermits.Ended> done) {
+      this.done = done;
+    }
+
+    void add(int index) {
+      ended.add(index);
+      if (due == null) {
+        due = context.loop().schedule(COMPANY, this::give);
+      }
+    }
+
+    void close(Result<List<Done>> outcome) {
+      if (due == null) {
+        done.complete(outcome.map(none -> new RevokePermits.Ended(List.of())));
+      } else if (!given) {
+        due.cancel();
+        give();
+      }
+    }
+
+    private void give() {
+      given = true;
+      done.ok(new RevokePermits.Ended(List.copyOf(ended)));
+    }
+  }
+}

@@ -1,0 +1,387 @@
+package dev.keel.broker.topic.leader;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.locate.PositionResolver;
+import dev.keel.broker.topic.locate.SegmentLocator;
+import dev.keel.broker.topic.locate.SegmentOpener;
+import dev.keel.broker.topic.placement.ClusterFitness;
+import dev.keel.broker.topic.placement.SegmentPlacer;
+import dev.keel.broker.topic.repair.DamagedCopyRepair;
+import dev.keel.broker.topic.repair.FollowerReplacement;
+import dev.keel.broker.topic.repair.OrphanAudit;
+import dev.keel.broker.topic.repair.RemovedDiskCleanup;
+import dev.keel.broker.topic.repair.ReplicaTaskRunner;
+import dev.keel.broker.topic.repair.ReplicationStatus;
+import dev.keel.broker.topic.repair.SegmentRereplicator;
+import dev.keel.broker.topic.repair.WriterBalancer;
+import dev.keel.broker.topic.repair.WriterFailover;
+import dev.keel.broker.topic.retention.RetentionEnforcer;
+import dev.keel.broker.topic.seal.OfflineRangeRevival;
+import dev.keel.broker.topic.seal.SegmentSealer;
+import dev.keel.broker.topic.shape.AutoSplitMerge;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.SealPlan;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.segment.WriterProgress;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.SegmentLoad;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.protocol.wire.TopicRequest.AlterTopic;
+import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
+import dev.keel.protocol.wire.TopicRequest.CountDeletions;
+import dev.keel.protocol.wire.TopicRequest.CreateTopic;
+import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
+import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
+import dev.keel.protocol.wire.TopicRequest.DiscardOrphans;
+import dev.keel.protocol.wire.TopicRequest.GetLayout;
+import dev.keel.protocol.wire.TopicRequest.Locate;
+import dev.keel.protocol.wire.TopicRequest.MeasureLag;
+import dev.keel.protocol.wire.TopicRequest.Merge;
+import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
+import dev.keel.protocol.wire.TopicRequest.ReplaceFollower;
+import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.protocol.wire.TopicRequest.Revive;
+import dev.keel.protocol.wire.TopicRequest.Roll;
+import dev.keel.protocol.wire.TopicRequest.Split;
+import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
+import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
+import dev.keel.runtime.Timer;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Serves a vnode's topics for one term. */
+public final class TopicLeader {
+  private static final Duration ROUND = Duration.ofSeconds(1);
+  private static final Failure RESHAPED =
+      Failure.refused(
+          ErrorCode.CONFLICT,
+          "The range has been split or merged meanwhile: look at the topic, and try again.");
+
+  private final TopicContext context;
+  private final SegmentPlacer placer;
+  private final ReplicaTaskRunner taskRunner;
+  private final SegmentSealer sealer;
+  private final SegmentOpener opener;
+  private final WriterFailover writerFailover;
+  private final SegmentLocator locator;
+  private final PositionResolver positionResolver;
+  private final AutoSplitMerge autoSplitMerge;
+  private final RetentionEnforcer retention;
+  private final PermitRevoker revoker;
+  private final OfflineRangeRevival revival;
+  private final WriterBalancer writerBalancer;
+  private final SegmentRereplicator rereplicator;
+  private final RemovedDiskCleanup removedDiskCleanup;
+  private final DamagedCopyRepair damageRepair;
+  private final FollowerReplacement followerReplacement;
+  private final OrphanAudit orphans;
+  private final Timer rounds;
+
+  public TopicLeader(TopicContext context) {
+    Set<SegmentId> open = new HashSet<>();
+    this.context = context;
+    this.placer = new SegmentPlacer(context);
+    this.taskRunner = new ReplicaTaskRunner(context, this::choreIsDone);
+    this.rereplicator = new SegmentRereplicator(context, taskRunner);
+    this.sealer =
+        new SegmentSealer(
+            context,
+            placer,
+            segment -> {
+              open.remove(segment);
+              taskRunner.wake();
+              rereplicator.noteSealed(segment);
+            });
+    this.opener = new SegmentOpener(context, sealer, open);
+    this.writerFailover = new WriterFailover(context, sealer, opener, taskRunner);
+    this.locator = new SegmentLocator(context, opener);
+    this.positionResolver = new PositionResolver(context, opener, locator);
+    this.autoSplitMerge = new AutoSplitMerge(context, sealer);
+    this.retention = new RetentionEnforcer(context, opener, sealer);
+    this.revoker = new PermitRevoker(context, sealer);
+    this.revival = new OfflineRangeRevival(context, sealer);
+    this.followerReplacement = new FollowerReplacement(context, placer, sealer);
+    this.writerBalancer = new WriterBalancer(context, placer, sealer, followerReplacement);
+    this.removedDiskCleanup = new RemovedDiskCleanup(context);
+    this.damageRepair =
+        new DamagedCopyRepair(
+            context,
+            sealer,
+            segment -> {
+              taskRunner.wake();
+              rereplicator.noteSealed(segment);
+            });
+    this.orphans = new OrphanAudit(context);
+    this.rounds = context.loop().every(ROUND, this::runRound);
+    sealer.resume();
+  }
+
+  public void resign() {
+    rounds.cancel();
+    writerBalancer.resign();
+    sealer.resign();
+    taskRunner.resign();
+  }
+
+  /** The last leader may have written segments too. */
+  public void takeOverFrom(DiskId predecessor) {
+    writerFailover.buryIfMissed(predecessor);
+  }
+
+  /** Nothing is read before a quorum round has shown that the term still stands. */
+  public void handle(TopicRequest<?> request, Callback<?> done) {
+    if (request instanceof Locate locate) {
+      locate
+          .suspects()
+          .forEach(writerFailover::hearComplaint); // It only proposes, so it need not wait.
+    }
+    context.leadership().confirm(done.after(term -> serve(request, done)));
+  }
+
+  public void reportDamage(ReportDamage report, Callback<ReportDamage.Wanted> done) {
+    context
+        .leadership()
+        .confirm(done.after(term -> damageRepair.mend(report.replica(), report.segments(), done)));
+  }
+
+  public void revoke(RevokePermits request, Callback<RevokePermits.Ended> done) {
+    context.leadership().confirm(done.after(term -> revoker.revoke(request.readers(), done)));
+  }
+
+  public void reportLoad(List<SegmentLoad> loads) {
+    loads.forEach(autoSplitMerge::noteLoad);
+  }
+
+  public List<String> offlineTopics() {
+    ClusterMap map = context.map();
+    return context.topics().all().stream()
+        .filter(topic -> topic.hasOfflineRange(map))
+        .map(topic -> topic.name().value())
+        .toList();
+  }
+
+  /** The orphaned tails that may have been acknowledged. */
+  public List<OrphanedTail> suspectOrphans() {
+    return orphans.suspects();
+  }
+
+  public ReplicationStatus replicationStatus() {
+    return ReplicationStatus.take(context.topics(), new ClusterFitness(context));
+  }
+
+  private void serve(TopicRequest<?> request, Callback<?> done) {
+    switch (request) {
+      case CountDeletions count ->
+          count.replyTo(done).ok(new CountDeletions.Count(context.topics().deletions()));
+      case CreateTopic create -> create(create, create.replyTo(done));
+      case AlterTopic alter -> alter(alter, alter.replyTo(done));
+      case DeleteTopic delete -> delete(delete, delete.replyTo(done));
+      case DescribeTopic describe -> describe(describe.topic(), describe.replyTo(done));
+      case Split split -> split(split, split.replyTo(done));
+      case Merge merge -> merge(merge, merge.replyTo(done));
+      case Revive revive ->
+          with(
+              revive.topic(),
+              revive.id(),
+              done,
+              topic -> revival.revive(topic, revive.ranges(), revive.replyTo(done)));
+      case Roll roll -> roll(roll, roll.replyTo(done));
+      case ReplaceFollower replaceFollower ->
+          followerReplacement.name(replaceFollower, replaceFollower.replyTo(done));
+      case ReadOrphans read -> orphans.read(read, read.replyTo(done));
+      case DiscardOrphans discard -> orphans.drop(List.of(discard.tail()), discard.replyTo(done));
+      case Locate locate -> locator.locate(locate, locate.replyTo(done));
+      case Resolve resolve ->
+          with(
+              resolve.topic(),
+              done,
+              topic -> positionResolver.resolve(topic, resolve.start(), resolve.replyTo(done)));
+      case MeasureLag lag ->
+          with(
+              lag.topic(),
+              lag.id(),
+              done,
+              topic ->
+                  done.<StepFunction>after(
+                          from -> positionResolver.lag(topic, from, lag.replyTo(done)))
+                      .complete(Cursor.bounded(lag.from())));
+      case CheckAcknowledged check ->
+          with(
+              check.topic(),
+              check.id(),
+              done,
+              topic ->
+                  positionResolver.checkAcknowledged(
+                      topic, check.positions(), check.replyTo(done)));
+      case GetLayout getLayout ->
+          with(
+              getLayout.topic(),
+              done,
+              topic -> {
+                autoSplitMerge.noteGroup(topic, getLayout.members(), getLayout.lagging());
+                getLayout.replyTo(done).ok(topic.layout());
+              });
+    }
+  }
+
+  private void create(CreateTopic request, Callback<TopicDescription> done) {
+    TopicId id = new TopicId(context.loop().random().nextLong());
+    List<Placement> placements = placer.place(request.settings().minRanges(), List.of());
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.Create(
+                request.topic(), id, request.settings(), placements, request.deletions()),
+            done.after(made -> describe(request.topic(), done)));
+  }
+
+  private void alter(AlterTopic request, Callback<TopicDescription> done) {
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.Alter(
+                request.topic(), request.id(), request.settingsVersion(), request.settings()),
+            done.after(
+                altered ->
+                    with(
+                        request.topic(),
+                        request.id(),
+                        done,
+                        topic -> {
+                          // Each such question carries the settings to the writer.
+                          Gather.<ActiveRange, WriterProgress>each(
+                              List.copyOf(topic.ranges()),
+                              (range, told) -> opener.progress(topic, range, told),
+                              results -> done.ok(topic.describe(context.map())));
+                        })));
+  }
+
+  /**
+   * The segments are sealed first, so that no writer acknowledges anything once the topic is gone.
+   */
+  private void delete(DeleteTopic request, Callback<Done> done) {
+    Callback.<Topic>of(
+            topic -> {
+              if (topic.hasOfflineRange(context.map())) {
+                Callback<Done> rest =
+                    Callback.of(
+                        done::ok, failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
+                revival.reviveForDeletion(topic, done.after(revived -> delete(request, rest)));
+              } else {
+                sealer.replace(
+                    topic, SealPlan.DELETE, done.after(changed -> delete(request, done)));
+              }
+            },
+            gone -> done.ok(Done.DONE))
+        .complete(context.topics().find(request.topic(), request.id()));
+  }
+
+  private void describe(TopicName name, Callback<TopicDescription> done) {
+    done.complete(context.topics().find(name).map(topic -> topic.describe(context.map())));
+  }
+
+  private void split(Split request, Callback<TopicDescription> done) {
+    with(
+        request.topic(),
+        request.id(),
+        done,
+        topic -> {
+          ActiveRange range = topic.rangeAt(request.range().from());
+          KeyRange present = range.keys();
+          if (!present.contains(request.range())) {
+            done.ok(topic.describe(context.map()));
+          } else if (range.layoutVersion() > request.layoutVersion()) {
+            done.fail(RESHAPED);
+          } else if (present.width() == 1) {
+            done.refuse(
+                ErrorCode.CONFLICT, "That range has a single key hash, so it cannot be split.");
+          } else {
+            sealer.replace(
+                topic, SealPlan.split(present), done.after(changed -> split(request, done)));
+          }
+        });
+  }
+
+  private void merge(Merge request, Callback<TopicDescription> done) {
+    with(
+        request.topic(),
+        request.id(),
+        done,
+        topic -> {
+          List<ActiveRange> pieces = topic.rangesOver(request.range().from(), request.range().to());
+          if (pieces.size() == 1) {
+            done.ok(topic.describe(context.map()));
+          } else if (pieces.stream()
+              .anyMatch(piece -> piece.layoutVersion() > request.layoutVersion())) {
+            done.fail(RESHAPED);
+          } else if (pieces.size() > 2) {
+            done.refuse(
+                ErrorCode.CONFLICT,
+                "That range's buddy is itself split: merge the buddy's parts first.");
+          } else {
+            sealer.replace(
+                topic,
+                SealPlan.merge(request.range()),
+                done.after(changed -> merge(request, done)));
+          }
+        });
+  }
+
+  private void roll(Roll request, Callback<Done> done) {
+    with(
+        request.topic(),
+        request.segment().topic(),
+        done,
+        topic ->
+            topic
+                .rangeOf(request.segment())
+                .ifPresentOrElse(
+                    range -> sealer.roll(topic, range, done), () -> done.ok(Done.DONE)));
+  }
+
+  private void with(TopicName name, Callback<?> done, Consumer<Topic> action) {
+    done.after(action).complete(context.topics().find(name));
+  }
+
+  private void with(TopicName name, TopicId id, Callback<?> done, Consumer<Topic> action) {
+    done.after(action).complete(context.topics().find(name, id));
+  }
+
+  private void runRound() {
+    taskRunner.newRound();
+    retention.runRound();
+    autoSplitMerge.runRound();
+    // A minority's picture of who is up is the wrong one to act on.
+    if (!context.view().get().inMinority()) {
+      ClusterFitness clusterFitness = new ClusterFitness(context);
+      writerBalancer.runRound(clusterFitness);
+      rereplicator.runRound(clusterFitness);
+      removedDiskCleanup.runRound(clusterFitness);
+      orphans.runRound();
+    }
+  }
+
+  private void choreIsDone() {
+    rereplicator.wake();
+  }
+}

@@ -1,0 +1,234 @@
+package dev.keel.broker.topic.locate;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.ResolvedStart;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.TopicLayout;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.protocol.wire.DataRequest.Seek;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** Answers what takes the replicas' help: where a start lies, and how far a cursor is behind. */
+public final class PositionResolver {
+  private static final Failure FROM_THE_FUTURE =
+      Failure.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor lies beyond the topic's last record: pass one exactly as Keel gave it.");
+
+  private final TopicContext context;
+  private final SegmentOpener opener;
+  private final SegmentLocator locator;
+
+  public PositionResolver(TopicContext context, SegmentOpener opener, SegmentLocator locator) {
+    this.context = context;
+    this.opener = opener;
+    this.locator = locator;
+  }
+
+  public void resolve(Topic topic, Start start, Callback<ResolvedStart> done) {
+    TopicLayout layout = topic.layout();
+    Callback<StepFunction> found =
+        done.after(positions -> done.ok(new ResolvedStart(layout, positions)));
+    switch (start) {
+      case Start.Earliest earliest -> found.ok(topic.floor());
+      case Start.Latest latest -> acknowledged(topic, found);
+      case Start.At(long time) -> firstStampedFrom(topic, time, found);
+      case Start.From(Cursor cursor) -> found.complete(cursor.in(topic.name(), topic.id()));
+    }
+  }
+
+  /** Asks only the writers whose segments a position is in, so other ranges may be unavailable. */
+  public void checkAcknowledged(Topic topic, StepFunction positions, Callback<Done> done) {
+    if (Cursor.bounded(positions) instanceof Result.Failed<StepFunction>(var refusal)) {
+      done.fail(refusal);
+      return;
+    }
+    Gather.<ActiveRange, Done>all(
+        List.copyOf(topic.ranges()),
+        (range, checked) -> {
+          long highest = KeySet.of(range.keys()).select(positions).highest();
+          if (highest <= range.segment().start()) {
+            checked.ok(Done.DONE);
+          } else {
+            opener.progress(
+                topic,
+                range,
+                checked.after(
+                    progress ->
+                        checked.complete(
+                            highest <= progress.end()
+                                ? Result.ok(Done.DONE)
+                                : Result.failed(FROM_THE_FUTURE))));
+          }
+        },
+        done.after(ranges -> done.ok(Done.DONE)));
+  }
+
+  /** An offline range's active segment cannot be measured, and counts as empty. */
+  public void lag(Topic topic, StepFunction cursor, Callback<Lag> done) {
+    acknowledged(
+        topic,
+        range -> range.isOffline(context.map()),
+        done.after(
+            tail -> {
+              StepFunction from = cursor.raisedTo(topic.floor());
+              double records = 0;
+              for (SealedSegment sealed : topic.sealedSegments().all()) {
+                records += recordsAhead(from, sealed.segment(), sealed.end());
+              }
+              for (ActiveRange range : topic.ranges()) {
+                records += recordsAhead(from, range.segment(), tail.at(range.keys().from()));
+              }
+              long count = (long) Math.ceil(records);
+              long now = context.loop().wallMillis();
+              forEachLeg(
+                  topic,
+                  from,
+                  (location, stamped) ->
+                      firstStamp(
+                          location,
+                          from,
+                          location.isActive() ? tail.at(location.range().from()) : location.end(),
+                          now,
+                          stamped),
+                  done.<List<Long>>after(
+                      stamps ->
+                          done.ok(
+                              new Lag(
+                                  count,
+                                  Math.max(
+                                      0, now - stamps.stream().min(Long::compare).orElse(now))))));
+            }));
+  }
+
+  /**
+   * The positions after every record acknowledged before this call. Such a record lies before its
+   * range's active segment, or that segment's writer acknowledged it and knows so.
+   */
+  private void acknowledged(Topic topic, Callback<StepFunction> done) {
+    acknowledged(topic, range -> false, done);
+  }
+
+  private void acknowledged(
+      Topic topic, Predicate<ActiveRange> takenAsEmpty, Callback<StepFunction> done) {
+    Gather.<ActiveRange, StepFunction>all(
+        List.copyOf(topic.ranges()),
+        (range, found) -> {
+          if (takenAsEmpty.test(range)) {
+            found.ok(StepFunction.over(range.keys(), range.segment().start()));
+          } else {
+            opener.progress(
+                topic,
+                range,
+                result ->
+                    found.complete(
+                        result.map(progress -> StepFunction.over(range.keys(), progress.end()))));
+          }
+        },
+        done.after(parts -> done.ok(join(parts))));
+  }
+
+  /**
+   * A key's stamps fall only after a wrong one, which the segment's date caps. So whole segments
+   * can be passed over, and only one has to be searched.
+   */
+  private void firstStampedFrom(Topic topic, long time, Callback<StepFunction> done) {
+    acknowledged(
+        topic,
+        done.after(
+            tail -> {
+              StepFunction from = topic.floor();
+              for (SealedSegment sealed : topic.sealedSegments().all()) {
+                from =
+                    sealed.lastTimestampMillis() < time
+                        ? from.max(StepFunction.over(sealed.segment().keys(), sealed.end()))
+                        : from;
+              }
+              forEachLeg(
+                  topic,
+                  from,
+                  (location, found) ->
+                      seek(
+                          location,
+                          time,
+                          location.isActive() ? tail.at(location.range().from()) : location.end(),
+                          found),
+                  done.<List<StepFunction>>after(parts -> done.ok(join(parts))));
+            }));
+  }
+
+  private void seek(SegmentLocation location, long time, long end, Callback<StepFunction> done) {
+    if (end <= location.start()) {
+      done.ok(location.keys().at(location.start()));
+    } else {
+      askReplicas(
+          location,
+          new Seek(location.segment(), time, end),
+          done.after(found -> done.ok(location.keys().at(found.position()))));
+    }
+  }
+
+  private void firstStamp(
+      SegmentLocation location, StepFunction from, long end, long otherwise, Callback<Long> done) {
+    long position = Math.max(location.start(), location.keys().select(from).lowest());
+    if (position >= end) {
+      done.ok(otherwise);
+    } else {
+      askReplicas(
+          location,
+          new ReadCopy(location.segment(), position, position + 1, 1, true),
+          done.after(copied -> done.ok(copied.batches().getFirst().timestampMillis())));
+    }
+  }
+
+  private <T> void forEachLeg(
+      Topic topic,
+      StepFunction from,
+      BiConsumer<SegmentLocation, Callback<T>> operation,
+      Callback<List<T>> done) {
+    done.<List<SegmentLocation>>after(locations -> Gather.all(locations, operation, done))
+        .complete(topic.locations(from));
+  }
+
+  private <R> void askReplicas(SegmentLocation location, DataRequest<R> request, Callback<R> done) {
+    Gather.<DiskId, R>first(
+        locator.withLikeliestFirst(location).sources(),
+        (replica, answered) -> context.replicas().call(replica, request, answered),
+        done);
+  }
+
+  /**
+   * Where a cursor is further on for some of a segment's keys, their records are taken to be even.
+   */
+  private static double recordsAhead(StepFunction from, Segment segment, long end) {
+    double records = 0;
+    for (StepFunction.Step step : KeySet.of(segment.keys()).select(from).present()) {
+      double share = (double) (step.to() - step.from()) / segment.keys().width();
+      records += share * Math.max(0, end - Math.max(step.value(), segment.start()));
+    }
+    return records;
+  }
+
+  private static StepFunction join(List<StepFunction> parts) {
+    return parts.stream().reduce(StepFunction.NONE, StepFunction::max);
+  }
+}

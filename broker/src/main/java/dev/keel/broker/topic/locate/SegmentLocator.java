@@ -1,0 +1,138 @@
+package dev.keel.broker.topic.locate;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.wire.TopicRequest.Locate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells producers and readers which segments to go to, and sends none to a writer that is not
+ * ready.
+ */
+public final class SegmentLocator {
+  /** Enough to replace a dead writer, and then a successor that was placed on another dead one. */
+  private static final int ROUNDS = 4;
+
+  private final TopicContext context;
+  private final SegmentOpener opener;
+
+  public SegmentLocator(TopicContext context, SegmentOpener opener) {
+    this.context = context;
+    this.opener = opener;
+  }
+
+  public void locate(Locate request, Callback<Locate.Locations> done) {
+    request.suspects().forEach(opener::doubt);
+    done.<StepFunction>after(from -> attempt(request, ROUNDS, done))
+        .complete(Cursor.bounded(request.from()));
+  }
+
+  /** The same leg, with the replicas most likely to serve it first, and equals in random order. */
+  SegmentLocation withLikeliestFirst(SegmentLocation location) {
+    List<DiskId> sources = new ArrayList<>(location.sources());
+    Collections.shuffle(sources, context.loop().random());
+    sources.sort(
+        Comparator.<DiskId, Boolean>comparing(disk -> !context.isUsable(disk))
+            .thenComparing(
+                disk -> context.topics().replicaTasks().isUnsettled(disk, location.segment()))
+            .thenComparing(disk -> !context.view().get().isFit(disk)));
+    return new SegmentLocation(
+        location.segment(),
+        location.range(),
+        location.start(),
+        location.end(),
+        location.keys(),
+        sources);
+  }
+
+  private void attempt(Locate request, int roundsLeft, Callback<Locate.Locations> done) {
+    Callback<Topic> found =
+        done.after(
+            topic -> {
+              if (request.id() != null && !request.id().equals(topic.id())) {
+                done.fail(Cursor.foreignTo(topic.name()));
+              } else {
+                done.<List<SegmentLocation>>after(
+                        locations -> answerOrPrepare(request, topic, locations, roundsLeft, done))
+                    .complete(topic.locations(request.from()));
+              }
+            });
+    found.complete(context.topics().find(request.topic()));
+  }
+
+  private void answerOrPrepare(
+      Locate request,
+      Topic topic,
+      List<SegmentLocation> locations,
+      int roundsLeft,
+      Callback<Locate.Locations> done) {
+    List<SegmentLocation> ready = new ArrayList<>();
+    List<ActiveRange> unready = new ArrayList<>();
+    for (SegmentLocation location : locations) {
+      ActiveRange range = topic.rangeAt(location.range().from());
+      if (!location.isActive() || opener.isOpen(range)) {
+        ready.add(withLikeliestFirst(location));
+      } else {
+        unready.add(range);
+      }
+    }
+    // A client has one look-up at a time for a topic, so an offline range must not prolong it.
+    boolean onlyOffline = unready.stream().allMatch(range -> range.isOffline(context.map()));
+    if (!unready.isEmpty() && roundsLeft > 0 && (ready.isEmpty() || !onlyOffline)) {
+      Gather.<ActiveRange, Done>each(
+          unready,
+          (range, changed) -> opener.openOrReplace(topic, range, changed),
+          results ->
+              attempt(
+                  request,
+                  Gather.values(results).size() == results.size() ? roundsLeft - 1 : 0,
+                  done));
+    } else if (ready.isEmpty() && (unready.isEmpty() || !onlyOffline)) {
+      done.refuse(
+          ErrorCode.UNAVAILABLE,
+          "Topic '"
+              + topic.name()
+              + "' is waiting for a majority of its replicas: check that the brokers are up.");
+    } else {
+      Map<SegmentId, List<SegmentLocation>> onward = new LinkedHashMap<>();
+      ready.stream()
+          .filter(location -> !location.isActive())
+          .forEach(location -> onward.put(location.segment(), activeAfter(topic, location)));
+      done.ok(new Locate.Locations(ready, onward));
+    }
+  }
+
+  /** Their writers need be ready only when the reader has finished the sealed leg. */
+  private List<SegmentLocation> activeAfter(Topic topic, SegmentLocation ended) {
+    List<SegmentLocation> active = new ArrayList<>();
+    if (topic.locations(ended.keys().at(ended.end()))
+        instanceof Result.Ok<List<SegmentLocation>>(var next)) {
+      for (SegmentLocation location : next) {
+        ActiveRange range = topic.rangeAt(location.range().from());
+        if (location.isActive() && range.sealing() == null && context.isUsable(range.writer())) {
+          active.add(location);
+          if (!opener.isOpen(range)) {
+            opener.openOrReplace(topic, range, Callback.ignore());
+          }
+        }
+      }
+    }
+    return active;
+  }
+}

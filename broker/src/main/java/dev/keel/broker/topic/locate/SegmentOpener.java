@@ -1,0 +1,104 @@
+package dev.keel.broker.topic.locate;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.seal.SegmentSealer;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.WriterProgress;
+import dev.keel.protocol.wire.DataRequest.Open;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Has writers take up their segments. A segment is opened when a client first needs it, and again
+ * when a client complains of it; a writer that does not answer then is replaced. So an idle topic
+ * costs no message, and a failover does the busiest topics first.
+ */
+public final class SegmentOpener {
+  private final TopicContext context;
+  private final SegmentSealer sealer;
+  private final Set<SegmentId> open;
+  private final Map<SegmentId, List<Callback<Done>>> opening = new HashMap<>();
+
+  /** {@code open} holds the segments known to be open, and loses those that are sealed. */
+  public SegmentOpener(TopicContext context, SegmentSealer sealer, Set<SegmentId> open) {
+    this.context = context;
+    this.sealer = sealer;
+    this.open = open;
+  }
+
+  boolean isOpen(ActiveRange range) {
+    return range.sealing() == null
+        && open.contains(range.id())
+        && !context.replicas().isDown(range.writer());
+  }
+
+  void doubt(SegmentId segment) {
+    open.remove(segment);
+  }
+
+  /** Opens the range's segment or replaces it. {@code changed} hears when to look again. */
+  public void openOrReplace(Topic topic, ActiveRange range, Callback<Done> changed) {
+    List<Callback<Done>> waiting = opening.computeIfAbsent(range.id(), unused -> new ArrayList<>());
+    waiting.add(changed);
+    if (waiting.size() == 1) {
+      Callback<Done> everyone =
+          result ->
+              requireNonNull(opening.remove(range.id())).forEach(each -> each.complete(result));
+      ask(
+          topic,
+          range,
+          Callback.of(
+              progress -> everyone.ok(Done.DONE), failure -> sealer.roll(topic, range, everyone)));
+    }
+  }
+
+  /**
+   * Asks the writer how far it is. If it cannot say, it is replaced, and the caller must ask again.
+   */
+  public void progress(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
+    Failure askAgain =
+        Failure.refused(ErrorCode.UNAVAILABLE, "A writer of the topic is being replaced.");
+    ask(
+        topic,
+        range,
+        Callback.of(
+            done::ok, failure -> sealer.roll(topic, range, replaced -> done.fail(askAgain))));
+  }
+
+  private void ask(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
+    if (sealer.isEnding(range)) {
+      done.refuse(ErrorCode.MOVED, "The segment is being sealed.");
+      return;
+    }
+    Open request =
+        new Open(
+            topic.name(),
+            topic.settings(),
+            range.segment(),
+            range.producers(),
+            range.notBeforeMillis());
+    context
+        .replicas()
+        .call(
+            range.writer(),
+            request,
+            done.after(
+                progress -> {
+                  if (context.topics().isActive(topic, range)) {
+                    open.add(range.id());
+                  }
+                  done.ok(progress);
+                }));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.keel.broker.topic.placement;
+
+import dev.keel.protocol.cluster.BrokerCondition;
+import dev.keel.protocol.cluster.BrokerLiveness;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+
+/** How good a place a broker is for a segment's copy, from the best to the worst. */
+public enum BrokerFitness {
+  FIT,
+  LIMPING,
+  STOPPING,
+  FULL,
+  DOWN,
+  LOST;
+
+  /** As the map and gossip have it. */
+  static BrokerFitness of(DiskId disk, ClusterView view) {
+    BrokerLiveness seen = view.liveness().get(disk);
+    if (!view.map().isServing(disk)) {
+      return LOST;
+    }
+    if (seen == null || !seen.up()) {
+      return DOWN;
+    }
+    BrokerCondition condition = seen.condition();
+    if (condition.full()) {
+      return FULL;
+    }
+    if (condition.stopping()) {
+      return STOPPING;
+    }
+    return condition.limping() ? LIMPING : FIT;
+  }
+
+  public boolean isWorseThan(BrokerFitness other) {
+    return compareTo(other) > 0;
+  }
+
+  /** Whether it answers for the copies that it has. */
+  public boolean answers() {
+    return DOWN.isWorseThan(this);
+  }
+
+  /** Whether it takes more records. */
+  public boolean takesRecords() {
+    return FULL.isWorseThan(this);
+  }
+}

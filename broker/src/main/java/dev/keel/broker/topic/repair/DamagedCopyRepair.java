@@ -1,0 +1,79 @@
+package dev.keel.broker.topic.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.seal.SegmentSealer;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Has a replica's damaged copies made whole. A sealed segment's chore is put back on record. An
+ * active one is rolled, which puts the same chore there for every replica.
+ */
+public final class DamagedCopyRepair {
+  /** The replica keeps reporting, so the rest are rolled in their turn. */
+  private static final int ROLLS_A_REPORT = 64;
+
+  private final TopicContext context;
+  private final SegmentSealer sealer;
+  private final Consumer<SegmentId> onUnsettled;
+
+  public DamagedCopyRepair(
+      TopicContext context, SegmentSealer sealer, Consumer<SegmentId> onUnsettled) {
+    this.context = context;
+    this.sealer = sealer;
+    this.onUnsettled = onUnsettled;
+  }
+
+  public void mend(DiskId replica, List<SegmentId> segments, Callback<ReportDamage.Wanted> done) {
+    List<SegmentId> active = segments.stream().filter(id -> rangeOf(id).isPresent()).toList();
+    List<SegmentId> ended = segments.stream().filter(id -> isKeptBy(replica, id)).toList();
+    done.ok(new ReportDamage.Wanted(Stream.concat(active.stream(), ended.stream()).toList()));
+
+    active.stream()
+        .flatMap(id -> rangeOf(id).stream())
+        .filter(range -> range.sealing() == null)
+        .limit(ROLLS_A_REPORT)
+        .forEach(this::roll);
+    unsettle(
+        replica,
+        ended.stream()
+            .filter(id -> !context.topics().replicaTasks().isUnsettled(replica, id))
+            .toList());
+  }
+
+  private void roll(ActiveRange range) {
+    sealer.roll(
+        requireNonNull(context.topics().find(range.id().topic())), range, Callback.ignore());
+  }
+
+  private void unsettle(DiskId replica, List<SegmentId> segments) {
+    if (!segments.isEmpty()) {
+      context
+          .leadership()
+          .propose(
+              new TopicCommand.MarkCopyIncomplete(replica, segments),
+              result -> segments.forEach(onUnsettled));
+    }
+  }
+
+  private Optional<ActiveRange> rangeOf(SegmentId id) {
+    return Optional.ofNullable(context.topics().find(id.topic()))
+        .flatMap(topic -> topic.rangeOf(id));
+  }
+
+  private boolean isKeptBy(DiskId replica, SegmentId id) {
+    SealedSegment segment = context.topics().sealed(id);
+    return segment != null && segment.replicas().contains(replica);
+  }
+}

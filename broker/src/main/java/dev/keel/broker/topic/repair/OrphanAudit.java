@@ -1,0 +1,97 @@
+package dev.keel.broker.topic.repair;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
+import dev.keel.protocol.wire.DataRequest.CheckMarks;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Decides whether an orphaned tail may have been acknowledged.
+ *
+ * <p>A seal takes the longest copy of a majority, so it leaves out an acknowledged record only if a
+ * peer of the holder had been rolled back when it gave its length. The holder saw that peer's marks
+ * while the two replicated the record. So if every peer matches the marks that the holder has of
+ * it, the tail is the unacknowledged one of a failed writer, and is dropped. A peer that does not
+ * match is disowned, and so becomes a lost disk. A lost disk can prove nothing, and then the tail
+ * is reported and kept until an operator discards it.
+ */
+public final class OrphanAudit {
+  private static final int READ_BYTES = 512 << 10;
+
+  /** Tails with the same replicas share one audit. */
+  private record Replicas(DiskId holder, List<DiskId> peers) {}
+
+  private final TopicContext context;
+  private final Set<Replicas> auditing = new HashSet<>();
+
+  public OrphanAudit(TopicContext context) {
+    this.context = context;
+  }
+
+  /** The tails that may have been acknowledged. */
+  public List<OrphanedTail> suspects() {
+    var map = context.view().get().map();
+    return context.topics().orphans().all().stream()
+        .filter(tail -> !tail.peers().stream().allMatch(map::isServing))
+        .toList();
+  }
+
+  public void runRound() {
+    context.topics().orphans().all().stream()
+        .filter(tail -> context.isUsable(tail.holder()))
+        .filter(tail -> tail.peers().stream().allMatch(context::isUsable))
+        .collect(
+            groupingBy(
+                tail -> new Replicas(tail.holder(), tail.peers()), LinkedHashMap::new, toList()))
+        .forEach(this::audit);
+  }
+
+  public void read(ReadOrphans request, Callback<ReadCopy.Batches> done) {
+    OrphanedTail tail = request.tail();
+    if (context.topics().orphans().isHeldBy(tail.holder(), tail.segment())) {
+      ReadCopy readCopy = new ReadCopy(tail.segment(), request.from(), tail.to(), READ_BYTES, true);
+      context.replicas().call(tail.holder(), readCopy, done);
+    } else {
+      done.refuse(ErrorCode.CONFLICT, "The orphaned tail " + tail.name() + " has been discarded.");
+    }
+  }
+
+  public void drop(List<OrphanedTail> tails, Callback<Done> done) {
+    context.leadership().propose(new TopicCommand.DropOrphans(tails), done);
+  }
+
+  private void audit(Replicas replicas, List<OrphanedTail> tails) {
+    if (auditing.add(replicas)) {
+      Callback<Done> finished = result -> auditing.remove(replicas);
+      Gather.<DiskId, Done>all(
+          replicas.peers(),
+          (peer, matched) -> checkMarks(replicas.holder(), peer, matched),
+          finished.after(allMatched -> drop(tails, finished)));
+    }
+  }
+
+  private void checkMarks(DiskId holder, DiskId peer, Callback<Done> done) {
+    context
+        .replicas()
+        .call(
+            holder,
+            new GetWatermarks(context.view().get().map().id(), peer),
+            done.after(
+                seen -> context.replicas().call(peer, new CheckMarks(seen.watermarks()), done)));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.keel.broker.topic.repair;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.placement.ClusterFitness;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Forgets a disk that has been off the roster for over a day. Until then its chores are kept, so
+ * that if it comes back it deletes what has expired meanwhile.
+ */
+public final class RemovedDiskCleanup {
+  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final TopicContext context;
+  private List<DiskId> absentLastTime = List.of();
+  private long lastTimeMillis;
+
+  public RemovedDiskCleanup(TopicContext context) {
+    this.context = context;
+    this.lastTimeMillis = context.loop().wallMillis();
+  }
+
+  public void runRound(ClusterFitness clusterFitness) {
+    long now = context.loop().wallMillis();
+    if (now - lastTimeMillis < DAY_MILLIS) {
+      return;
+    }
+    lastTimeMillis = now;
+
+    ClusterMap map = context.view().get().map();
+    List<DiskId> needed = ReplicationStatus.take(context.topics(), clusterFitness).missed();
+    List<DiskId> absent =
+        context
+            .topics()
+            .disks()
+            .filter(disk -> map.broker(disk).isEmpty() && !needed.contains(disk))
+            .toList();
+    absent.stream()
+        .filter(absentLastTime::contains)
+        .forEach(
+            disk -> context.leadership().propose(new TopicCommand.Forget(disk), Callback.ignore()));
+    absentLastTime = absent;
+  }
+}

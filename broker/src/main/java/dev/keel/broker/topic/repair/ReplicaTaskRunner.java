@@ -1,0 +1,114 @@
+package dev.keel.broker.topic.repair;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.ReplicaTaskQueues;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.runtime.Deferred;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Sees that replicas do their chores, a few at a time, and strikes off those that are done. */
+public final class ReplicaTaskRunner {
+  private static final int AT_ONCE_FOR_A_REPLICA = 8;
+
+  private static final int SHORTEST_REST_ROUNDS = 3;
+  private static final int LONGEST_REST_ROUNDS = 10;
+
+  private final TopicContext context;
+  private final Runnable onProgress;
+  private final Deferred assigning;
+  private final Map<DiskId, Set<SegmentId>> running = new HashMap<>();
+
+  /** Those that have failed since the last round, and wait for the next. */
+  private final Map<DiskId, Set<SegmentId>> resting = new HashMap<>();
+
+  private @Nullable DiskId mourned;
+  private int restRounds;
+  private boolean resigned;
+
+  /** {@code onProgress} hears each time that a chore is struck off. */
+  public ReplicaTaskRunner(TopicContext context, Runnable onProgress) {
+    this.context = context;
+    this.onProgress = onProgress;
+    this.assigning = new Deferred(context.loop(), this::assign);
+  }
+
+  public void wake() {
+    assigning.request();
+  }
+
+  /**
+   * The chores of a failover can wait until its clients are served, and each vnode takes them up at
+   * another moment. If the broker returns, it is filled in at once.
+   */
+  void restAfterLossOf(DiskId broker) {
+    if (!broker.equals(mourned)) {
+      mourned = broker;
+      restRounds = context.loop().random().nextInt(SHORTEST_REST_ROUNDS, LONGEST_REST_ROUNDS + 1);
+    }
+  }
+
+  public void newRound() {
+    mourned = mourned != null && context.replicas().isDown(mourned) ? mourned : null;
+    restRounds = mourned == null ? 0 : Math.max(0, restRounds - 1);
+    resting.clear();
+    wake();
+  }
+
+  public void resign() {
+    resigned = true;
+  }
+
+  private void assign() {
+    if (restRounds > 0) {
+      return;
+    }
+    ReplicaTaskQueues replicaTasks = context.topics().replicaTasks();
+    for (DiskId replica : replicaTasks.debtors()) {
+      if (!resigned && context.isUsable(replica)) {
+        Set<SegmentId> busy = running.computeIfAbsent(replica, unused -> new HashSet<>());
+        Set<SegmentId> failed = resting.getOrDefault(replica, Set.of());
+        replicaTasks.owedBy(replica).stream()
+            .filter(task -> !busy.contains(task.id()) && !failed.contains(task.id()))
+            .limit(AT_ONCE_FOR_A_REPLICA - busy.size())
+            .toList()
+            .forEach(task -> run(replica, task, busy));
+      }
+    }
+  }
+
+  private void run(DiskId replica, DataRequest.ReplicaTask task, Set<SegmentId> busy) {
+    busy.add(task.id());
+    Callback<Done> finished =
+        result -> {
+          busy.remove(task.id());
+          if (result instanceof Result.Failed) {
+            resting.computeIfAbsent(replica, unused -> new HashSet<>()).add(task.id());
+          } else {
+            onProgress.run();
+          }
+          wake();
+        };
+    context
+        .replicas()
+        .call(
+            replica,
+            task,
+            finished.after(
+                end ->
+                    context
+                        .leadership()
+                        .propose(
+                            new TopicCommand.FinishReplicaTask(replica, task, end.position()),
+                            finished)));
+  }
+}

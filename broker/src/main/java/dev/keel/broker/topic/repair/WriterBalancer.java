@@ -1,0 +1,181 @@
+package dev.keel.broker.topic.repair;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.placement.BrokerFitness;
+import dev.keel.broker.topic.placement.ClusterFitness;
+import dev.keel.broker.topic.placement.SegmentPlacer;
+import dev.keel.broker.topic.seal.SegmentSealer;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.wire.DataRequest.DropFollower;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rolls the active segments that would be better off elsewhere. Nothing is copied: the successor is
+ * simply placed afresh.
+ *
+ * <ul>
+ *   <li>A writer that is stopping, limping or full still holds its clients, so its segments go as
+ *       fast as they can.
+ *   <li>Those of a dead writer are replaced as clients ask for them. The rest of them go slowly, so
+ *       as not to delay what someone is waiting for.
+ *   <li>A poor follower is left to the {@link FollowerReplacement}, which clients do not notice.
+ *   <li>Once all is quiet, a broker that has come back or is new gets its share again.
+ * </ul>
+ */
+public final class WriterBalancer {
+  private static final int HASTY_AT_ONCE = 16;
+  private static final int LEISURELY_A_ROUND = 10;
+  private static final int QUIET_ROUNDS_TO_EVEN_OUT = 30;
+
+  private record Move(Topic topic, ActiveRange range) {
+    Placement placement() {
+      return range.segment().placement();
+    }
+  }
+
+  /** What a sweep that found nothing to move was made of. */
+  private record Calm(long revision, ClusterFitness clusterFitness) {}
+
+  private final TopicContext context;
+  private final SegmentPlacer placer;
+  private final SegmentSealer sealer;
+  private final FollowerReplacement followerReplacement;
+  private final Deque<Move> hasty = new ArrayDeque<>();
+  private int hastyUnderWay;
+  private List<DiskId> lastBest = List.of();
+  private int quietRounds;
+  private @Nullable Calm calm;
+
+  public WriterBalancer(
+      TopicContext context,
+      SegmentPlacer placer,
+      SegmentSealer sealer,
+      FollowerReplacement followerReplacement) {
+    this.followerReplacement = followerReplacement;
+    this.context = context;
+    this.placer = placer;
+    this.sealer = sealer;
+  }
+
+  /** Looks at every range, but only if a topic or a broker has changed since all was well. */
+  public void runRound(ClusterFitness clusterFitness) {
+    if (calm != null
+        && calm.revision() == context.topics().revision()
+        && clusterFitness.isSameAs(calm.clusterFitness())) {
+      quietRounds++;
+    } else {
+      sweep(clusterFitness);
+    }
+    if (quietRounds >= QUIET_ROUNDS_TO_EVEN_OUT) {
+      evenOut(lastBest);
+    }
+  }
+
+  public void resign() {
+    hasty.clear();
+    followerReplacement.want(List.of());
+  }
+
+  private void sweep(ClusterFitness clusterFitness) {
+    BrokerFitness bestWriter = clusterFitness.atRank(0);
+    BrokerFitness bestLastCopy = clusterFitness.atRank(SegmentPlacer.COPIES - 1);
+
+    List<Move> leisurely = new ArrayList<>();
+    List<DropFollower> dismissals = new ArrayList<>();
+    hasty.clear();
+    for (Move move : unsealing().toList()) {
+      BrokerFitness writer = clusterFitness.ofWriter(move.placement());
+      if (writer.isWorseThan(bestWriter)) {
+        (writer.answers() ? hasty : leisurely).add(move);
+      } else {
+        followerWorseThan(bestLastCopy, move.placement(), clusterFitness)
+            .ifPresent(poor -> dismissals.add(new DropFollower(move.range().id(), poor)));
+      }
+    }
+
+    List<DiskId> best = clusterFitness.best();
+    boolean quiet =
+        hasty.isEmpty() && leisurely.isEmpty() && dismissals.isEmpty() && best.equals(lastBest);
+    quietRounds = quiet ? quietRounds + 1 : 0;
+    lastBest = best;
+    calm = quiet ? new Calm(context.topics().revision(), clusterFitness) : null;
+
+    placer.recount();
+    followerReplacement.want(dismissals);
+
+    hurry();
+    leisurely.stream().limit(LEISURELY_A_ROUND).forEach(move -> roll(move, Callback.ignore()));
+  }
+
+  /**
+   * A follower that is stopping or down will most likely be back, and is then caught up. So its
+   * segments wait, as its vnodes do, until it is lost.
+   */
+  private static Optional<DiskId> followerWorseThan(
+      BrokerFitness attainable, Placement placement, ClusterFitness clusterFitness) {
+    return placement.followers().stream()
+        .filter(
+            disk -> {
+              BrokerFitness follower = clusterFitness.of(disk);
+              return follower != BrokerFitness.STOPPING
+                  && follower != BrokerFitness.DOWN
+                  && follower.isWorseThan(attainable);
+            })
+        .findFirst();
+  }
+
+  private void hurry() {
+    while (hastyUnderWay < HASTY_AT_ONCE && !hasty.isEmpty()) {
+      hastyUnderWay++;
+      roll(
+          hasty.removeFirst(),
+          result -> {
+            hastyUnderWay--;
+            context.loop().execute(this::hurry);
+          });
+    }
+  }
+
+  /** One segment a round, and only across a wide gap, so that the ordinary ebb moves nothing. */
+  private void evenOut(List<DiskId> brokers) {
+    DiskId busiest = Collections.max(brokers, Comparator.comparingInt(placer::writtenBy));
+    DiskId idlest = Collections.min(brokers, Comparator.comparingInt(placer::writtenBy));
+    if (placer.writtenBy(busiest) > placer.writtenBy(idlest) * 3 / 2 + 1) {
+      unsealing()
+          .filter(move -> move.range().writer().equals(busiest))
+          .filter(move -> writesMore(move.topic(), busiest, idlest))
+          .findFirst()
+          .ifPresent(move -> roll(move, Callback.ignore()));
+    }
+  }
+
+  /** Otherwise the successor would stay where it is, to keep the topic's own ranges apart. */
+  private static boolean writesMore(Topic topic, DiskId one, DiskId other) {
+    Map<DiskId, Integer> written = SegmentPlacer.writersOf(topic.ranges().stream());
+    return written.getOrDefault(one, 0) > written.getOrDefault(other, 0);
+  }
+
+  private Stream<Move> unsealing() {
+    return context.topics().all().stream()
+        .flatMap(topic -> topic.ranges().stream().map(range -> new Move(topic, range)))
+        .filter(move -> move.range().sealing() == null);
+  }
+
+  private void roll(Move move, Callback<Done> done) {
+    sealer.roll(move.topic(), move.range(), done);
+  }
+}

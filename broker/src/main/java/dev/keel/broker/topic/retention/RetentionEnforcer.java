@@ -1,0 +1,144 @@
+package dev.keel.broker.topic.retention;
+
+import dev.keel.broker.clock.ClockPoll;
+import dev.keel.broker.clock.MajorityTime;
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.locate.SegmentOpener;
+import dev.keel.broker.topic.seal.SegmentSealer;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides which segments a topic's settings no longer ask to be kept.
+ *
+ * <p>No single clock has a say in it. A sealed segment is dated with the latest reading among a
+ * majority of the vnode's replicas, taken after the seal. It is old once the earliest reading among
+ * a majority is past that date by the retention. Records' timestamps play no part.
+ */
+public final class RetentionEnforcer {
+  private static final int MAX_AT_ONCE = 10_000;
+  private static final long UNKNOWN_TIME = 0;
+
+  private final TopicContext context;
+  private final SegmentOpener opener;
+  private final SegmentSealer sealer;
+  private final ExpiryQueue expiries;
+  private long lastRoundMillis = UNKNOWN_TIME;
+  private boolean polling;
+
+  public RetentionEnforcer(TopicContext context, SegmentOpener opener, SegmentSealer sealer) {
+    this.context = context;
+    this.opener = opener;
+    this.sealer = sealer;
+    this.expiries = new ExpiryQueue(context);
+  }
+
+  public void runRound() {
+    if (polling) {
+      return;
+    }
+    List<SegmentId> undated =
+        context.topics().all().stream()
+            .flatMap(topic -> topic.sealedSegments().undated().stream())
+            .limit(MAX_AT_ONCE)
+            .toList();
+    if (undated.isEmpty()
+        && context.topics().all().stream().noneMatch(RetentionEnforcer::limitsAge)) {
+      expire(UNKNOWN_TIME);
+      return;
+    }
+    polling = true;
+    ClockPoll.run(
+        context.loop(),
+        context.self(),
+        context.replicas(),
+        context.view().get().map().replicasOf(context.vnode()),
+        result -> {
+          polling = false;
+          Callback.<MajorityTime>of(
+                  time -> finishRound(undated, time), failure -> expire(UNKNOWN_TIME))
+              .complete(result);
+        });
+  }
+
+  /** The {@code undated} segments were sealed before the clocks were read. */
+  private void finishRound(List<SegmentId> undated, MajorityTime time) {
+    if (!undated.isEmpty()) {
+      context
+          .leadership()
+          .propose(new TopicCommand.DateSegments(undated, time.latestMillis()), Callback.ignore());
+    }
+    long now = time.earliestMillis();
+    expire(now);
+    for (Topic topic : context.topics().all()) {
+      if (limitsAge(topic) && isTurnOf(topic, now)) {
+        topic.ranges().forEach(range -> rollUnlessEmpty(topic, range));
+      }
+    }
+    lastRoundMillis = now;
+  }
+
+  private void expire(long now) {
+    for (Topic topic : context.topics().all()) {
+      List<SealedSegment> expired = expired(topic, now);
+      if (!expired.isEmpty()) {
+        expiries.add(topic, expired);
+      }
+    }
+  }
+
+  /** Oldest first, so a segment never goes before one that it follows. */
+  private static List<SealedSegment> expired(Topic topic, long now) {
+    TopicSettings settings = topic.settings();
+    List<SealedSegment> expired = new ArrayList<>();
+    long bytesAfter = topic.sealedSegments().bytes();
+    for (SealedSegment oldest : topic.sealedSegments().all()) {
+      bytesAfter -= oldest.bytes();
+      boolean tooOld =
+          limitsAge(topic) && now - oldest.sealedByMillis() > settings.retentionMillis();
+      boolean tooMuch =
+          settings.retentionBytes() != TopicSettings.UNLIMITED
+              && bytesAfter >= settings.retentionBytes();
+      if (!(tooOld || tooMuch) || expired.size() == MAX_AT_ONCE) {
+        break;
+      }
+      expired.add(oldest);
+    }
+    return expired;
+  }
+
+  private static boolean limitsAge(Topic topic) {
+    return topic.settings().retentionMillis() != TopicSettings.UNLIMITED;
+  }
+
+  /** Comes twice in each span of the retention, at moments that differ from topic to topic. */
+  private boolean isTurnOf(Topic topic, long now) {
+    long period = topic.settings().retentionMillis() / 2;
+    long offset = Math.floorMod(topic.id().value(), period);
+    return lastRoundMillis != UNKNOWN_TIME
+        && Math.floorDiv(now - offset, period) > Math.floorDiv(lastRoundMillis - offset, period);
+  }
+
+  /**
+   * A writer rolls only when it appends, so the last records of an idle range would stay for ever.
+   */
+  private void rollUnlessEmpty(Topic topic, ActiveRange range) {
+    opener.progress(
+        topic,
+        range,
+        Callback.of(
+            progress -> {
+              if (progress.end() > range.segment().start()) {
+                sealer.roll(topic, range, Callback.ignore());
+              }
+            },
+            failure -> {}));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.keel.broker.topic.seal;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.OfflineRange;
+import dev.keel.protocol.topic.Revival;
+import dev.keel.protocol.wire.DataRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Lets the seal of an offline range end from its surviving copy, on an operator's word. It is the
+ * counterpart of Kafka's unclean leader election, and may lose acknowledged records.
+ *
+ * <p>The permission is replicated before it is used, so any later leader finishes the seal. The
+ * successor starts at {@link Segment#positionLimit}, so no position is ever given to two records.
+ */
+public final class OfflineRangeRevival {
+  private final TopicContext context;
+  private final SegmentSealer sealer;
+
+  public OfflineRangeRevival(TopicContext context, SegmentSealer sealer) {
+    this.context = context;
+    this.sealer = sealer;
+  }
+
+  /** Fences every copy that is not lost, those of former followers too, and takes the longest. */
+  public static void longestSurvivingCopy(
+      TopicContext context, ActiveRange range, Callback<CopySummary> done) {
+    Gather.<DiskId, CopySummary>all(
+        range.replicas().stream().filter(context.map()::isServing).toList(),
+        (disk, fenced) ->
+            context.replicas().call(disk, new DataRequest.Fence(range.segment()), fenced),
+        done.after(
+            copies ->
+                done.ok(
+                    copies.stream()
+                        .max(Comparator.comparingLong(CopySummary::end))
+                        .orElse(CopySummary.EMPTY))));
+  }
+
+  public void revive(Topic topic, List<OfflineRange> named, Callback<Revival> done) {
+    List<ActiveRange> active =
+        named.stream()
+            .flatMap(range -> topic.rangeOf(range.segment()).stream())
+            .distinct()
+            .toList();
+    if (named.isEmpty()
+        || active.stream().anyMatch(range -> !range.reviving() && !isOffline(range))) {
+      done.refuse(
+          ErrorCode.CONFLICT,
+          "Topic '"
+              + topic.name()
+              + "' has no range to revive: that needs two of its brokers to be lost, not just down.");
+    } else {
+      List<SegmentId> givenUp =
+          named.stream()
+              .filter(range -> range.survivors().isEmpty())
+              .map(OfflineRange::segment)
+              .toList();
+      endAll(topic, active, givenUp, done.after(ended -> done.ok(keptOf(named))));
+    }
+  }
+
+  /**
+   * Ends the offline ranges of a topic that is being deleted, whose records are given up anyway. A
+   * range with no replica to fence needs the explicit command, since its permits cannot be revoked.
+   */
+  public void reviveForDeletion(Topic topic, Callback<Done> done) {
+    List<ActiveRange> offline = topic.ranges().stream().filter(this::isOffline).toList();
+    if (offline.stream()
+        .anyMatch(range -> !range.reviving() && range.survivors(context.map()).isEmpty())) {
+      done.refuse(
+          ErrorCode.CONFLICT,
+          "A range of topic '"
+              + topic.name()
+              + "' has lost all its replicas: revive the topic first.");
+    } else {
+      endAll(topic, offline, List.of(), done);
+    }
+  }
+
+  /**
+   * Each waits for a survivor's fence, which ends its permits, unless it is among the {@code
+   * givenUp}: those that the operator knew to have no survivor.
+   */
+  private void endAll(
+      Topic topic, List<ActiveRange> ranges, List<SegmentId> givenUp, Callback<Done> done) {
+    Gather.<ActiveRange, Done>all(
+        ranges,
+        (range, ended) -> end(topic, range, givenUp.contains(range.id()), ended),
+        Callback.of(
+            all -> done.ok(Done.DONE), failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN))));
+  }
+
+  private void end(Topic topic, ActiveRange ending, boolean givenUp, Callback<Done> done) {
+    ActiveRange range = topic.rangeAt(ending.keys().from());
+    Callback<Done> again = done.after(changed -> end(topic, ending, givenUp, done));
+    if (!context.topics().isActive(topic, ending)) {
+      done.ok(Done.DONE);
+    } else if (range.sealing() != null
+        && !range.reviving()
+        && (givenUp || sealer.hasFencedAReplicaOf(range))) {
+      context.leadership().propose(new TopicCommand.AllowRevival(topic.name(), range.id()), again);
+    } else {
+      sealer.roll(topic, range, again);
+    }
+  }
+
+  /** It is read from the history, so a request that is sent again has the same answer. */
+  private Revival keptOf(List<OfflineRange> ranges) {
+    List<Revival.Kept> kept = new ArrayList<>();
+    for (OfflineRange range : ranges) {
+      SealedSegment sealed = context.topics().sealed(range.segment());
+      kept.add(
+          sealed == null
+              ? new Revival.Kept(range.keys(), 0, 0)
+              : new Revival.Kept(
+                  range.keys(),
+                  sealed.end() - sealed.segment().start(),
+                  sealed.lastTimestampMillis()));
+    }
+    return new Revival(kept);
+  }
+
+  private boolean isOffline(ActiveRange range) {
+    return range.isOffline(context.map());
+  }
+}

@@ -1,0 +1,98 @@
+package dev.keel.broker.topic.seal;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.DataRequest.Fence;
+import dev.keel.protocol.wire.DataRequest.FillCopy;
+import dev.keel.runtime.rpc.ConnectionPool;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a segment's end without its writer.
+ *
+ * <p>An acknowledged record was flushed by a majority before they were fenced. Any other majority
+ * includes one of them, so the longest reply of a majority reaches past every such record; and with
+ * a majority fenced, the writer can get no more acknowledged. That reply may also hold records that
+ * only one replica has, so they are copied to a majority before anyone is shown them.
+ */
+final class SegmentFencing {
+  private final ConnectionPool replicas;
+  private final Segment segment;
+  private final Runnable onFence;
+  private final Callback<CopySummary> done;
+  private final Map<DiskId, CopySummary> replies = new LinkedHashMap<>();
+  private Map.@Nullable Entry<DiskId, CopySummary> longest;
+  private int holders;
+  private int failures;
+
+  /** {@code onFence} hears of each replica that has flushed its fence. */
+  SegmentFencing(
+      ConnectionPool replicas, Segment segment, Runnable onFence, Callback<CopySummary> done) {
+    this.replicas = replicas;
+    this.segment = segment;
+    this.onFence = onFence;
+    this.done = done;
+  }
+
+  void start() {
+    for (DiskId replica : segment.placement().replicas()) {
+      replicas.call(
+          replica,
+          new Fence(segment),
+          Callback.of(summary -> fenced(replica, summary), this::failed));
+    }
+  }
+
+  private void fenced(DiskId replica, CopySummary summary) {
+    onFence.run();
+    replies.put(replica, summary);
+    if (longest != null) {
+      bringUp(replica, summary, longest); // It may be quicker than one that is still being filled.
+    } else if (replies.size() == majority()) {
+      var chosen =
+          Collections.max(
+              replies.entrySet(), Comparator.comparingLong(reply -> reply.getValue().end()));
+      longest = chosen;
+      replies.forEach((each, held) -> bringUp(each, held, chosen));
+    }
+  }
+
+  private void bringUp(DiskId replica, CopySummary held, Map.Entry<DiskId, CopySummary> chosen) {
+    CopySummary end = chosen.getValue();
+    if (held.end() >= end.end()) {
+      holds(end);
+    } else if (holders < majority()) {
+      replicas.call(
+          replica,
+          new FillCopy(segment, end.end(), chosen.getKey()),
+          Callback.of(filled -> holds(end), this::failed));
+    }
+  }
+
+  private void holds(CopySummary end) {
+    if (++holders == majority()) {
+      done.ok(end);
+    }
+  }
+
+  /**
+   * Each replica either comes to hold the records or fails, so exactly one of the two ends is
+   * reached.
+   */
+  private void failed(Failure failure) {
+    if (++failures == segment.placement().replicas().size() - majority() + 1) {
+      done.fail(failure);
+    }
+  }
+
+  private int majority() {
+    return segment.placement().majority();
+  }
+}

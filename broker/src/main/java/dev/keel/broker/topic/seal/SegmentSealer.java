@@ -1,0 +1,275 @@
+package dev.keel.broker.topic.seal;
+
+import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.placement.SegmentPlacer;
+import dev.keel.broker.topic.state.ActiveRange;
+import dev.keel.broker.topic.state.SealPlan;
+import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest.Stop;
+import dev.keel.runtime.Waiters;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Seals segments and makes their successors: every roll, split, merge, failover and deletion.
+ *
+ * <ol>
+ *   <li>Record that the segments are sealing. A fence cannot be undone, so any later leader must
+ *       finish.
+ *   <li>Fence the replicas, each of which flushes the fence and then reports its length.
+ *   <li>Take the longest of a majority of the replies.
+ *   <li>Have a majority hold the records up to there.
+ *   <li>Commit the ends and the successors in one entry.
+ * </ol>
+ *
+ * <p>Steps 2 to 4 are {@link SegmentFencing}. A writer that is alive makes them needless: it stops,
+ * waits until a majority has all that it took, and reports the end itself. Without a majority a
+ * seal is tried again and again, until a replica returns or the {@link OfflineRangeRevival} lets it
+ * end.
+ */
+public final class SegmentSealer {
+  /** How long a request waits for a seal, before it is told to ask again. */
+  private static final Duration WAIT = Duration.ofSeconds(1);
+
+  private final TopicContext context;
+  private final SegmentPlacer placer;
+  private final Consumer<SegmentId> onSealed;
+  private final Waiters<SegmentId> waiters;
+  private final Set<SegmentId> beginning = new HashSet<>();
+
+  /** The successors that have been proposed, and are not yet in their topics. */
+  private final Map<Job, List<Placement>> finishing = new LinkedHashMap<>();
+
+  /** The segments being sealed of which at least one replica has flushed a fence. */
+  private final Set<SegmentId> fenced = new HashSet<>();
+
+  private boolean resigned;
+
+  public SegmentSealer(TopicContext context, SegmentPlacer placer, Consumer<SegmentId> onSealed) {
+    this.context = context;
+    this.placer = placer;
+    this.onSealed = onSealed;
+    this.waiters =
+        new Waiters<>(
+            context.loop(),
+            Failure.unknown(
+                ErrorCode.UNAVAILABLE,
+                "A range of the topic is waiting for a majority of its replicas."));
+  }
+
+  /** Takes up the seals that earlier leaders began. */
+  public void resume() {
+    for (Topic topic : context.topics().all()) {
+      topic.ranges().stream()
+          .map(ActiveRange::sealing)
+          .filter(Objects::nonNull)
+          .distinct()
+          .forEach(plan -> findEnds(new Job(topic, plan), 0));
+    }
+  }
+
+  public void resign() {
+    resigned = true;
+    waiters.failAll(Failure.notLeader(null).withOutcome(Outcome.UNKNOWN));
+  }
+
+  /**
+   * Begins to carry out a plan, unless another is in its way. Either way, {@code changed} hears
+   * when the topic is worth another look.
+   */
+  public void replace(Topic topic, SealPlan plan, Callback<Done> changed) {
+    Job job = new Job(topic, plan);
+    Optional<ActiveRange> inTheWay = job.ranges.stream().filter(this::isEnding).findFirst();
+    if (inTheWay.isPresent()) {
+      waiters.await(inTheWay.get().id(), WAIT, changed);
+    } else {
+      begin(job, changed);
+    }
+  }
+
+  /**
+   * Replaces a range's segment by another for the same keys, unless it has been replaced already.
+   */
+  public void roll(Topic topic, ActiveRange range, Callback<Done> changed) {
+    if (context.topics().isActive(topic, range)) {
+      replace(topic, SealPlan.roll(range.keys()), changed);
+    } else {
+      changed.ok(Done.DONE);
+    }
+  }
+
+  public boolean isEnding(ActiveRange range) {
+    return range.sealing() != null || beginning.contains(range.id());
+  }
+
+  public boolean hasFencedAReplicaOf(ActiveRange range) {
+    return fenced.contains(range.id());
+  }
+
+  private void begin(Job job, Callback<Done> changed) {
+    beginning.addAll(job.ids());
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.BeginSeal(job.topic.name(), job.ids(), job.plan),
+            result -> {
+              job.ids().forEach(beginning::remove);
+              switch (result) {
+                case Result.Ok<Done> begun -> {
+                  waiters.await(job.ids().getFirst(), WAIT, changed);
+                  // Only now are the followers fixed.
+                  findEnds(new Job(job.topic, job.plan), 0);
+                }
+                case Result.Failed<Done>(var failure) -> {
+                  changed.fail(failure);
+                  job.ids().forEach(waiters::wake);
+                }
+              }
+            });
+  }
+
+  private void findEnds(Job job, int failures) {
+    if (resigned) {
+      return;
+    }
+    Callback<Done> finished =
+        Callback.of(
+            done -> sealed(job),
+            failure -> context.retries().after(failures + 2, () -> retry(job, failures + 1)));
+    Gather.all(
+        job.ranges,
+        (range, found) -> findEnd(job.topic, range, found),
+        finished.<List<CopySummary>>after(ends -> commit(job, ends, finished)));
+  }
+
+  /** An offline range must not hold up the buddy that it was being merged with. */
+  private void retry(Job job, int failures) {
+    if (resigned
+        || !job.isMerge()
+        || job.ranges.stream().noneMatch(range -> range.isOffline(context.map()))) {
+      findEnds(job, failures);
+      return;
+    }
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.CancelMerge(job.topic.name(), job.ids(), job.plan),
+            Callback.of(
+                cancelled ->
+                    job.ranges.forEach(
+                        range -> findEnds(new Job(job.topic, SealPlan.roll(range.keys())), 0)),
+                failure -> findEnds(job, failures)));
+  }
+
+  private void findEnd(Topic topic, ActiveRange range, Callback<CopySummary> done) {
+    Segment segment = range.segment();
+    Callback<CopySummary> orFromSurvivors =
+        Callback.of(
+            done::ok,
+            failure -> {
+              if (topic.rangeAt(range.keys().from()).reviving() && range.isOffline(context.map())) {
+                OfflineRangeRevival.longestSurvivingCopy(context, range, done);
+              } else {
+                done.fail(failure);
+              }
+            });
+    Runnable fence =
+        () ->
+            new SegmentFencing(
+                    context.replicas(), segment, () -> noteFence(topic, range), orFromSurvivors)
+                .start();
+    if (context.replicas().isDown(range.writer())) {
+      fence.run();
+    } else {
+      context
+          .replicas()
+          .call(range.writer(), new Stop(segment), Callback.of(done::ok, failure -> fence.run()));
+    }
+  }
+
+  private void noteFence(Topic topic, ActiveRange range) {
+    if (context.topics().isActive(topic, range)) {
+      fenced.add(range.id());
+    }
+  }
+
+  private void commit(Job job, List<CopySummary> ends, Callback<Done> done) {
+    List<Placement> placements = placer.place(job.plan.successors().size(), lasting(job.topic));
+    finishing.put(job, placements);
+    // Nothing follows a deletion, and the tallies of all a topic's ranges may not fit in an entry.
+    List<CopySummary> kept = job.plan.equals(SealPlan.DELETE) ? List.of() : ends;
+    context
+        .leadership()
+        .propose(
+            new TopicCommand.FinishSeal(
+                job.topic.name(),
+                job.ids(),
+                kept,
+                job.plan,
+                placements,
+                context.loop().wallMillis()),
+            result -> {
+              finishing.remove(job);
+              done.complete(result);
+            });
+  }
+
+  /** Where a topic will be written after the seals under way, as far as that has been decided. */
+  private List<Placement> lasting(Topic topic) {
+    return Stream.concat(
+            topic.ranges().stream()
+                .filter(range -> range.sealing() == null)
+                .map(range -> range.segment().placement()),
+            finishing.entrySet().stream()
+                .filter(entry -> entry.getKey().topic.id().equals(topic.id()))
+                .flatMap(entry -> entry.getValue().stream()))
+        .toList();
+  }
+
+  private void sealed(Job job) {
+    job.ids().forEach(fenced::remove);
+    job.ids().forEach(onSealed);
+    job.ids().forEach(waiters::wake);
+  }
+
+  /** A plan, and the ranges that it ends. */
+  private static final class Job {
+    final Topic topic;
+    final SealPlan plan;
+    final List<ActiveRange> ranges;
+
+    Job(Topic topic, SealPlan plan) {
+      this.topic = topic;
+      this.plan = plan;
+      this.ranges = topic.rangesOver(plan.keys().from(), plan.keys().to());
+    }
+
+    boolean isMerge() {
+      return ranges.size() > 1 && !plan.equals(SealPlan.DELETE);
+    }
+
+    List<SegmentId> ids() {
+      return ranges.stream().map(ActiveRange::id).toList();
+    }
+  }
+}

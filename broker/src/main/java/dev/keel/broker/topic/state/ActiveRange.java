@@ -1,0 +1,86 @@
+package dev.keel.broker.topic.state;
+
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.ProducerTable;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range of keys, and its active segment.
+ *
+ * @param layoutVersion that of the first layout with this range; a roll keeps it
+ * @param producers what was stored before that segment
+ * @param notBeforeMillis the latest stamp before it, so that a key's timestamps do not fall. A
+ *     writer ignores one that is far in the future
+ * @param dismissed its former followers, which may hold a part of it, and never follow it again
+ * @param sealing set once a leader has begun to seal it; every later leader must finish that
+ * @param reviving set once an operator has allowed the seal to end without a majority
+ */
+public record ActiveRange(
+    Segment segment,
+    long layoutVersion,
+    ProducerTable producers,
+    long notBeforeMillis,
+    List<DiskId> dismissed,
+    @Nullable SealPlan sealing,
+    boolean reviving)
+    implements ReplicatedSegment {
+  public KeyRange keys() {
+    return segment.keys();
+  }
+
+  public DiskId writer() {
+    return segment.placement().writer();
+  }
+
+  @Override
+  public SegmentId id() {
+    return segment.id();
+  }
+
+  @Override
+  public List<DiskId> replicas() {
+    return Stream.concat(placement().replicas().stream(), dismissed.stream()).toList();
+  }
+
+  public Placement placement() {
+    return segment.placement();
+  }
+
+  /** The replicas of its placement that are not lost. */
+  public List<DiskId> survivors(ClusterMap map) {
+    return placement().replicas().stream().filter(map::isServing).toList();
+  }
+
+  /** Whether too few of its replicas are left to commit a record or to seal the segment. */
+  public boolean isOffline(ClusterMap map) {
+    return survivors(map).size() < placement().majority();
+  }
+
+  ActiveRange sealedBy(SealPlan plan) {
+    return new ActiveRange(
+        segment, layoutVersion, producers, notBeforeMillis, dismissed, plan, reviving);
+  }
+
+  ActiveRange revived() {
+    return new ActiveRange(
+        segment, layoutVersion, producers, notBeforeMillis, dismissed, sealing, true);
+  }
+
+  ActiveRange replacing(DiskId out, DiskId in) {
+    return new ActiveRange(
+        segment.placedOn(placement().replacing(out, in)),
+        layoutVersion,
+        producers,
+        notBeforeMillis,
+        Stream.concat(dismissed.stream(), Stream.of(out)).toList(),
+        null,
+        false);
+  }
+}

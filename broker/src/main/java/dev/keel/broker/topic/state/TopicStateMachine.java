@@ -1,0 +1,472 @@
+package dev.keel.broker.topic.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.ProducerTable;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
+import dev.keel.protocol.wire.DataRequest.DeleteCopy;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All the topics of one vnode. */
+public final class TopicStateMachine {
+  private static final Result<Done> APPLIED = Result.ok(Done.DONE);
+  private static final Result<Done> OVERTAKEN =
+      Result.refused(ErrorCode.MOVED, "The topic has changed meanwhile.");
+
+  private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
+  private final Map<TopicId, Topic> byId = new HashMap<>();
+  private final ReplicaTaskQueues replicaTasks = new ReplicaTaskQueues();
+  private final OrphanedTails orphans = new OrphanedTails();
+  private long revision;
+
+  /** Shared by the topics, so that one made again has a higher version than its namesake had. */
+  private long layoutVersion;
+
+  private long deletions;
+
+  public Collection<Topic> all() {
+    return Collections.unmodifiableCollection(byName.values());
+  }
+
+  public Stream<ActiveRange> ranges() {
+    return all().stream().flatMap(topic -> topic.ranges().stream());
+  }
+
+  /** Every disk that keeps a segment or an orphaned tail, or owes a chore. */
+  public Stream<DiskId> disks() {
+    return Stream.concat(
+            all().stream().flatMap(Topic::segments).flatMap(segment -> segment.replicas().stream()),
+            Stream.concat(
+                replicaTasks.debtors().stream(), orphans.all().stream().map(OrphanedTail::holder)))
+        .distinct();
+  }
+
+  public @Nullable Topic find(TopicId id) {
+    return byId.get(id);
+  }
+
+  public @Nullable SealedSegment sealed(SegmentId segment) {
+    Topic topic = find(segment.topic());
+    return topic == null ? null : topic.sealedSegments().find(segment);
+  }
+
+  /** How many topics this vnode has ever deleted. */
+  public long deletions() {
+    return deletions;
+  }
+
+  public ReplicaTaskQueues replicaTasks() {
+    return replicaTasks;
+  }
+
+  public OrphanedTails orphans() {
+    return orphans;
+  }
+
+  public Result<Topic> find(TopicName name) {
+    Topic topic = byName.get(name);
+    return topic != null ? Result.ok(topic) : Result.failed(noSuchTopic(name));
+  }
+
+  /** Finds a topic only if it is the one with this identity, and not a later one of its name. */
+  public Result<Topic> find(TopicName name, TopicId id) {
+    return find(name)
+        .then(topic -> topic.id().equals(id) ? Result.ok(topic) : Result.failed(noSuchTopic(name)));
+  }
+
+  /** Whether this is still the active segment of its range, in a topic that still exists. */
+  public boolean isActive(Topic topic, ActiveRange range) {
+    return topic.equals(byName.get(topic.name()))
+        && topic.rangeAt(range.keys().from()).id().equals(range.id());
+  }
+
+  /** Rises whenever anything may have changed. It is this replica's own count. */
+  public long revision() {
+    return revision;
+  }
+
+  public Result<Done> apply(TopicCommand command) {
+    revision++;
+    return switch (command) {
+      case TopicCommand.Create create -> create(create);
+      case TopicCommand.Alter alter ->
+          find(alter.topic(), alter.id()).then(topic -> alter(topic, alter));
+      case TopicCommand.BeginSeal begin ->
+          find(begin.topic()).then(topic -> beginSeal(topic, begin));
+      case TopicCommand.FinishSeal finish ->
+          find(finish.topic()).then(topic -> finishSeal(topic, finish));
+      case TopicCommand.AllowRevival allow ->
+          find(allow.topic()).then(topic -> allowRevival(topic, allow.segment()));
+      case TopicCommand.CancelMerge cancel ->
+          find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
+      case TopicCommand.ReplaceFollower replaceFollower -> substitute(replaceFollower);
+      case TopicCommand.DateSegments date -> date(date);
+      case TopicCommand.Expire expire -> expire(expire);
+      case TopicCommand.AddReplicas add -> {
+        add.additions().forEach(addition -> addReplica(addition.segment(), addition.disk()));
+        yield APPLIED;
+      }
+      case TopicCommand.Forget forget -> forget(forget.disk());
+      case TopicCommand.MarkCopyIncomplete markCopyIncomplete ->
+          unsettle(markCopyIncomplete.replica(), markCopyIncomplete.segments());
+      case TopicCommand.FinishReplicaTask finish -> finishChore(finish);
+      case TopicCommand.DropOrphans drop -> {
+        drop.tails().forEach(this::dropOrphans);
+        yield APPLIED;
+      }
+    };
+  }
+
+  private Result<Done> create(TopicCommand.Create create) {
+    Topic existing = byName.get(create.topic());
+    if (existing != null) {
+      return existing.settings().equals(create.settings())
+          ? APPLIED
+          : Result.refused(
+              ErrorCode.CONFLICT,
+              "Topic '" + create.topic() + "' exists with other settings: alter it instead.");
+    }
+    if (create.deletions() != deletions) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "A topic was deleted while '"
+              + create.topic()
+              + "' was being created: create it again if it is still wanted.");
+    }
+    Topic topic =
+        new Topic(
+            new TopicSnapshotItem.Head(
+                create.topic(),
+                create.id(),
+                create.settings(),
+                0,
+                ++layoutVersion,
+                1,
+                StepFunction.ZERO,
+                List.of(),
+                0));
+    topic.open(
+        new SealPlan(KeyRange.ALL, KeyRange.cut(create.placements().size())),
+        create.placements(),
+        0,
+        ProducerTable.EMPTY,
+        0);
+    add(topic);
+    return APPLIED;
+  }
+
+  private static Result<Done> alter(Topic topic, TopicCommand.Alter alter) {
+    if (topic.settingsVersion() != alter.settingsVersion()) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "Others are changing the topic's settings: look at them, and try again.");
+    }
+    topic.alter(alter.settings());
+    return APPLIED;
+  }
+
+  private Result<Done> beginSeal(Topic topic, TopicCommand.BeginSeal begin) {
+    SealPlan plan = begin.plan();
+    List<ActiveRange> ending = topic.rangesOver(plan.keys().from(), plan.keys().to());
+    if (!areExactly(ending, begin.segments(), null)
+        || !plan.keys().contains(ending.getFirst().keys())) {
+      return OVERTAKEN;
+    }
+    int change = plan.successors().size() - ending.size();
+    if (change > 0 && rangesOnceSealed(topic) + change > TopicSettings.MAX_RANGES) {
+      return Result.refused(
+          ErrorCode.CONFLICT, "A topic may have at most " + TopicSettings.MAX_RANGES + " ranges.");
+    }
+    if (change < 0
+        && !plan.equals(SealPlan.DELETE)
+        && rangesOnceSealed(topic) + change < topic.settings().minRanges()) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "That would leave fewer ranges than the topic's minRanges: lower that first.");
+    }
+    if (change < 0
+        && !plan.equals(SealPlan.DELETE)
+        && !ProducerTable.fitInOne(ending.stream().map(ActiveRange::producers).toList())) {
+      return Result.refused(
+          ErrorCode.CONFLICT, "Those ranges remember more named producers than one range can.");
+    }
+    ending.forEach(range -> topic.put(range.sealedBy(plan)));
+    return APPLIED;
+  }
+
+  private Result<Done> finishSeal(Topic topic, TopicCommand.FinishSeal finish) {
+    SealPlan plan = finish.plan();
+    List<ActiveRange> ending = topic.rangesOver(plan.keys().from(), plan.keys().to());
+    if (!areExactly(ending, finish.segments(), plan)) {
+      return OVERTAKEN;
+    }
+    if (plan.equals(SealPlan.DELETE)) {
+      byName.remove(topic.name());
+      byId.remove(topic.id());
+      deletions++;
+      orphans.of(topic.id()).forEach(this::dropOrphans);
+      replicaTasks.discardTopic(topic.id(), topic.segments());
+      return APPLIED;
+    }
+    // Successors start at the highest of the ends, so that each key's positions keep rising.
+    long start = 0;
+    long notBeforeMillis = 0;
+    ProducerTable producers = ProducerTable.EMPTY;
+    for (int i = 0; i < ending.size(); i++) {
+      ActiveRange range = ending.get(i);
+      CopySummary summary = finish.ends().get(i);
+      keep(topic, range, summary);
+      // Lost replicas may have shown readers positions beyond a revived segment's end.
+      long end = range.reviving() ? range.segment().positionLimit() : summary.end();
+      start = Math.max(start, Math.max(range.segment().start(), end));
+      boolean empty = summary.end() <= range.segment().start();
+      notBeforeMillis =
+          Math.max(
+              notBeforeMillis, empty ? range.notBeforeMillis() : summary.lastTimestampMillis());
+      producers =
+          producers.plus(
+              range.producers().after(range.id(), range.keys(), summary, finish.nowMillis()));
+    }
+
+    if (plan.successors().size() != ending.size()) {
+      topic.noteReshaped(++layoutVersion, plan.successors().size() > ending.size());
+    }
+    topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
+    return APPLIED;
+  }
+
+  private static Result<Done> allowRevival(Topic topic, SegmentId segment) {
+    ActiveRange range = topic.rangeOf(segment).orElse(null);
+    if (range == null || range.sealing() == null) {
+      return OVERTAKEN;
+    }
+    topic.put(range.revived());
+    return APPLIED;
+  }
+
+  private static Result<Done> cancelMerge(Topic topic, TopicCommand.CancelMerge cancel) {
+    SealPlan plan = cancel.plan();
+    List<ActiveRange> ending = topic.rangesOver(plan.keys().from(), plan.keys().to());
+    if (!areExactly(ending, cancel.segments(), plan)) {
+      return OVERTAKEN;
+    }
+    ending.forEach(range -> topic.put(range.sealedBy(SealPlan.roll(range.keys()))));
+    return APPLIED;
+  }
+
+  /** Once a seal has begun, the replicas whose majority it fences must stay as they are. */
+  private Result<Done> substitute(TopicCommand.ReplaceFollower change) {
+    Topic topic = find(change.segment().topic());
+    ActiveRange range = topic == null ? null : topic.rangeOf(change.segment()).orElse(null);
+    if (topic == null
+        || range == null
+        || range.sealing() != null
+        || !range.placement().followers().contains(change.out())
+        || range.replicas().contains(change.in())) {
+      return OVERTAKEN;
+    }
+    topic.put(range.replacing(change.out(), change.in()));
+    return APPLIED;
+  }
+
+  /**
+   * A segment that ended empty leaves no trace, once its replicas are found to have no records of
+   * it.
+   */
+  private void keep(Topic topic, ActiveRange range, CopySummary summary) {
+    if (summary.end() > range.segment().start()) {
+      var kept =
+          new SealedSegment(
+              range.segment(),
+              summary.end(),
+              summary.bytes(),
+              summary.lastTimestampMillis(),
+              SealedSegment.UNDATED,
+              range.replicas());
+      topic.sealedSegments().put(kept);
+      replicaTasks.addForReplicas(kept, kept.completeCopy());
+    } else {
+      long start = range.segment().start();
+      replicaTasks.addForReplicas(
+          range, new CompleteCopy(range.id(), start, start, range.placement().replicas()));
+    }
+  }
+
+  private Result<Done> finishChore(TopicCommand.FinishReplicaTask finish) {
+    if (replicaTasks.finish(finish.replica(), finish.task())
+        && finish.task() instanceof CompleteCopy completeCopy
+        && finish.copyEnd() > completeCopy.end()) {
+      noteOrphans(completeCopy, finish.replica(), finish.copyEnd());
+    }
+    return APPLIED;
+  }
+
+  /** A dismissed follower has no committed record that the last placement lacked. */
+  private void noteOrphans(CompleteCopy completeCopy, DiskId holder, long copyEnd) {
+    SegmentId id = completeCopy.id();
+    SealedSegment sealed = sealed(id);
+    List<DiskId> placed =
+        sealed == null ? completeCopy.replicas() : sealed.segment().placement().replicas();
+    if (placed.contains(holder)) {
+      TopicName topic = requireNonNull(find(id.topic())).name();
+      List<DiskId> peers = placed.stream().filter(disk -> !disk.equals(holder)).toList();
+      orphans.add(new OrphanedTail(topic, id, completeCopy.end(), copyEnd, holder, peers));
+    } else {
+      discardUnlessSealed(holder, id);
+    }
+  }
+
+  private void dropOrphans(OrphanedTail tail) {
+    if (orphans.remove(tail)) {
+      discardUnlessSealed(tail.holder(), tail.segment());
+    }
+  }
+
+  /** The tail of a segment that is still in its topic's history goes when that segment does. */
+  private void discardUnlessSealed(DiskId holder, SegmentId id) {
+    if (sealed(id) == null) {
+      replicaTasks.add(holder, new DeleteCopy(id, 0));
+    }
+  }
+
+  /** Every replica that is still to be filled may then fetch from the new one too. */
+  private void addReplica(SegmentId id, DiskId disk) {
+    SealedSegment before = sealed(id);
+    if (before != null && !before.replicas().contains(disk)) {
+      SealedSegment after = before.with(disk);
+      requireNonNull(find(id.topic())).sealedSegments().put(after);
+      after.replicas().stream()
+          .filter(replica -> replica.equals(disk) || replicaTasks.isUnsettled(replica, id))
+          .forEach(replica -> replicaTasks.add(replica, after.completeCopy()));
+    }
+  }
+
+  private Result<Done> unsettle(DiskId replica, List<SegmentId> segments) {
+    for (SegmentId id : segments) {
+      SealedSegment segment = sealed(id);
+      if (segment != null && segment.replicas().contains(replica)) {
+        replicaTasks.add(replica, segment.completeCopy());
+      }
+    }
+    return APPLIED;
+  }
+
+  private Result<Done> forget(DiskId disk) {
+    for (Topic topic : all()) {
+      List.copyOf(topic.sealedSegments().all()).stream()
+          .filter(segment -> segment.replicas().contains(disk))
+          .forEach(segment -> topic.sealedSegments().put(segment.without(disk)));
+    }
+    orphans.all().stream().filter(tail -> tail.holder().equals(disk)).forEach(orphans::remove);
+    replicaTasks.forget(disk);
+    return APPLIED;
+  }
+
+  private void add(Topic topic) {
+    byName.put(topic.name(), topic);
+    byId.put(topic.id(), topic);
+  }
+
+  private Result<Done> date(TopicCommand.DateSegments date) {
+    for (SegmentId id : date.segments()) {
+      SealedSegment segment = sealed(id);
+      if (segment != null && segment.sealedByMillis() == SealedSegment.UNDATED) {
+        requireNonNull(find(id.topic()))
+            .sealedSegments()
+            .put(segment.datedAt(date.sealedByMillis()));
+      }
+    }
+    return APPLIED;
+  }
+
+  private Result<Done> expire(TopicCommand.Expire expire) {
+    Topic topic = find(expire.topic());
+    if (topic == null
+        || !topic.settings().equals(expire.settings())
+        || topic.boundaries().size() != expire.boundaries()) {
+      return OVERTAKEN;
+    }
+    List<SealedSegment> gone = topic.expire(expire.segments(), expire.floor());
+    long lowestKept =
+        Stream.concat(
+                topic.segments().map(ReplicatedSegment::id),
+                orphans.of(topic.id()).map(OrphanedTail::segment))
+            .mapToLong(SegmentId::number)
+            .min()
+            .orElseThrow();
+    for (SealedSegment old : gone) {
+      old.replicas().stream()
+          .filter(replica -> !orphans.isHeldBy(replica, old.id()))
+          .forEach(replica -> replicaTasks.add(replica, new DeleteCopy(old.id(), lowestKept)));
+    }
+    return APPLIED;
+  }
+
+  private static boolean areExactly(
+      List<ActiveRange> ranges, List<SegmentId> segments, @Nullable SealPlan sealing) {
+    return ranges.stream().map(ActiveRange::id).toList().equals(segments)
+        && ranges.stream().allMatch(range -> Objects.equals(range.sealing(), sealing));
+  }
+
+  private static long rangesOnceSealed(Topic topic) {
+    return topic.ranges().stream()
+        .flatMap(
+            range ->
+                range.sealing() == null
+                    ? Stream.of(range.keys())
+                    : range.sealing().successors().stream())
+        .distinct()
+        .count();
+  }
+
+  private static Failure noSuchTopic(TopicName name) {
+    return Failure.refused(
+        ErrorCode.NO_SUCH_TOPIC, "There is no topic '" + name + "': create it first.");
+  }
+
+  public void save(Consumer<TopicSnapshotItem> out) {
+    out.accept(new TopicSnapshotItem.Clock(layoutVersion, deletions));
+    byName.values().forEach(topic -> topic.save(out));
+    replicaTasks.save(out);
+    orphans.all().forEach(tail -> out.accept(new TopicSnapshotItem.Orphaned(tail)));
+  }
+
+  /** Takes, in their order, the items that {@link #save} gave. */
+  public void restore(TopicSnapshotItem item) {
+    switch (item) {
+      case TopicSnapshotItem.Clock clock -> {
+        layoutVersion = clock.layoutVersion();
+        deletions = clock.deletions();
+      }
+      case TopicSnapshotItem.Head head -> add(new Topic(head));
+      case TopicSnapshotItem.Active active ->
+          requireNonNull(byName.get(active.topic())).put(active.range());
+      case TopicSnapshotItem.Sealed sealed ->
+          requireNonNull(byName.get(sealed.topic())).sealedSegments().put(sealed.segment());
+      case TopicSnapshotItem.Orphaned orphaned -> orphans.add(orphaned.tail());
+      case TopicSnapshotItem.Owed owed -> replicaTasks.add(owed.replica(), owed.task());
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.keel.broker.vnode;
+
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.broker.raft.api.RoleListener;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.Request.FindLeader;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Waiters;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who leads each Raft group, as this broker's own replicas know it. During an election it holds
+ * questions briefly, which is what keeps callers from bouncing between brokers.
+ */
+final class LocalLeaderTable {
+  private static final Duration HOLD = Duration.ofMillis(250);
+
+  private final Map<VnodeId, LeaderHint> known = new HashMap<>();
+  private final Waiters<VnodeId> waiters;
+
+  LocalLeaderTable(Loop loop) {
+    this.waiters = new Waiters<>(loop, Failure.notLeader(null));
+  }
+
+  @Nullable LeaderHint of(VnodeId vnode) {
+    return known.get(vnode);
+  }
+
+  List<VnodeId> ledBy(DiskId broker) {
+    return known.values().stream()
+        .filter(hint -> hint != null && hint.leader().equals(broker))
+        .map(LeaderHint::vnode)
+        .toList();
+  }
+
+  void set(VnodeId vnode, @Nullable LeaderHint leader) {
+    known.put(vnode, leader);
+    if (leader != null) {
+      wake(vnode);
+    }
+  }
+
+  void wake(VnodeId vnode) {
+    waiters.wake(vnode);
+  }
+
+  /** Runs {@code then} when there is news of a leader, or has been none for a while. */
+  void afterNews(VnodeId vnode, Runnable then) {
+    waiters.await(vnode, HOLD, result -> then.run());
+  }
+
+  void find(FindLeader request, Callback<LeaderHint> done) {
+    LeaderHint now = of(request.vnode());
+    if (now != null && now.term().isAfter(request.doubted())) {
+      done.ok(now);
+      return;
+    }
+    afterNews(
+        request.vnode(),
+        () -> {
+          LeaderHint later = of(request.vnode());
+          done.complete(later != null ? Result.ok(later) : Result.failed(Failure.notLeader(null)));
+        });
+  }
+
+  /** Passes everything on to {@code listener}, and notes the leaders that it hears of. */
+  <C, R> RoleListener<C, R> watching(VnodeId vnode, RoleListener<C, R> listener) {
+    return new RoleListener<>() {
+      @Override
+      public void lead(Leadership<C, R> leadership) {
+        listener.lead(leadership);
+        wake(vnode);
+      }
+
+      @Override
+      public void resign() {
+        listener.resign();
+      }
+
+      @Override
+      public void leaderIs(@Nullable LeaderHint leader) {
+        listener.leaderIs(leader);
+        set(vnode, leader);
+      }
+    };
+  }
+}

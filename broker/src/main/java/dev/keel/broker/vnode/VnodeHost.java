@@ -1,0 +1,251 @@
+package dev.keel.broker.vnode;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.cluster.Membership;
+import dev.keel.broker.cluster.map.RootCommand;
+import dev.keel.broker.group.Renewal;
+import dev.keel.broker.raft.RaftHost;
+import dev.keel.broker.raft.api.Leadership;
+import dev.keel.broker.raft.api.RoleListener;
+import dev.keel.broker.root.RootReplica;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.Request.FindLeader;
+import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.protocol.wire.VnodeRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and stops this broker's replicas, and gives each request to the leader that it is for. */
+public final class VnodeHost {
+  /** How often a request is held for news of a leader, before it is sent back. */
+  private static final int HOLDS = 3;
+
+  private static final Duration CHECKING_TIME = Duration.ofSeconds(1);
+
+  private final ControlContext context;
+  private final RaftHost raft;
+  private final Membership membership;
+  private final LocalLeaderTable leaders;
+  private final RootReplica root;
+  private final Tickets tickets;
+  private final Map<VnodeId, VnodeLeader> led = new HashMap<>();
+
+  public VnodeHost(ControlContext context, RaftHost raft, Membership membership, RootReplica root) {
+    this.root = root;
+    this.context = context;
+    this.raft = raft;
+    this.membership = membership;
+    this.leaders = new LocalLeaderTable(context.loop());
+    this.tickets = new Tickets(context.loop());
+  }
+
+  /** Keeps just the replicas that the map gives this disk. */
+  public void host(ClusterMap map) {
+    map.replicaSets()
+        .forEach(
+            (group, replicaSet) -> {
+              if (raft.update(group, replicaSet)) {
+                start(group, replicaSet);
+              }
+            });
+  }
+
+  /**
+   * Runs {@code then} once the groups that a broker led are served again, or in half a second at
+   * most.
+   */
+  public void afterElections(DiskId failed, Runnable then) {
+    Gather.<VnodeId, Done>each(
+        leaders.ledBy(failed),
+        (vnode, over) -> leaders.afterNews(vnode, () -> afterTakingOffice(vnode, over)),
+        all -> then.run());
+  }
+
+  private void afterTakingOffice(VnodeId vnode, Callback<Done> done) {
+    if (!vnode.equals(VnodeId.ROOT) && leaders.of(vnode) != null && mayComeToLead(vnode)) {
+      leaders.afterNews(vnode, () -> done.ok(Done.DONE));
+    } else {
+      done.ok(Done.DONE);
+    }
+  }
+
+  public void findLeader(FindLeader request, Callback<FindLeader.Found> done) {
+    if (raft.hosts(request.vnode())) {
+      leaders.find(
+          request,
+          done.after(leader -> done.ok(new FindLeader.Found(leader, hintsOf(request.alike())))));
+    } else {
+      done.fail(Failure.notLeader(null));
+    }
+  }
+
+  public void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
+    handle(request.vnodeIn(context.router().ring()), request, reply, HOLDS, done);
+  }
+
+  /**
+   * Members hear of a new leader a moment before it serves, and should not be sent away for that.
+   */
+  public void hear(Heartbeat heartbeat, Consumer<Notice> reply, Callback<Heartbeat.Behind> done) {
+    hear(heartbeat, reply, HOLDS, done);
+  }
+
+  private void hear(
+      Heartbeat heartbeat, Consumer<Notice> reply, int holdsLeft, Callback<Heartbeat.Behind> done) {
+    Heartbeat.Behind behind = hear(heartbeat, reply);
+    Optional<VnodeId> changing =
+        behind.memberRefs().stream().map(this::vnodeOf).filter(this::mayComeToLead).findFirst();
+    if (changing.isPresent() && holdsLeft > 0) {
+      leaders.afterNews(changing.get(), () -> hear(heartbeat, reply, holdsLeft - 1, done));
+    } else {
+      done.ok(behind);
+    }
+  }
+
+  private VnodeId vnodeOf(MemberRef memberRef) {
+    return context.router().ring().ownerOf(memberRef.group().value());
+  }
+
+  private boolean mayComeToLead(VnodeId vnode) {
+    LeaderHint hint = leaders.of(vnode);
+    return raft.hosts(vnode)
+        && !led.containsKey(vnode)
+        && (hint == null || hint.leader().equals(context.self()));
+  }
+
+  private Heartbeat.Behind hear(Heartbeat heartbeat, Consumer<Notice> reply) {
+    List<MemberRef> behind = new ArrayList<>();
+    List<Renewal> renewals = new ArrayList<>();
+    for (Heartbeat.Beat beat : heartbeat.beats()) {
+      VnodeLeader leader = led.get(vnodeOf(beat.memberRef()));
+      Renewal renewal = leader == null ? null : leader.coordinator().hear(beat, reply);
+      if (renewal == null) {
+        behind.add(beat.memberRef());
+      } else {
+        renewals.add(renewal);
+      }
+    }
+    if (behind.isEmpty()) {
+      tickets.keep(heartbeat.ticket(), renewals);
+    }
+    return new Heartbeat.Behind(behind);
+  }
+
+  public Request.Renew.Spent renew(Request.Renew request) {
+    return new Request.Renew.Spent(
+        request.tickets().stream().filter(ticket -> !tickets.renew(ticket)).toList());
+  }
+
+  private void handle(
+      VnodeId vnode,
+      VnodeRequest<?> request,
+      Consumer<Notice> reply,
+      int holdsLeft,
+      Callback<?> done) {
+    VnodeLeader here = led.get(vnode);
+    LeaderHint hint = leaders.of(vnode);
+    if (here != null) {
+      here.handle(request, reply, done);
+    } else if (hint != null && !hint.leader().equals(context.self())) {
+      done.fail(Failure.notLeader(hint));
+    } else if (raft.hosts(vnode) && holdsLeft > 0) {
+      leaders.afterNews(vnode, () -> handle(vnode, request, reply, holdsLeft - 1, done));
+    } else {
+      done.fail(Failure.notLeader(null));
+    }
+  }
+
+  /** A replica here knows best. Of the other vnodes there is gossip. */
+  private List<LeaderHint> hintsOf(List<VnodeId> vnodes) {
+    return vnodes.stream()
+        .map(vnode -> raft.hosts(vnode) ? leaders.of(vnode) : context.router().lastKnown(vnode))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  private void start(VnodeId group, ReplicaSet replicaSet) {
+    if (group.equals(VnodeId.ROOT)) {
+      raft.start(
+          group,
+          replicaSet,
+          Codec.of(RootCommand.class),
+          membership.newRootState(),
+          leaders.watching(group, root));
+    } else {
+      Replica replica = new Replica(group);
+      raft.start(
+          group,
+          replicaSet,
+          Codec.of(VnodeCommand.class),
+          replica.state,
+          leaders.watching(group, replica));
+    }
+  }
+
+  /**
+   * The last leader may have written segments too. Whether it is gone takes a link's whole patience
+   * to find out, so that begins before any client asks.
+   */
+  private void checkOn(DiskId predecessor) {
+    context.replicas().watch(predecessor);
+    context.loop().schedule(CHECKING_TIME, () -> context.replicas().unwatch(predecessor));
+  }
+
+  private final class Replica implements RoleListener<VnodeCommand, Done> {
+    final VnodeId vnode;
+    final VnodeState state = new VnodeState();
+    @Nullable DiskId predecessor;
+
+    Replica(VnodeId vnode) {
+      this.vnode = vnode;
+    }
+
+    @Override
+    public void lead(Leadership<VnodeCommand, Done> leadership) {
+      VnodeLeader leader = new VnodeLeader(context, raft, vnode, leadership, state);
+      led.put(vnode, leader);
+      if (predecessor != null && context.replicas().isDown(predecessor)) {
+        leader.takeOverFrom(predecessor);
+      } else if (predecessor != null) {
+        leader.coordinator().afterHandover();
+        checkOn(predecessor);
+      }
+    }
+
+    @Override
+    public void resign() {
+      requireNonNull(led.remove(vnode)).resign();
+    }
+
+    @Override
+    public void leaderIs(@Nullable LeaderHint leader) {
+      if (leader != null) {
+        membership.leaderIs(leader);
+        predecessor = leader.leader().equals(context.self()) ? predecessor : leader.leader();
+      } else if (predecessor != null) {
+        checkOn(predecessor);
+      }
+    }
+  }
+}

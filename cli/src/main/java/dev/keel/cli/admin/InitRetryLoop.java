@@ -1,0 +1,63 @@
+package dev.keel.cli.admin;
+
+import dev.keel.cli.terminal.Deadline;
+import dev.keel.client.admin.Admin;
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Forms a cluster, with patience for brokers that are still starting or finding each other. */
+public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
+  public static final int DEFAULT_VNODES = 64;
+  public static final int FEWEST_BROKERS = 3;
+
+  /**
+   * Makes one attempt.
+   *
+   * @return the obstacle, or nothing if this attempt has formed the cluster
+   */
+  public Optional<Failure> attempt(Admin admin) {
+    return failureOf(admin.initCluster(brokers, vnodes, maxRecordBytes));
+  }
+
+  /** Tries until the cluster is formed, the obstacle is a lasting one, or the deadline passes. */
+  void complete(Admin admin, Deadline deadline) {
+    Outcome soFar = Outcome.REFUSED;
+    for (var result = attempt(admin); result.isPresent(); result = attempt(admin)) {
+      Failure obstacle = result.get();
+      if (soFar == Outcome.UNKNOWN && obstacle.code() == ErrorCode.CONFLICT) {
+        return; // An earlier attempt succeeded unseen.
+      }
+      soFar = obstacle.isRefusal() ? soFar : Outcome.UNKNOWN;
+      if (!obstacle.isTransient() || deadline.hasPassed()) {
+        throw new KeelException(obstacle.withOutcome(soFar));
+      }
+      Deadline.pause();
+    }
+  }
+
+  /** The cluster's status, if every vnode has a leader. */
+  public static Optional<ClusterStatus> serving(Admin admin) {
+    CompletableFuture<ClusterStatus> status = admin.clusterStatus();
+    return failureOf(status).isPresent()
+        ? Optional.empty()
+        : Optional.of(status.join()).filter(ClusterStatus::isServing);
+  }
+
+  private static Optional<Failure> failureOf(CompletableFuture<?> request) {
+    try {
+      request.join();
+      return Optional.empty();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof KeelException keel) {
+        return Optional.of(keel.failure());
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.keel.cli.admin;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.keel.cli.terminal.HumanUnit;
+import dev.keel.cli.terminal.ResultPrinter;
+import dev.keel.cli.terminal.TextTable;
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.admin.GroupStatus;
+import dev.keel.gateway.json.ClusterJson;
+import dev.keel.gateway.json.OrphanedTailJson;
+import dev.keel.gateway.json.RevivalJson;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.OwnedKeys;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.OfflineRange;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.VnodeStatus;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The cluster, a topic and a group, as a person reads them: some facts, and then a table. */
+final class StatusReports {
+  private StatusReports() {}
+
+  static String cluster(ClusterStatus status) {
+    ClusterView view = status.view();
+    int vnodes = view.map().ring().vnodes().size();
+    TextTable facts =
+        new TextTable()
+            .row("Cluster", view.map().id())
+            .row("Serving", status.isServing() ? "yes" : "no")
+            .row("Vnodes with a leader", status.vnodes().size() + " of " + vnodes)
+            .row("Under-replicated", status.underReplicated())
+            .row("Topics", status.vnodes().stream().mapToInt(VnodeStatus::topics).sum())
+            .row("Groups", status.vnodes().stream().mapToInt(VnodeStatus::groups).sum());
+    TextTable brokers = new TextTable().row("BROKER", "STATE", "ADDRESS", "HTTP", "VNODES LED");
+    for (ClusterJson.BrokerJson broker : ClusterJson.of(status).brokers()) {
+      String http = Objects.toString(broker.http(), "-");
+      String state = broker.up() ? "up" : broker.lost() ? "lost" : "down";
+      brokers.row(broker.id(), state, broker.address(), http, broker.leads());
+    }
+    String offline =
+        status.offlineTopics().isEmpty()
+            ? ""
+            : "\nThese topics have a range that has lost most of its replicas, so see keel topic describe: "
+                + commas(status.offlineTopics().stream());
+    return facts + "\n" + brokers + offline + orphans(ClusterJson.of(status).orphanedTails());
+  }
+
+  private static String orphans(List<OrphanedTailJson> tails) {
+    if (tails.isEmpty()) {
+      return "";
+    }
+    TextTable table = new TextTable().row("ORPHANED TAIL", "RECORDS", "KEPT BY");
+    tails.forEach(
+        tail ->
+            table.row(tail.name(), tail.records(), Objects.toString(tail.broker(), "(lost disk)")));
+    return "\nThese records may have been acknowledged, but no reader gets them: see keel orphans --help.\n"
+        + table;
+  }
+
+  static String topic(TopicDescription topic, ClusterView view) {
+    TopicSettings settings = topic.settings();
+    TextTable facts =
+        new TextTable()
+            .row("Topic", topic.name())
+            .row("Min ranges", settings.minRanges())
+            .row("Retention", limit(HumanUnit.MILLIS, settings.retentionMillis()))
+            .row("Retention size", limit(HumanUnit.BYTES, settings.retentionBytes()))
+            .row("Segment size", HumanUnit.BYTES.format(settings.segmentBytes()))
+            .row("Segment age", HumanUnit.MILLIS.format(settings.segmentMillis()))
+            .row("Sealed segments", topic.sealedSegments())
+            .row("Sealed size", HumanUnit.BYTES.format(topic.sealedBytes()));
+    TextTable ranges = new TextTable().row("RANGE", "KEYS", "WRITER", "FOLLOWERS");
+    for (Segment segment : topic.ranges()) {
+      Placement placement = segment.placement();
+      ranges.row(
+          segment.keys(),
+          percent(KeySet.of(segment.keys())),
+          nameOf(placement.writer(), view),
+          commas(placement.followers().stream().map(disk -> nameOf(disk, view))));
+    }
+    return facts + "\n" + ranges + offlineAdvice(topic, view);
+  }
+
+  static String revival(RevivalJson revival) {
+    return revival.revived().stream()
+        .map(
+            range ->
+                "Revived range %s, keeping %s of its last segment. %s"
+                    .formatted(
+                        range.keys(),
+                        ResultPrinter.count(range.keptRecords(), "record"),
+                        range.mayBeLost()))
+        .collect(joining("\n"));
+  }
+
+  private static String offlineAdvice(TopicDescription topic, ClusterView view) {
+    if (topic.offline().isEmpty()) {
+      return "";
+    }
+    TextTable offline = new TextTable().row("OFFLINE RANGE", "SURVIVING COPY");
+    for (OfflineRange range : topic.offline()) {
+      List<DiskId> survivors = range.survivors();
+      offline.row(
+          range.keys(),
+          survivors.isEmpty()
+              ? "none"
+              : commas(survivors.stream().map(disk -> nameOf(disk, view))));
+    }
+    return "\n"
+        + offline
+        + "\nStart a lost broker with its disk, and nothing is lost. If they are off for good, give up\n"
+        + "the records that only they had: keel topic revive "
+        + topic.name()
+        + " --accept-loss";
+  }
+
+  static String group(GroupStatus status) {
+    GroupDescription group = status.description();
+    Lag lag = status.lag();
+    TextTable facts =
+        new TextTable()
+            .row("Group", group.name())
+            .row("Topics", commas(group.topics().stream().map(GroupDescription.Committed::topic)))
+            .row("Coordinator", status.coordinator())
+            .row("Term", group.token().term().value())
+            .row("Generation", group.token().generation().value())
+            .row("Members", group.members().size())
+            .row(
+                "Lag",
+                ResultPrinter.count(lag.records(), "record")
+                    + ", "
+                    + HumanUnit.MILLIS.format(lag.millis()))
+            .row("Committed", status.committed());
+    TextTable members = new TextTable().row("MEMBER", "TOPIC", "KEYS", "HANDING OVER");
+    for (Member member : group.members()) {
+      for (OwnedKeys held : member.holdings()) {
+        members.row(member.id(), held.topic(), percent(held.keys()), percent(held.revoking()));
+      }
+    }
+    return facts + (group.members().isEmpty() ? "" : "\n" + members);
+  }
+
+  private static String nameOf(DiskId disk, ClusterView view) {
+    return view.nameOf(disk).map(BrokerId::value).orElse("(lost disk)");
+  }
+
+  private static String limit(HumanUnit unit, long amount) {
+    return amount == TopicSettings.UNLIMITED ? "unlimited" : unit.format(amount);
+  }
+
+  private static String percent(KeySet keys) {
+    return String.format(Locale.ROOT, "%.1f%%", 100 * keys.share());
+  }
+
+  private static String commas(Stream<?> items) {
+    return items.map(String::valueOf).collect(joining(", "));
+  }
+}

@@ -1,0 +1,38 @@
+package dev.keel.cli.dev;
+
+import dev.keel.cli.terminal.ServerOption;
+import dev.keel.cli.terminal.TextTable;
+import java.nio.file.Path;
+
+/** What a dev cluster says once it serves. */
+final class DevClusterBanner {
+  private DevClusterBanner() {}
+
+  static String to(DevClusterLayout layout, ClusterFile cluster) {
+    TextTable brokers = new TextTable().row("BROKER", "PID", "ADDRESS", "HTTP");
+    cluster.brokers().forEach(b -> brokers.row(b.id(), b.pid(), b.address(), "http://" + b.http()));
+    String export =
+        layout.address(0).port() == ServerOption.DEV_PORT
+            ? ""
+            : "  export KEEL_SERVER=" + layout.servers() + "\n";
+    Path here = Path.of("").toAbsolutePath();
+    Path keel =
+        layout.launcher().startsWith(here.resolve("bin"))
+            ? here.relativize(layout.launcher())
+            : layout.launcher();
+    return """
+        Keel is serving. Data, logs and %1$s are in %2$s.
+
+        %3$s
+        In another terminal, try:
+
+        %4$s  %5$s topic create arrivals
+          printf 'ship-7\\tdocked\\n' | %5$s produce arrivals
+          %5$s consume arrivals --group billing --max 1
+          curl http://%6$s/v1/topics/arrivals/records?from=earliest
+
+        Ctrl-C stops the brokers, and keeps their data.
+        """
+        .formatted(ClusterFile.NAME, layout.directory(), brokers, export, keel, layout.http(0));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.keel.cli.dev;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.keel.protocol.cluster.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Where each broker of a dev cluster lives, and how it is started. */
+record DevClusterLayout(Path launcher, Path directory, int firstPort, int brokers) {
+  private static final String LOOPBACK = "127.0.0.1";
+
+  String id(int broker) {
+    return "broker-" + broker;
+  }
+
+  Address address(int broker) {
+    return new Address(LOOPBACK, firstPort + 2 * broker);
+  }
+
+  Address http(int broker) {
+    return new Address(LOOPBACK, firstPort + 2 * broker + 1);
+  }
+
+  Path data(int broker) {
+    return directory.resolve(id(broker));
+  }
+
+  Path log(int broker) {
+    return directory.resolve(id(broker) + ".log");
+  }
+
+  String servers() {
+    return IntStream.range(0, brokers).mapToObj(i -> address(i).toString()).collect(joining(","));
+  }
+
+  /** It gives every flag, so that none can come from the environment. */
+  List<String> command(int broker) {
+    return Stream.of(
+            List.of(launcher, "broker"),
+            List.of("--id", id(broker)),
+            List.of("--data", data(broker)),
+            List.of("--listen", address(broker)),
+            List.of("--advertise", address(broker)),
+            List.of("--http", http(broker)),
+            List.of("--seeds", servers()))
+        .flatMap(List::stream)
+        .map(String::valueOf)
+        .toList();
+  }
+}

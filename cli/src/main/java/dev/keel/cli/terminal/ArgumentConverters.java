@@ -1,0 +1,58 @@
+package dev.keel.cli.terminal;
+
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.topic.TopicName;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.TypeConversionException;
+
+/**
+ * Reads the values of flags and parameters, so that a bad one is bad usage and reaches no broker.
+ */
+public final class ArgumentConverters {
+  private ArgumentConverters() {}
+
+  public static void teach(CommandLine command) {
+    teach(command, Address.class, Address::parse);
+    teach(command, TopicName.class, TopicName::new);
+    teach(command, GroupName.class, GroupName::new);
+    teach(command, Duration.class, text -> Duration.ofMillis(HumanUnit.MILLIS.parse(text)));
+    teach(command, ByteSize.class, text -> new ByteSize(HumanUnit.BYTES.parse(text)));
+    teach(command, Start.class, ArgumentConverters::start);
+  }
+
+  /** Refuses a command line whose values are well formed but make no sense. */
+  public static void require(boolean holds, String sentence) {
+    if (!holds) {
+      throw KeelException.refused(ErrorCode.BAD_REQUEST, sentence);
+    }
+  }
+
+  private static Start start(String text) {
+    try {
+      return Start.parse(text);
+    } catch (KeelException e) {
+      require(
+          e.code() != ErrorCode.INVALID_CURSOR,
+          "the cursor is damaged or is no cursor; give earliest, latest, a time, or a cursor exactly as Keel gave it.");
+      throw e;
+    }
+  }
+
+  private static <T> void teach(CommandLine command, Class<T> type, Function<String, T> reader) {
+    command.registerConverter(
+        type,
+        text -> {
+          try {
+            return reader.apply(text);
+          } catch (IllegalArgumentException | KeelException e) {
+            throw new TypeConversionException(e.getMessage());
+          }
+        });
+  }
+}

@@ -1,4 +1,0 @@
-package dev.keel.cli.terminal;
-
-/** The value of a flag that takes a size. */
-public record Size(long bytes) {}

@@ -1,0 +1,36 @@
+package dev.keel.client.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One fetch by a member that keeps its own token.
+ *
+ * @param cursor its last fetch's; keys for which that does not speak come from the committed
+ *     cursor. It fails with {@code NOT_OWNER} if the cursor has uncommitted records of keys that
+ *     the member has lost
+ * @param skipExpired whether to carry on from the oldest records, if retention has overtaken it
+ */
+public record FetchRequest(
+    MemberRef memberRef,
+    FencingToken token,
+    @Nullable Cursor cursor,
+    int max,
+    Duration maxWait,
+    boolean skipExpired) {
+  public FetchRequest {
+    requireNonNull(memberRef);
+    requireNonNull(token);
+    requireNonNull(maxWait);
+    if (max < 1) {
+      throw KeelException.refused(ErrorCode.BAD_REQUEST, "Ask for at least one record.");
+    }
+  }
+}

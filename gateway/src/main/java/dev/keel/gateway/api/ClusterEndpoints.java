@@ -1,0 +1,34 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.admin.Admin;
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.json.ClusterJson;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The state of the cluster, for operators and for probes. */
+record ClusterEndpoints(Admin admin) {
+  PendingResponse describe() {
+    return PendingResponse.reading(admin.clusterStatus().thenApply(ClusterJson::of));
+  }
+
+  PendingResponse live() {
+    return PendingResponse.reading(CompletableFuture.completedFuture(Map.of("live", true)));
+  }
+
+  PendingResponse ready() {
+    return PendingResponse.reading(admin.clusterStatus().thenApply(ClusterEndpoints::readiness));
+  }
+
+  private static Map<String, Boolean> readiness(ClusterStatus status) {
+    if (!status.isServing()) {
+      throw KeelException.refused(
+          ErrorCode.UNAVAILABLE,
+          "Some vnodes have no leader: check that a majority of brokers is up.");
+    }
+    return Map.of("ready", true);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.admin.Admin;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.gateway.json.GroupJson;
+import java.util.Map;
+
+/** Lists, describes and deletes groups. */
+record GroupAdminEndpoints(Admin admin) {
+  PendingResponse list() {
+    return PendingResponse.reading(admin.listGroups().thenApply(names -> Map.of("groups", names)));
+  }
+
+  PendingResponse describe(RoutedRequest request) {
+    return PendingResponse.reading(
+        admin.describeGroup(request.name("group")).thenApply(GroupJson::of));
+  }
+
+  PendingResponse delete(RoutedRequest request) {
+    return PendingResponse.changing(
+        admin.deleteGroup(request.name("group")).thenApply(done -> Map.of()));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.KeelClient;
+import dev.keel.gateway.http.HttpRoute;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Every call, in one table. */
+public final class HttpApi {
+  private static final String TOPIC = "/v1/topics/{topic}";
+  private static final String GROUP = "/v1/groups/{group}";
+  private static final String MEMBER = GROUP + "/members/{member}";
+
+  private HttpApi() {}
+
+  /** The routes, all of which must be served on {@code thread}. */
+  public static List<HttpRoute> routes(
+      KeelClient client, BooleanSupplier inMinority, Executor thread) {
+    TopicEndpoints topics = new TopicEndpoints(client.admin());
+    PublishEndpoint publishEndpoint = new PublishEndpoint(client, thread);
+    ReadEndpoint readEndpoint = new ReadEndpoint(client);
+    GroupAdminEndpoints groups = new GroupAdminEndpoints(client.admin());
+    MemberEndpoints members = new MemberEndpoints(client.groupCalls());
+    ClusterEndpoints cluster = new ClusterEndpoints(client.admin());
+    return indexed(
+        List.of(
+            bare("GET", "/v1/topics", request -> topics.list()),
+            withBody("PUT", TOPIC, topics::put),
+            bare("GET", TOPIC, topics::describe),
+            bare("DELETE", TOPIC, topics::delete),
+            unless(inMinority, withBody("POST", TOPIC + "/records", publishEndpoint::publish)),
+            new HttpRoute("GET", TOPIC + "/records", readEndpoint::read),
+            withBody("POST", TOPIC + "/split", topics::split),
+            withBody("POST", TOPIC + "/merge", topics::merge),
+            withBody("POST", TOPIC + "/revive", topics::revive),
+            bare("GET", "/v1/groups", request -> groups.list()),
+            bare("GET", GROUP, groups::describe),
+            bare("DELETE", GROUP, groups::delete),
+            unless(inMinority, withBody("POST", GROUP + "/members", members::join)),
+            unless(inMinority, bare("POST", MEMBER + "/heartbeat", members::heartbeat)),
+            withBody("POST", MEMBER + "/fetch", members::fetch),
+            unless(inMinority, withBody("POST", MEMBER + "/commit", members::commit)),
+            bare("DELETE", MEMBER, members::leave),
+            bare("GET", "/v1/cluster", request -> cluster.describe()),
+            new HttpRoute("GET", "/health/live", request -> cluster.live()),
+            unless(inMinority, new HttpRoute("GET", "/health/ready", request -> cluster.ready()))));
+  }
+
+  /** A call that takes its fields from the body, and so none from the query. */
+  private static HttpRoute withBody(
+      String method, String path, Function<RoutedRequest, PendingResponse> handler) {
+    return new HttpRoute(
+        method,
+        path,
+        request -> {
+          RequestFields.ofQuery(request);
+          return handler.apply(request);
+        });
+  }
+
+  /** A call that takes no fields at all. */
+  private static HttpRoute bare(
+      String method, String path, Function<RoutedRequest, PendingResponse> handler) {
+    return withBody(
+        method,
+        path,
+        request -> {
+          RequestFields.ofBody(request);
+          return handler.apply(request);
+        });
+  }
+
+  /** A caller can try another broker sooner than this one's client would give up. */
+  private static HttpRoute unless(BooleanSupplier inMinority, HttpRoute route) {
+    return new HttpRoute(
+        route.method(),
+        route.path(),
+        request -> {
+          if (inMinority.getAsBoolean()) {
+            throw new KeelException(Failure.MINORITY);
+          }
+          return route.handler().apply(request);
+        });
+  }
+
+  private static List<HttpRoute> indexed(List<HttpRoute> calls) {
+    var index = Map.of("calls", calls.stream().map(HttpRoute::toString).toList());
+    HttpRoute root =
+        new HttpRoute(
+            "GET",
+            "/",
+            request -> PendingResponse.reading(CompletableFuture.completedFuture(index)));
+    return Stream.concat(calls.stream(), Stream.of(root)).toList();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.FetchRequest;
+import dev.keel.client.group.GroupCalls;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.gateway.json.RecordJson;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.MemberRef;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of a group's member. Each passes on the caller's token exactly as it came. */
+record MemberEndpoints(GroupCalls calls) {
+  record Standing(String member, long term, long generation, boolean revoking) {
+    static Standing of(Assignment assignment) {
+      FencingToken token = assignment.token();
+      return new Standing(
+          assignment.member().toString(),
+          token.term().value(),
+          token.generation().value(),
+          assignment.isRevoking());
+    }
+  }
+
+  record Fetched(List<RecordJson> records, String cursor, boolean revoking) {
+    static Fetched of(Delivery delivery) {
+      return new Fetched(
+          delivery.records().stream().map(RecordJson::of).toList(),
+          delivery.cursor().toString(),
+          delivery.revoking());
+    }
+  }
+
+  PendingResponse join(RoutedRequest request) {
+    RequestFields body = RequestFields.ofBody(request, "topics", "from");
+    return PendingResponse.changing(
+        calls
+            .join(request.name("group"), body.texts("topics"), ReadEndpoint.startIn(body))
+            .thenApply(Standing::of));
+  }
+
+  PendingResponse heartbeat(RoutedRequest request) {
+    return PendingResponse.changing(calls.heartbeat(seatIn(request)).thenApply(Standing::of));
+  }
+
+  PendingResponse fetch(RoutedRequest request) {
+    RequestFields body =
+        RequestFields.ofBody(
+            request, "term", "generation", "cursor", "max", "waitMs", "skipExpired");
+    FetchLimits fetchLimits = FetchLimits.in(body);
+    CompletableFuture<Delivery> delivery =
+        calls.fetch(
+            new FetchRequest(
+                seatIn(request),
+                tokenIn(body),
+                cursorIn(body),
+                fetchLimits.max(),
+                fetchLimits.patience(),
+                fetchLimits.skipExpired()));
+    return PendingResponse.waiting(
+        delivery.thenApply(Fetched::of), fetchLimits.patience(), () -> delivery.cancel(false));
+  }
+
+  PendingResponse commit(RoutedRequest request) {
+    RequestFields body = RequestFields.ofBody(request, "term", "generation", "cursor", "release");
+    Cursor cursor = cursorIn(body);
+    boolean release = body.flag("release");
+    if (cursor == null && !release) {
+      throw body.missing("cursor");
+    }
+    return PendingResponse.changing(
+        calls.commit(seatIn(request), tokenIn(body), cursor, release).thenApply(done -> Map.of()));
+  }
+
+  PendingResponse leave(RoutedRequest request) {
+    return PendingResponse.changing(calls.leave(seatIn(request)).thenApply(done -> Map.of()));
+  }
+
+  private static MemberRef seatIn(RoutedRequest request) {
+    return new MemberRef(
+        new GroupName(request.name("group")), MemberId.parse(request.name("member")));
+  }
+
+  private static FencingToken tokenIn(RequestFields body) {
+    return new FencingToken(
+        new Term(body.number("term").orElseThrow(() -> body.missing("term"))),
+        new Generation(body.number("generation").orElseThrow(() -> body.missing("generation"))));
+  }
+
+  private static @Nullable Cursor cursorIn(RequestFields body) {
+    return body.text("cursor").map(Cursor::parse).orElse(null);
+  }
+}

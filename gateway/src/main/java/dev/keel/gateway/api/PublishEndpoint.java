@@ -1,0 +1,96 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.KeelClient;
+import dev.keel.client.produce.Producer;
+import dev.keel.client.produce.ProducerOptions;
+import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Publishes records. Requests that name no producer share one, so they are batched together, and
+ * cost each range one entry in its table of producers rather than one for each request.
+ */
+final class PublishEndpoint {
+  /**
+   * The buffer is never full, as that could refuse half of a request. The allowance refuses all.
+   */
+  private static final ProducerOptions OPTIONS =
+      ProducerOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).withBufferBytes(Long.MAX_VALUE);
+
+  private static final long MAX_UNSETTLED_BYTES = 128 << 20;
+
+  /** A producer remembers each name that it has tried, so it is replaced after this many. */
+  private static final int MAX_TOPICS_TRIED = 50_000;
+
+  private final KeelClient client;
+  private final Executor thread;
+  private final MemoryBudget unsettled = new MemoryBudget(MAX_UNSETTLED_BYTES);
+  private final Set<String> topicsTried = new HashSet<>();
+  private Producer shared;
+
+  PublishEndpoint(KeelClient client, Executor thread) {
+    this.client = client;
+    this.thread = thread;
+    this.shared = client.producer(OPTIONS);
+  }
+
+  PendingResponse publish(RoutedRequest request) {
+    PublishRequest publishRequest = PublishRequest.in(request, OPTIONS);
+    MemoryBudget.Share share = unsettled.share();
+    if (!share.resize(publishRequest.weight())) {
+      throw new KeelException(MemoryBudget.SPENT);
+    }
+    return PendingResponse.changing(
+        client
+            .admin()
+            .view()
+            .exceptionally(PublishEndpoint::nothingWasSent)
+            .thenComposeAsync(view -> send(publishRequest, view.map().maxRecordBytes()), thread)
+            .whenCompleteAsync((done, thrown) -> share.release(), thread)
+            .thenApply(done -> Map.of("count", publishRequest.records().size())));
+  }
+
+  private static ClusterView nothingWasSent(Throwable thrown) {
+    throw new KeelException(((KeelException) thrown).failure().withOutcome(Outcome.REFUSED));
+  }
+
+  private CompletableFuture<Done> send(PublishRequest publishRequest, int maxRecordBytes) {
+    publishRequest.requireRecordsWithin(maxRecordBytes);
+    ProducerOptions numbering = publishRequest.numbering();
+    if (numbering == null) {
+      return sendWith(sharedFor(publishRequest.topic()), publishRequest);
+    }
+    try (Producer named = client.producer(numbering)) {
+      return sendWith(named, publishRequest);
+    }
+  }
+
+  private static CompletableFuture<Done> sendWith(
+      Producer producer, PublishRequest publishRequest) {
+    return PublishOutcome.on(
+        publishRequest.records().stream()
+            .map(record -> producer.send(publishRequest.topic(), record))
+            .toList());
+  }
+
+  private Producer sharedFor(String topic) {
+    if (topicsTried.size() == MAX_TOPICS_TRIED) {
+      topicsTried.clear();
+      shared.close();
+      shared = client.producer(OPTIONS);
+    }
+    topicsTried.add(topic);
+    return shared;
+  }
+}

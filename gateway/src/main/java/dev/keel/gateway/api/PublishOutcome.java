@@ -1,0 +1,34 @@
+package dev.keel.gateway.api;
+
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What became of a request, given what became of each of its records. */
+final class PublishOutcome {
+  private PublishOutcome() {}
+
+  /** Waits for all, since a request is refused only if every one of its records was. */
+  static CompletableFuture<Done> on(List<CompletableFuture<Done>> sends) {
+    return CompletableFuture.allOf(sends.toArray(CompletableFuture<?>[]::new))
+        .handle((all, thrown) -> judge(sends));
+  }
+
+  private static Done judge(List<CompletableFuture<Done>> sends) {
+    List<Failure> failures =
+        sends.stream()
+            .filter(CompletableFuture::isCompletedExceptionally)
+            .map(send -> ((KeelException) send.exceptionNow()).failure())
+            .toList();
+    if (failures.isEmpty()) {
+      return Done.DONE;
+    }
+    boolean noneStored =
+        failures.size() == sends.size() && failures.stream().allMatch(Failure::isRefusal);
+    throw new KeelException(
+        failures.getFirst().withOutcome(noneStored ? Outcome.REFUSED : Outcome.UNKNOWN));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.produce.ProducerOptions;
+import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request to publish, checked as a whole before any of it is sent.
+ *
+ * @param numbering set if a resend is to be harmless
+ */
+record PublishRequest(String topic, List<NewRecord> records, @Nullable ProducerOptions numbering) {
+  /** About how much memory a record on its way takes, beyond its own bytes. */
+  private static final int OVERHEAD_BYTES = 400;
+
+  static PublishRequest in(RoutedRequest request, ProducerOptions options) {
+    String topic = TopicEndpoints.nameIn(request);
+    RequestFields body = RequestFields.ofBody(request, "records", "producer", "sequence");
+    List<NewRecord> records =
+        body.objects("records", "key", "keyBase64", "value", "valueBase64", "headers").stream()
+            .map(
+                record ->
+                    new NewRecord(
+                        record.bytes("key"), record.bytes("value"), record.textsByName("headers")))
+            .toList();
+    Optional<String> producer = body.text("producer");
+    Optional<Long> sequence = body.number("sequence");
+    if (producer.isPresent() != sequence.isPresent()) {
+      throw body.bad("producer", "and 'sequence' go together: give both or neither");
+    }
+    if (producer.filter(String::isEmpty).isPresent()) {
+      throw body.bad("producer", "must not be empty");
+    }
+    return new PublishRequest(
+        topic,
+        records,
+        producer.map(name -> options.named(name, sequence.orElseThrow())).orElse(null));
+  }
+
+  void requireRecordsWithin(int maxRecordBytes) {
+    for (int i = 0; i < records.size(); i++) {
+      long size = records.get(i).size();
+      if (size > maxRecordBytes) {
+        throw KeelException.refused(
+            ErrorCode.TOO_LARGE,
+            "'records[%d]' holds %d bytes, and a record may hold at most %d: send a smaller one."
+                .formatted(i, size, maxRecordBytes));
+      }
+    }
+  }
+
+  long weight() {
+    return records.stream().mapToLong(record -> record.size() + OVERHEAD_BYTES).sum();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.KeelClient;
+import dev.keel.client.read.Page;
+import dev.keel.client.read.Reader;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.gateway.json.RecordJson;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.result.Done;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads a topic outside any group, with a reader that lasts for one request. */
+record ReadEndpoint(KeelClient client) {
+  record Read(List<RecordJson> records, String cursor) {
+    static Read of(Page page) {
+      return new Read(
+          page.records().stream().map(RecordJson::of).toList(), page.cursor().toString());
+    }
+  }
+
+  PendingResponse read(RoutedRequest request) {
+    RequestFields query = RequestFields.ofQuery(request, "from", "max", "waitMs", "skipExpired");
+    FetchLimits fetchLimits = FetchLimits.in(query);
+    CompletableFuture<Reader> opened = client.read(TopicEndpoints.nameIn(request), startIn(query));
+    return PendingResponse.waiting(
+        opened.thenCompose(reader -> poll(reader, fetchLimits)).thenApply(Read::of),
+        fetchLimits.patience(),
+        () -> {
+          var unused = opened.thenAccept(Reader::close);
+        });
+  }
+
+  static Start startIn(RequestFields fields) {
+    return fields.text("from").map(Start::parse).orElse(Start.EARLIEST);
+  }
+
+  private static CompletableFuture<Page> poll(Reader reader, FetchLimits fetchLimits) {
+    CompletableFuture<Done> placed =
+        fetchLimits.skipExpired()
+            ? reader.skipExpired()
+            : CompletableFuture.completedFuture(Done.DONE);
+    return placed.thenCompose(done -> reader.poll(fetchLimits.max(), fetchLimits.patience()));
+  }
+}

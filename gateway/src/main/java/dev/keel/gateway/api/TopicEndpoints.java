@@ -1,0 +1,116 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.admin.Admin;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.gateway.json.RevivalJson;
+import dev.keel.gateway.json.TopicJson;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** Makes, changes, describes and deletes topics. */
+record TopicEndpoints(Admin admin) {
+  PendingResponse list() {
+    return PendingResponse.reading(admin.listTopics().thenApply(names -> Map.of("topics", names)));
+  }
+
+  /** Creates the topic, or changes just the settings that are given. */
+  PendingResponse put(RoutedRequest request) {
+    String topic = nameIn(request);
+    RequestFields given =
+        RequestFields.ofBody(
+            request, "minRanges", "retentionMs", "retentionBytes", "segmentBytes", "segmentMs");
+    CompletableFuture<TopicDescription> created =
+        admin.createTopic(topic, changed(TopicSettings.DEFAULT, given));
+    return PendingResponse.changing(
+        shown(
+            created.exceptionallyCompose(
+                thrown ->
+                    thrown.getCause() instanceof KeelException e && e.code() == ErrorCode.CONFLICT
+                        ? alter(topic, given, e).exceptionally(later -> failAfter(e, later))
+                        : created)));
+  }
+
+  PendingResponse describe(RoutedRequest request) {
+    return PendingResponse.reading(shown(admin.describeTopic(nameIn(request))));
+  }
+
+  PendingResponse delete(RoutedRequest request) {
+    return PendingResponse.changing(admin.deleteTopic(nameIn(request)).thenApply(done -> Map.of()));
+  }
+
+  PendingResponse split(RoutedRequest request) {
+    return PendingResponse.changing(shown(admin.split(nameIn(request), keyIn(request))));
+  }
+
+  PendingResponse merge(RoutedRequest request) {
+    return PendingResponse.changing(shown(admin.merge(nameIn(request), keyIn(request))));
+  }
+
+  PendingResponse revive(RoutedRequest request) {
+    RequestFields given = RequestFields.ofBody(request, "acceptLoss");
+    if (!given.flag("acceptLoss")) {
+      throw given.bad(
+          "acceptLoss", "must be true, since records that only the lost replicas had will be lost");
+    }
+    return PendingResponse.changing(admin.reviveTopic(nameIn(request)).thenApply(RevivalJson::of));
+  }
+
+  static String nameIn(RoutedRequest request) {
+    return new TopicName(request.name("topic")).value();
+  }
+
+  private static Bytes keyIn(RoutedRequest request) {
+    return RequestFields.ofBody(request, "key", "keyBase64").bytes("key");
+  }
+
+  /**
+   * Writes nothing if nothing would change. Nor does it if {@code creating} may have worked, since
+   * the other settings may then come from a later change.
+   */
+  private CompletableFuture<TopicDescription> alter(
+      String topic, RequestFields given, KeelException creating) {
+    return admin
+        .describeTopic(topic)
+        .thenCompose(
+            found ->
+                changed(found.settings(), given).equals(found.settings())
+                    ? CompletableFuture.completedFuture(found)
+                    : creating.failure().isRefusal()
+                        ? admin.alterTopic(topic, settings -> changed(settings, given))
+                        : CompletableFuture.failedFuture(creating));
+  }
+
+  /** If the attempt to create it may have worked, the request as a whole was not refused. */
+  private static TopicDescription failAfter(KeelException creating, Throwable altering) {
+    if (!creating.failure().isRefusal() && altering.getCause() instanceof KeelException known) {
+      throw new KeelException(known.failure().withOutcome(Outcome.UNKNOWN));
+    }
+    throw new CompletionException(altering);
+  }
+
+  private static TopicSettings changed(TopicSettings old, RequestFields given) {
+    return new TopicSettings(
+        given
+            .number("minRanges")
+            .map(count -> Math.clamp(count, 0, Integer.MAX_VALUE))
+            .orElse(old.minRanges()),
+        given.number("retentionMs").orElse(old.retentionMillis()),
+        given.number("retentionBytes").orElse(old.retentionBytes()),
+        given.number("segmentBytes").orElse(old.segmentBytes()),
+        given.number("segmentMs").orElse(old.segmentMillis()));
+  }
+
+  private CompletableFuture<TopicJson> shown(CompletableFuture<TopicDescription> described) {
+    return described.thenCompose(
+        topic -> admin.viewFor(topic).thenApply(view -> TopicJson.of(topic, view)));
+  }
+}

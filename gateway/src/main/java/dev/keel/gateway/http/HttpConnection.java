@@ -1,0 +1,208 @@
+package dev.keel.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection. Its requests are served one at a time, so that pipelined ones take effect in
+ * their order too. It goes on reading during a request, to notice if the caller leaves, and stops
+ * once another is waiting. Whatever it is doing, one timer is running.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> {
+  private static final Failure LATE =
+      Failure.unknown(
+          ErrorCode.UNAVAILABLE,
+          "The cluster did not answer in time: check that a majority of brokers is up.");
+
+  private final SocketChannel channel;
+  private final HttpRouter router;
+  private final HttpLimits limits;
+  private final MemoryBudget.Share answerShare;
+  private final Semaphore workUnderWay;
+  private final Deque<IncomingRequest> waiting = new ArrayDeque<>();
+  private @Nullable Future<?> timer;
+  private @Nullable Exchange current;
+  private boolean busy;
+  private boolean over;
+
+  private record Exchange(
+      PendingResponse pendingResponse, MemoryBudget.Share share, boolean keepAlive) {}
+
+  HttpConnection(
+      SocketChannel channel,
+      HttpRouter router,
+      HttpLimits limits,
+      MemoryBudget memoryBudget,
+      Semaphore workUnderWay) {
+    this.workUnderWay = workUnderWay;
+    this.channel = channel;
+    this.router = router;
+    this.limits = limits;
+    this.answerShare = memoryBudget.share();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    within(limits.transfer(), this::hangUp);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, IncomingRequest incomingRequest) {
+    waiting.add(incomingRequest);
+    proceed();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    over = true;
+    endExchange();
+    proceed();
+    stopTimer();
+  }
+
+  /** The connection has broken, which is the caller's affair. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    hangUp();
+  }
+
+  private void proceed() {
+    while ((over || !busy) && !waiting.isEmpty()) {
+      switch (waiting.removeFirst()) {
+        case IncomingRequest.Whole request when over -> request.share().release();
+        case IncomingRequest any when over -> {}
+        case IncomingRequest.Begun begun -> awaitBody(begun);
+        case IncomingRequest.Whole request -> serve(request);
+        case IncomingRequest.Refused refused ->
+            send(HttpResponses.of(HttpProblem.of(refused.failure())), false);
+      }
+    }
+    channel.config().setAutoRead(waiting.isEmpty());
+  }
+
+  private void awaitBody(IncomingRequest.Begun begun) {
+    within(limits.transfer(), this::hangUp);
+    if (begun.wantsGoAhead()) {
+      var unused = channel.writeAndFlush(HttpResponses.goAhead());
+    }
+  }
+
+  private void serve(IncomingRequest.Whole request) {
+    boolean keepAlive = HttpUtil.isKeepAlive(request.head());
+    PendingResponse pendingResponse;
+    try {
+      pendingResponse = start(request);
+    } catch (RuntimeException refusal) {
+      request.share().release();
+      send(HttpResponses.of(HttpProblem.of(refusal)), keepAlive);
+      return;
+    }
+    busy = true;
+    Exchange exchange = new Exchange(pendingResponse, request.share(), keepAlive);
+    current = exchange;
+    within(
+        pendingResponse.patience().plus(limits.grace()),
+        () -> answer(exchange, null, new KeelException(LATE)));
+    var unused =
+        pendingResponse
+            .answer()
+            .whenCompleteAsync(
+                (shape, thrown) -> answer(exchange, shape, thrown), channel.eventLoop());
+  }
+
+  private PendingResponse start(IncomingRequest.Whole request) {
+    if (workUnderWay.availablePermits() == 0) {
+      throw new KeelException(MemoryBudget.SPENT);
+    }
+    PendingResponse pendingResponse = router.start(request.head(), request.body());
+    workUnderWay.acquireUninterruptibly(); // Only this thread takes permits, so it never waits.
+    var unused = pendingResponse.answer().whenComplete((shape, thrown) -> workUnderWay.release());
+    return pendingResponse;
+  }
+
+  private void answer(Exchange exchange, @Nullable Object shape, @Nullable Throwable thrown) {
+    if (!exchange.equals(current)) {
+      return; // Its time ran out, or its caller left.
+    }
+    PendingResponse pendingResponse = exchange.pendingResponse();
+    FullHttpResponse response =
+        thrown == null
+            ? HttpResponses.ok(requireNonNull(shape))
+            : HttpResponses.of(pendingResponse.failedWith(thrown));
+    endExchange();
+    // Only a read can still be refused, and only a read's answer can be very large.
+    boolean fits =
+        pendingResponse.changesState() || answerShare.resize(response.content().readableBytes());
+    send(
+        fits ? response : HttpResponses.of(HttpProblem.of(MemoryBudget.SPENT)),
+        exchange.keepAlive());
+  }
+
+  private void endExchange() {
+    if (current != null) {
+      current.share().release();
+      current.pendingResponse().cleanUp().run();
+      current = null;
+    }
+  }
+
+  private void send(FullHttpResponse response, boolean keepAlive) {
+    busy = true;
+    response
+        .headers()
+        .set(
+            HttpHeaderNames.CONNECTION,
+            keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    within(limits.transfer(), this::hangUp);
+    // A task of its own, or a long pipeline of refusals would make a deep stack.
+    channel
+        .writeAndFlush(response)
+        .addListener(
+            written -> channel.eventLoop().execute(() -> sent(keepAlive && written.isSuccess())));
+  }
+
+  /** Closing at once could lose the last answer to a reset, if the caller is still sending. */
+  private void sent(boolean keepAlive) {
+    answerShare.release();
+    busy = false;
+    if (!keepAlive) {
+      over = true;
+      var unused = channel.shutdownOutput();
+    } else if (!over) {
+      within(limits.idle(), this::hangUp);
+    }
+    proceed();
+  }
+
+  private void hangUp() {
+    var unused = channel.close();
+  }
+
+  private void within(Duration limit, Runnable otherwise) {
+    stopTimer();
+    timer = channel.eventLoop().schedule(otherwise, limit.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void stopTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.keel.gateway.http;
+
+import dev.keel.protocol.cluster.ClusterMap;
+import java.time.Duration;
+
+/**
+ * What callers can cost the server.
+ *
+ * @param bodyBytes the size of one request's body
+ * @param bytesInFlight the size of all large bodies and answers together
+ * @param grace how long an answer may take, beyond the wait that its request asked for
+ * @param transfer how long a request may take to arrive, or an answer to be read
+ * @param idle how long a connection may stay open with no request
+ */
+public record HttpLimits(
+    int connections,
+    int bodyBytes,
+    long bytesInFlight,
+    Duration grace,
+    Duration transfer,
+    Duration idle) {
+  /** JSON spells a control character in this many bytes. */
+  private static final int WORST_ESCAPE_BYTES = 6;
+
+  /** The grace lets the client give up first, with its better reason, and stays under 10 s. */
+  public static final HttpLimits DEFAULT =
+      new HttpLimits(
+          10_000,
+          WORST_ESCAPE_BYTES * ClusterMap.HIGHEST_MAX_RECORD_BYTES + (2 << 20),
+          128 << 20,
+          Duration.ofMillis(9500),
+          Duration.ofSeconds(30),
+          Duration.ofMinutes(5));
+}

@@ -1,0 +1,93 @@
+package dev.keel.gateway.http;
+
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A failure as RFC 9457 has it.
+ *
+ * @param allow the methods that would have done, if the method was the problem
+ */
+record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String allow) {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpProblem.class);
+
+  /** The body. Its type is the default one, which says that the title is the status's. */
+  record Body(
+      String type, String title, int status, String detail, ErrorCode code, String outcome) {}
+
+  static HttpProblem of(Failure failure) {
+    return new HttpProblem(statusOf(failure.code()), shown(failure), null);
+  }
+
+  static HttpProblem of(Throwable thrown) {
+    return switch (thrown) {
+      case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
+      case KeelException known -> of(known.failure());
+      case HttpRouter.NoRoute lost -> lost.problem();
+      default -> {
+        LOG.error("An HTTP request met a bug.", thrown);
+        yield new HttpProblem(
+            HttpResponseStatus.INTERNAL_SERVER_ERROR,
+            Failure.unknown(
+                ErrorCode.UNAVAILABLE, "The broker met a bug, which its log describes."),
+            null);
+      }
+    };
+  }
+
+  HttpProblem refused() {
+    return new HttpProblem(status, failure.withOutcome(Outcome.REFUSED), allow);
+  }
+
+  Body body() {
+    return new Body(
+        "about:blank",
+        status.reasonPhrase(),
+        status.code(),
+        failure.message(),
+        failure.code(),
+        failure.outcome().name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Some codes tell a library what to do next, and would mean nothing to its caller. */
+  private static Failure shown(Failure failure) {
+    return switch (failure.code()) {
+      case NOT_LEADER, MOVED, OUT_OF_ORDER, CLOSED ->
+          new Failure(
+              ErrorCode.UNAVAILABLE,
+              failure.outcome(),
+              "No broker could serve the request just now: try again.",
+              null);
+      default -> failure;
+    };
+  }
+
+  private static HttpResponseStatus statusOf(ErrorCode code) {
+    return switch (code) {
+      case BAD_REQUEST, INVALID_CURSOR -> HttpResponseStatus.BAD_REQUEST;
+      case NO_SUCH_TOPIC, NO_SUCH_GROUP, UNKNOWN_MEMBER -> HttpResponseStatus.NOT_FOUND;
+      case CONFLICT, STALE_TERM, STALE_GENERATION, NOT_OWNER -> HttpResponseStatus.CONFLICT;
+      case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
+      case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+      case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+      case UNAVAILABLE,
+          NOT_INITIALIZED,
+          WRONG_CLUSTER,
+          CLOSED,
+          NOT_LEADER,
+          MOVED,
+          OUT_OF_ORDER,
+          MINORITY ->
+          HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case DISK_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
+    };
+  }
+}

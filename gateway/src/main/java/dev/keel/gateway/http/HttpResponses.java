@@ -1,0 +1,44 @@
+package dev.keel.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keel.gateway.json.Json;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+
+/** Puts answers and problems into HTTP. */
+final class HttpResponses {
+  private HttpResponses() {}
+
+  static FullHttpResponse ok(Object shape) {
+    return json(HttpResponseStatus.OK, "application/json", shape);
+  }
+
+  static FullHttpResponse of(HttpProblem problem) {
+    FullHttpResponse response = json(problem.status(), "application/problem+json", problem.body());
+    if (problem.allow() != null) {
+      response.headers().set(HttpHeaderNames.ALLOW, problem.allow());
+    }
+    return response;
+  }
+
+  static FullHttpResponse goAhead() {
+    return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
+  }
+
+  private static FullHttpResponse json(HttpResponseStatus status, String type, Object shape) {
+    byte[] body = (Json.print(shape) + "\n").getBytes(UTF_8);
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, type)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    return response;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.keel.gateway.http;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the route that a request names, and starts its work. */
+record HttpRouter(List<HttpRoute> all) {
+  /** Throws if the request is refused before it has begun. */
+  PendingResponse start(HttpRequest head, Bytes body) {
+    // A plus stays a plus, as in a time's zone. Nothing that a query holds has a space in it.
+    var target = new QueryStringDecoder(head.uri().replace("+", "%2B"));
+    List<String> parts =
+        decoded(
+            () ->
+                Arrays.stream(target.rawPath().split("/", -1))
+                    .map(QueryStringDecoder::decodeComponent)
+                    .toList());
+    String method = head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
+    List<String> allowed = new ArrayList<>();
+    for (HttpRoute route : all) {
+      Optional<Map<String, String>> names = route.match(parts);
+      if (names.isPresent() && route.method().equals(method)) {
+        return route
+            .handler()
+            .apply(new RoutedRequest(names.get(), decoded(target::parameters), body));
+      }
+      names.ifPresent(found -> allowed.add(route.method()));
+    }
+    throw new NoRoute(allowed);
+  }
+
+  private static <T> T decoded(Supplier<T> decoding) {
+    try {
+      return decoding.get();
+    } catch (IllegalArgumentException e) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST,
+          "The URL is malformed: follow each % with two hexadecimal digits.");
+    }
+  }
+
+  /** The path is unknown, or takes only other methods. */
+  static final class NoRoute extends RuntimeException {
+    private final List<String> allowed;
+
+    NoRoute(List<String> allowed) {
+      this.allowed = allowed;
+    }
+
+    HttpProblem problem() {
+      if (allowed.isEmpty()) {
+        return refusal(
+            HttpResponseStatus.NOT_FOUND, "There is no such call: GET / lists them all.", null);
+      }
+      return refusal(
+          HttpResponseStatus.METHOD_NOT_ALLOWED,
+          "This path takes only " + String.join(" or ", allowed) + ".",
+          String.join(", ", allowed));
+    }
+
+    private static HttpProblem refusal(
+        HttpResponseStatus status, String detail, @Nullable String allow) {
+      return new HttpProblem(status, Failure.refused(ErrorCode.BAD_REQUEST, detail), allow);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.keel.gateway.http;
+
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+
+/**
+ * Memory that requests share. It is taken as it is used, so a mere promise of a body costs none.
+ */
+public final class MemoryBudget {
+  public static final Failure SPENT =
+      Failure.refused(
+          ErrorCode.OVERLOADED, "This broker has too much data in flight: try again soon.");
+
+  /** Each share has this much of its own, so that large requests cannot starve heartbeats. */
+  private static final int FREE_BYTES = 16 << 10;
+
+  private long leftBytes;
+
+  public MemoryBudget(long bytes) {
+    this.leftBytes = bytes;
+  }
+
+  public Share share() {
+    return new Share();
+  }
+
+  /** What one request or answer holds. */
+  public final class Share {
+    private long takenBytes;
+
+    private Share() {}
+
+    /** Holds {@code bytes} in all from now on, unless too little is left. */
+    public boolean resize(long bytes) {
+      long more = Math.max(0, bytes - FREE_BYTES) - takenBytes;
+      if (more > leftBytes) {
+        return false;
+      }
+      leftBytes -= more;
+      takenBytes += more;
+      return true;
+    }
+
+    public void release() {
+      resize(0);
+    }
+  }
+}

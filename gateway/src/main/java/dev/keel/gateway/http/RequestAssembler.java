@@ -1,0 +1,105 @@
+package dev.keel.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers the pieces of one connection's requests into {@link IncomingRequest}s, within the limits.
+ */
+final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Failure MALFORMED =
+      Failure.refused(ErrorCode.BAD_REQUEST, "The request is not valid HTTP/1.1.");
+  private static final Failure HEAD_TOO_LARGE =
+      Failure.refused(ErrorCode.TOO_LARGE, "The URL or the headers are too long.");
+
+  private record Partial(HttpRequest head, ByteArrayOutputStream body, MemoryBudget.Share share) {}
+
+  private final int maxBodyBytes;
+  private final MemoryBudget memoryBudget;
+  private @Nullable Partial partial;
+  private boolean deaf;
+
+  RequestAssembler(int maxBodyBytes, MemoryBudget memoryBudget) {
+    this.maxBodyBytes = maxBodyBytes;
+    this.memoryBudget = memoryBudget;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject piece) {
+    if (deaf) {
+      return;
+    }
+    if (piece.decoderResult().isFailure()) {
+      boolean tooLong = piece.decoderResult().cause() instanceof TooLongFrameException;
+      refuse(context, tooLong ? HEAD_TOO_LARGE : MALFORMED);
+    } else if (piece instanceof HttpRequest head) {
+      begin(context, head);
+    } else if (piece instanceof HttpContent content) {
+      add(context, requireNonNull(partial), content);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    stopListening();
+    context.fireChannelInactive();
+  }
+
+  private void begin(ChannelHandlerContext context, HttpRequest head) {
+    if (HttpUtil.getContentLength(head, 0L) > maxBodyBytes) {
+      refuse(context, bodyTooLarge());
+      return;
+    }
+    partial = new Partial(head, new ByteArrayOutputStream(), memoryBudget.share());
+    context.fireChannelRead(new IncomingRequest.Begun(HttpUtil.is100ContinueExpected(head)));
+  }
+
+  private void add(ChannelHandlerContext context, Partial request, HttpContent piece) {
+    long size = (long) request.body().size() + piece.content().readableBytes();
+    if (size > maxBodyBytes) {
+      refuse(context, bodyTooLarge());
+    } else if (!request.share().resize(size)) {
+      refuse(context, MemoryBudget.SPENT);
+    } else {
+      request.body().writeBytes(ByteBufUtil.getBytes(piece.content()));
+      if (piece instanceof LastHttpContent) {
+        partial = null;
+        Bytes body = Bytes.wrap(request.body().toByteArray());
+        context.fireChannelRead(new IncomingRequest.Whole(request.head(), body, request.share()));
+      }
+    }
+  }
+
+  private void refuse(ChannelHandlerContext context, Failure why) {
+    stopListening();
+    context.fireChannelRead(new IncomingRequest.Refused(why));
+  }
+
+  private void stopListening() {
+    deaf = true;
+    if (partial != null) {
+      partial.share().release();
+      partial = null;
+    }
+  }
+
+  private Failure bodyTooLarge() {
+    return Failure.refused(
+        ErrorCode.TOO_LARGE,
+        "A body may hold at most " + maxBodyBytes + " bytes: send less at a time.");
+  }
+}

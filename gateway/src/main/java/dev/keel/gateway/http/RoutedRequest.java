@@ -1,0 +1,19 @@
+package dev.keel.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.Bytes;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A request that has found its route.
+ *
+ * @param names what stood in the path for each {@code {name}} of the route
+ */
+public record RoutedRequest(
+    Map<String, String> names, Map<String, List<String>> query, Bytes body) {
+  public String name(String placeholder) {
+    return requireNonNull(names.get(placeholder));
+  }
+}

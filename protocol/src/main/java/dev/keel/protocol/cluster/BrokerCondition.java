@@ -1,0 +1,18 @@
+package dev.keel.protocol.cluster;
+
+/**
+ * What a broker that is up says of its own fitness for work. It steers work away from that broker,
+ * and no answer's rightness rests on it.
+ *
+ * @param stopping it has been asked to stop, and waits for its work to be taken over
+ * @param strained it is somewhat slow, as every broker is when the whole cluster is overloaded
+ * @param limping its process keeps stalling, its disk is slow, or it is in a minority
+ * @param full its disk has no room for more records
+ */
+public record BrokerCondition(boolean stopping, boolean strained, boolean limping, boolean full) {
+  public static final BrokerCondition FINE = new BrokerCondition(false, false, false, false);
+
+  public BrokerCondition withLimping(boolean limps) {
+    return new BrokerCondition(stopping, strained, limps, full);
+  }
+}

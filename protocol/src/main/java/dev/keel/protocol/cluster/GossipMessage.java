@@ -1,0 +1,17 @@
+package dev.keel.protocol.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What rides on every probe between brokers, and on its answer.
+ *
+ * @param cluster the sender's, or null if it has none yet
+ * @param epoch of the sender's map, or zero
+ */
+public record GossipMessage(
+    @Nullable ClusterId cluster,
+    long epoch,
+    MemberState sender,
+    List<MemberState> memberStates,
+    List<LeaderHint> leaders) {}

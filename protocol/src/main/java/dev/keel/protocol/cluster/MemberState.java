@@ -1,0 +1,68 @@
+package dev.keel.protocol.cluster;
+
+import dev.keel.protocol.codec.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one broker believes of another, or of itself.
+ *
+ * @param http where it serves HTTP, if it does
+ * @param incarnation raised only by the broker itself, to overrule all that was said of it before
+ * @param founding whether it has begun to found a cluster, which it may have finished unseen
+ */
+public record MemberState(
+    Broker broker,
+    Boot boot,
+    @Nullable Address http,
+    long incarnation,
+    Health health,
+    boolean founding,
+    BrokerCondition condition) {
+
+  /** Within one incarnation, a later constant overrules an earlier one. */
+  public enum Health {
+    @Tag(0)
+    ALIVE,
+    @Tag(1)
+    SUSPECT,
+    @Tag(2)
+    DEAD
+  }
+
+  public DiskId disk() {
+    return broker.disk();
+  }
+
+  public Address address() {
+    return broker.address();
+  }
+
+  /** A suspect still counts as up. */
+  public boolean isUp() {
+    return health != Health.DEAD;
+  }
+
+  public boolean overrules(MemberState other) {
+    return incarnation != other.incarnation
+        ? incarnation > other.incarnation
+        : health.compareTo(other.health) > 0;
+  }
+
+  public MemberState with(Health newHealth) {
+    return new MemberState(broker, boot, http, incarnation, newHealth, founding, condition);
+  }
+
+  public MemberState reborn(long newIncarnation, boolean nowFounding) {
+    return new MemberState(
+        broker, boot, http, newIncarnation, Health.ALIVE, nowFounding, condition);
+  }
+
+  /** A broker's word that its condition has changed. */
+  public MemberState in(BrokerCondition changed) {
+    return new MemberState(broker, boot, http, incarnation + 1, Health.ALIVE, founding, changed);
+  }
+
+  public BrokerLiveness liveness() {
+    return new BrokerLiveness(disk(), boot, address(), isUp(), http, condition);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.keel.protocol.cluster;
+
+import dev.keel.protocol.codec.Tag;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of a Raft group's replicas: a disk comes in, a disk goes out, or the one replaces the
+ * other. The root orders it, and the group says how it ended.
+ *
+ * @param epoch of the map that ordered it
+ * @param calledOff the root no longer wants the newcomer, though the move may have been made
+ *     already
+ */
+public record ReplicaMove(
+    long epoch, @Nullable DiskId in, @Nullable DiskId out, boolean calledOff) {
+  /** Once a move is not under way, it stays as it is. */
+  public enum Stage {
+    @Tag(0)
+    UNDER_WAY,
+    @Tag(1)
+    MADE,
+    @Tag(2)
+    UNDONE
+  }
+
+  public record Report(Stage stage) {}
+
+  public @Nullable ReplicaIncarnation newcomer() {
+    return in == null ? null : new ReplicaIncarnation(in, epoch);
+  }
+
+  public ReplicaMove callOff() {
+    return new ReplicaMove(epoch, in, out, true);
+  }
+
+  /** Whether the root said this after {@code other}. */
+  public boolean supersedes(@Nullable ReplicaMove other) {
+    return other == null
+        || (epoch != other.epoch ? epoch > other.epoch : calledOff && !other.calledOff);
+  }
+}

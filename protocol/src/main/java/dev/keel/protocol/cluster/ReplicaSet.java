@@ -1,0 +1,75 @@
+package dev.keel.protocol.cluster;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas of one Raft group, as the root knows them. A disk keeps its replica for exactly as
+ * long as it is among the {@link #hosts}.
+ *
+ * @param replicas those before any {@code move}. The first that is fit leads
+ * @param epoch of the latest move, ended or not
+ * @param founders the voters with which the group's log begins
+ */
+public record ReplicaSet(
+    List<ReplicaIncarnation> replicas,
+    @Nullable ReplicaMove move,
+    long epoch,
+    List<DiskId> founders) {
+  public static ReplicaSet founding(List<DiskId> disks) {
+    return new ReplicaSet(
+        disks.stream().map(ReplicaIncarnation::founding).toList(), null, 0, List.copyOf(disks));
+  }
+
+  public List<DiskId> disks() {
+    return replicas.stream().map(ReplicaIncarnation::disk).toList();
+  }
+
+  /** The replicas and any newcomer, which ranks just above the one that it replaces. */
+  public List<ReplicaIncarnation> hosts() {
+    ReplicaIncarnation newcomer = move == null ? null : move.newcomer();
+    if (move == null || newcomer == null) {
+      return replicas;
+    }
+    List<ReplicaIncarnation> hosts = new ArrayList<>(replicas);
+    hosts.add(move.out() == null ? hosts.size() : disks().indexOf(move.out()), newcomer);
+    return hosts;
+  }
+
+  public Optional<ReplicaIncarnation> tenureOf(DiskId disk) {
+    return hosts().stream().filter(incarnation -> incarnation.disk().equals(disk)).findFirst();
+  }
+
+  /** Whether a tenure has ended. One that began under a later map than this is merely unknown. */
+  public boolean isOver(ReplicaIncarnation incarnation) {
+    return incarnation.since() <= epoch && !hosts().contains(incarnation);
+  }
+
+  public ReplicaSet with(ReplicaMove ordered) {
+    return new ReplicaSet(replicas, ordered, ordered.epoch(), founders);
+  }
+
+  /** The lineup once any move has been made. */
+  public ReplicaSet moved() {
+    DiskId out = move == null ? null : move.out();
+    List<ReplicaIncarnation> staying =
+        hosts().stream().filter(host -> !host.disk().equals(out)).toList();
+    return new ReplicaSet(staying, null, epoch, founders);
+  }
+
+  /** The lineup once its move has been undone. */
+  public ReplicaSet unmoved() {
+    return new ReplicaSet(replicas, null, epoch, founders);
+  }
+
+  public ReplicaSet ledBy(DiskId leader) {
+    List<ReplicaIncarnation> reordered =
+        replicas.stream()
+            .sorted(Comparator.comparing(replica -> !replica.disk().equals(leader)))
+            .toList();
+    return new ReplicaSet(reordered, move, epoch, founders);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.keel.protocol.codec;
+
+import dev.keel.protocol.Bytes;
+
+/** Reads fields from bytes that nobody vouches for. No length is believed until it is checked. */
+public final class WireInput {
+  private final byte[] array;
+  private int position;
+  private int limit;
+  private int depth;
+  private int type;
+
+  WireInput(Bytes bytes) {
+    this.array = bytes.array();
+    this.position = bytes.offset();
+    this.limit = bytes.offset() + bytes.length();
+  }
+
+  public boolean hasMore() {
+    return position < limit;
+  }
+
+  /** Moves to the next field, whose value must then be read or skipped, and gives its number. */
+  public int nextField() {
+    long tag = varint();
+    int field = (int) (tag >>> WireFormat.TYPE_BITS);
+    if (tag >>> Integer.SIZE != 0 || field == 0) {
+      throw new MalformedException("A field has an impossible number.");
+    }
+    type = (int) tag & ((1 << WireFormat.TYPE_BITS) - 1);
+    return field;
+  }
+
+  long number() {
+    expect(WireFormat.VARINT);
+    return varint();
+  }
+
+  public boolean readBoolean() {
+    return number() != 0;
+  }
+
+  public int readInt() {
+    long number = readLong();
+    if (number != (int) number) {
+      throw new MalformedException("A number does not fit in 32 bits.");
+    }
+    return (int) number;
+  }
+
+  public long readLong() {
+    return WireFormat.unzigzag(number());
+  }
+
+  Bytes bytes() {
+    int length = length();
+    position += length;
+    return Bytes.wrap(array, position - length, length);
+  }
+
+  /** Confines reading to the inside of this field, until the result is passed to {@link #leave}. */
+  int enter() {
+    if (++depth > WireFormat.MAX_DEPTH) {
+      throw new MalformedException("Messages are nested too deeply.");
+    }
+    int length = length();
+    int outer = limit;
+    limit = position + length;
+    return outer;
+  }
+
+  void leave(int outer) {
+    if (hasMore()) {
+      throw cutShort();
+    }
+    depth--;
+    limit = outer;
+  }
+
+  public void skip() {
+    int length =
+        switch (type) {
+          case WireFormat.FIXED64 -> available(Long.BYTES);
+          case WireFormat.FIXED32 -> available(Integer.BYTES);
+          case WireFormat.VARINT -> {
+            varint();
+            yield 0;
+          }
+          default -> length();
+        };
+    position += length;
+  }
+
+  long varint() {
+    return hasMore() && array[position] >= 0 ? array[position++] : longVarint();
+  }
+
+  private long longVarint() {
+    long number = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      if (!hasMore()) {
+        throw cutShort();
+      }
+      byte next = array[position++];
+      number |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return number;
+      }
+    }
+    throw new MalformedException("A number is too long.");
+  }
+
+  int varintsLeft() {
+    int count = 0;
+    for (int i = position; i < limit; i++) {
+      count += array[i] >= 0 ? 1 : 0;
+    }
+    return count;
+  }
+
+  private int length() {
+    expect(WireFormat.DELIMITED);
+    return available(varint());
+  }
+
+  private int available(long length) {
+    if (length < 0 || length > limit - position) {
+      throw cutShort();
+    }
+    return (int) length;
+  }
+
+  private void expect(int expected) {
+    if (type != expected) {
+      throw new MalformedException("A field is of the wrong type.");
+    }
+  }
+
+  private static MalformedException cutShort() {
+    return new MalformedException("A field is cut short.");
+  }
+}

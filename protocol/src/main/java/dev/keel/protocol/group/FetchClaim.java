@@ -1,0 +1,18 @@
+package dev.keel.protocol.group;
+
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.segment.TopicId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A serving broker's question: may this member have records of these keys now?
+ *
+ * @param active the range of the segment, if that is still being written
+ */
+public record FetchClaim(
+    MemberRef memberRef,
+    FencingToken token,
+    TopicId topic,
+    KeySet keys,
+    @Nullable KeyRange active) {}

@@ -1,6 +1,0 @@
-package dev.keel.protocol.record;
-
-import dev.keel.protocol.Bytes;
-
-/** Packed records at consecutive positions, as a reader gets them: a batch, or a stretch of one. */
-public record Run(long position, int count, long timestampMillis, Bytes records) {}

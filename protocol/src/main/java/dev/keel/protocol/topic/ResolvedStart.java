@@ -1,0 +1,6 @@
+package dev.keel.protocol.topic;
+
+import dev.keel.protocol.keys.StepFunction;
+
+/** A topic's layout, and where in it a new reader begins. */
+public record ResolvedStart(TopicLayout layout, StepFunction positions) {}

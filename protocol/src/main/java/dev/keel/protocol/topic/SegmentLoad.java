@@ -1,0 +1,40 @@
+package dev.keel.protocol.topic;
+
+import dev.keel.protocol.segment.SegmentId;
+import java.time.Duration;
+
+/**
+ * What one active segment has taken lately.
+ *
+ * @param dominance by how many percent of it the busiest key outweighs all the others together
+ */
+public record SegmentLoad(
+    TopicName topic, SegmentId segment, long recordsPerSecond, long bytesPerSecond, int dominance) {
+  /** How often writers report. */
+  public static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private static final long FULL_RECORDS_PER_SECOND = 2_000;
+  private static final long FULL_BYTES_PER_SECOND = 2 << 20;
+
+  /** The load as a part of what one range should carry. */
+  private double heat() {
+    return Math.max(
+        (double) recordsPerSecond / FULL_RECORDS_PER_SECOND,
+        (double) bytesPerSecond / FULL_BYTES_PER_SECOND);
+  }
+
+  /** Whether halving the range would help: it is hot, and not merely because of one key. */
+  public boolean wantsSplit() {
+    return heat() * (100 - dominance) >= 100;
+  }
+
+  /** Whether a single key has about three quarters of the load, or more. */
+  public boolean isOneKey() {
+    return dominance >= 50;
+  }
+
+  /** A quiet segment is not reported, so most segments cost no message. */
+  public boolean isQuiet() {
+    return heat() < 0.1;
+  }
+}

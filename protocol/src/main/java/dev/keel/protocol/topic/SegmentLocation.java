@@ -1,0 +1,30 @@
+package dev.keel.protocol.topic;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.segment.SegmentId;
+import java.util.List;
+
+/**
+ * The next segment for some keys.
+ *
+ * @param end where it is sealed, or {@link #OPEN} if it is the active one
+ * @param sources the replicas that may serve it, likeliest first
+ */
+public record SegmentLocation(
+    SegmentId segment, KeyRange range, long start, long end, KeySet keys, List<DiskId> sources) {
+  public static final long OPEN = Long.MAX_VALUE;
+
+  /** A position beyond every sealed segment, from which all legs are active ones. */
+  public static final long TAIL = OPEN - 1;
+
+  public static SegmentLocation of(Segment segment, long end, KeySet keys, List<DiskId> sources) {
+    return new SegmentLocation(segment.id(), segment.keys(), segment.start(), end, keys, sources);
+  }
+
+  public boolean isActive() {
+    return end == OPEN;
+  }
+}

@@ -1,0 +1,12 @@
+package dev.keel.protocol.topic;
+
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.TopicId;
+import java.util.List;
+
+/**
+ * How a topic's keys are divided, which is all that a group needs to know of it.
+ *
+ * @param version rises with each change, and when the topic is made again under the same name
+ */
+public record TopicLayout(TopicName topic, TopicId id, long version, List<KeyRange> ranges) {}

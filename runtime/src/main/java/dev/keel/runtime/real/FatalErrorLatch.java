@@ -1,0 +1,31 @@
+package dev.keel.runtime.real;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** Shared by a host's loops. The first exception blows it, and then nothing runs on any of them. */
+final class FatalErrorLatch {
+  private final AtomicBoolean blown = new AtomicBoolean();
+  private final Consumer<Throwable> onFatal;
+
+  FatalErrorLatch(Consumer<Throwable> onFatal) {
+    this.onFatal = onFatal;
+  }
+
+  void run(Runnable task) {
+    if (blown.get()) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Throwable e) {
+      blow(e);
+    }
+  }
+
+  void blow(Throwable cause) {
+    if (blown.compareAndSet(false, true)) {
+      onFatal.accept(cause);
+    }
+  }
+}

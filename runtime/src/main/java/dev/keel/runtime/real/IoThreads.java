@@ -1,0 +1,55 @@
+package dev.keel.runtime.real;
+
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Loops that do nothing but read and write clients' sockets. With many small streams, those system
+ * calls are a third of all a broker's work, and would otherwise fall to its busiest loop.
+ *
+ * <p>A porter that is busy writes more with each call, so one costs less than two. Its turn can
+ * grow only to a call for each of its connections, so those decide how many there are.
+ */
+final class IoThreads {
+  private static final int CORES_FOR_EACH = 8;
+  private static final int CONNECTIONS_FOR_EACH = 1000;
+
+  private static final class IoThread {
+    final RealLoop loop;
+    final AtomicInteger connections = new AtomicInteger();
+
+    IoThread(RealLoop loop) {
+      this.loop = loop;
+    }
+  }
+
+  private final RealHost host;
+  private final int most = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_FOR_EACH);
+  private final List<IoThread> ioThreads = new ArrayList<>();
+
+  IoThreads(RealHost host) {
+    this.host = host;
+    hire();
+  }
+
+  /** Only the listener's loop may call this. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  RealLoop assign(Channel channel) {
+    IoThread least =
+        Collections.min(ioThreads, Comparator.comparingInt(ioThread -> ioThread.connections.get()));
+    IoThread chosen =
+        least.connections.get() >= CONNECTIONS_FOR_EACH && ioThreads.size() < most ? hire() : least;
+    chosen.connections.incrementAndGet();
+    channel.closeFuture().addListener(closed -> chosen.connections.decrementAndGet());
+    return chosen.loop;
+  }
+
+  private IoThread hire() {
+    ioThreads.add(new IoThread(host.newPorter("porter-" + ioThreads.size())));
+    return ioThreads.getLast();
+  }
+}

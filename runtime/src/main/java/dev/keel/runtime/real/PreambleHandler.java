@@ -1,0 +1,100 @@
+package dev.keel.runtime.real;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network.Acceptor;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.Timer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.time.Duration;
+import java.util.Map;
+
+/** An incoming socket, until its preamble has said which loop it belongs to. */
+@SuppressWarnings("FutureReturnValueIgnored") // A socket that fails ends up closed.
+final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
+  private final IoThreads ioThreads;
+  private final Channel channel;
+  private final Map<Plane, Acceptor> acceptors;
+  private final Timer deadline;
+
+  /** What has been read so far. Frames may have come in the same packet as the preamble. */
+  private final ByteBuf received = Unpooled.buffer();
+
+  private boolean decided;
+
+  PreambleHandler(
+      Loop loop,
+      IoThreads ioThreads,
+      Channel channel,
+      Map<Plane, Acceptor> acceptors,
+      Duration patience) {
+    this.ioThreads = ioThreads;
+    this.channel = channel;
+    this.acceptors = acceptors;
+    this.deadline = loop.schedule(patience, channel::close);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    channel.read();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    received.writeBytes(bytes);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (received.writerIndex() < Preamble.BYTES) {
+      channel.read();
+    } else if (!decided) {
+      decided = true;
+      deadline.cancel();
+      Preamble.read(received)
+          .filter(acceptors::containsKey)
+          .ifPresentOrElse(this::moveTo, channel::close);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    deadline.cancel();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    channel.close();
+  }
+
+  private void moveTo(Plane plane) {
+    Acceptor acceptor = requireNonNull(acceptors.get(plane));
+    RealLoop next = plane == Plane.CLIENTS ? ioThreads.assign(channel) : (RealLoop) acceptor.loop();
+    channel
+        .deregister()
+        .addListener(
+            left -> {
+              if (channel.isActive()) {
+                channel.pipeline().remove(this);
+                next.netty()
+                    .register(channel)
+                    .addListener(in -> next.run(() -> serve(acceptor, next)));
+              } else {
+                // The other end has already closed, but what it sent first still counts.
+                next.execute(() -> serve(acceptor, next));
+              }
+            });
+  }
+
+  private void serve(Acceptor acceptor, RealLoop socketLoop) {
+    RealConnection connection = new RealConnection((RealLoop) acceptor.loop(), socketLoop);
+    connection.attach(channel);
+    connection.reportTo(acceptor.accept());
+    connection.receive(received);
+  }
+}

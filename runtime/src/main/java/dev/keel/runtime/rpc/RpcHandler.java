@@ -1,0 +1,16 @@
+package dev.keel.runtime.rpc;
+
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+
+/** What a broker's loop does with the calls and notices that reach it. */
+public interface RpcHandler {
+  /** Must complete {@code done} in the end, on this loop. */
+  <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done);
+
+  default void hear(ServerConnection caller, Notice notice) {}
+
+  /** The caller's connection is gone. */
+  default void closed(ServerConnection caller) {}
+}

@@ -1,0 +1,212 @@
+package dev.keel.runtime.rpc;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.codec.MalformedException;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.BetweenBrokers;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Connection;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The answering end of a conversation. Whatever it cannot make sense of closes only this one. */
+public final class ServerConnection implements Connection.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+  private static final long MAX_OPEN_BYTES = 128 << 20;
+
+  /** About what a call in progress holds, beyond its frame. */
+  private static final int CALL_OVERHEAD_BYTES = 512;
+
+  private static final Duration HEARING_GAP = Duration.ofMillis(100);
+  private static final long MAX_BACKLOG_BYTES = 128 << 20;
+  private static final Bytes ALIVE = Frame.CODEC.encode(new Frame.Alive());
+  private static final Failure ANSWER_TOO_LARGE =
+      Failure.unknown(ErrorCode.TOO_LARGE, "The answer is too large to send.");
+
+  private final Loop loop;
+  private final Connection connection;
+  private final DiskId self;
+  private final WatermarkExchange watermarks;
+  private final RpcHandler handler;
+  private final ServerConnections callers;
+  private final Vigils.Vigil vigil;
+  private Frame.@Nullable Hello hello;
+  private @Nullable FlushWatermark told;
+  private long openBytes;
+  private int partBytes;
+
+  /** When part of a frame first came with nothing sent since. */
+  private OptionalLong quietSinceNanos = OptionalLong.empty();
+
+  private boolean heard = true;
+  private boolean closed;
+
+  ServerConnection(
+      Loop loop,
+      Connection connection,
+      DiskId self,
+      WatermarkExchange watermarks,
+      RpcHandler handler,
+      ServerConnections callers,
+      Vigils vigils) {
+    this.loop = loop;
+    this.connection = connection;
+    this.self = self;
+    this.watermarks = watermarks;
+    this.handler = handler;
+    this.callers = callers;
+    this.vigil = vigils.of(() -> send(ALIVE));
+  }
+
+  /** The disk of the broker that is calling, or null if it is a client. */
+  public @Nullable DiskId broker() {
+    return hello == null ? null : hello.from();
+  }
+
+  boolean isClient() {
+    return hello != null && hello.from() == null;
+  }
+
+  public void tell(Notice notice) {
+    send(Frame.CODEC.encode(notice));
+  }
+
+  public long backlogBytes() {
+    return connection.backlogBytes();
+  }
+
+  @Override
+  public void onFrame(Bytes bytes) {
+    heard = true;
+    partBytes = 0;
+    Frame frame;
+    try {
+      frame = Frame.CODEC.decode(bytes);
+    } catch (MalformedException e) {
+      reject("a malformed frame");
+      return;
+    }
+    if (connection.backlogBytes() > MAX_BACKLOG_BYTES) {
+      reject("more requests than it reads answers to");
+      return;
+    }
+    switch (frame) {
+      case Frame.Hello first when hello == null -> greet(first);
+      case Frame.Ping ping when hello != null -> send(bytes);
+      case Frame.Vigil asked when hello != null -> vigil.want(asked.pace());
+      case Frame.Call call when mayAsk(call.request()) ->
+          serve(call.id(), call.request(), bytes.length() + CALL_OVERHEAD_BYTES);
+      case Frame.Flushed flushed when mayAsk(flushed) -> watermarks.hear(flushed.watermark());
+      case Notice notice when mayAsk(notice) -> handler.hear(this, notice);
+      default -> reject("a frame that it had no business to send");
+    }
+  }
+
+  @Override
+  public void onPartOfFrame(int soFarBytes) {
+    heard = true;
+    callers.buffered(soFarBytes - partBytes);
+    partBytes = soFarBytes;
+    if (quietSinceNanos.isEmpty()) {
+      quietSinceNanos = OptionalLong.of(loop.nanoTime());
+    } else if (hello != null
+        && loop.nanoTime() - quietSinceNanos.getAsLong() > HEARING_GAP.toNanos()) {
+      send(Frame.CODEC.encode(new Frame.Hearing()));
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    if (!closed) {
+      closed = true;
+      connection.close();
+      vigil.want(Frame.Vigil.Pace.NEVER);
+      callers.remove(this);
+      handler.closed(this);
+    }
+  }
+
+  /** The memory that waits on the other end: for it to read, or to send the rest of a frame. */
+  long bufferedBytes() {
+    return connection.backlogBytes() + partBytes;
+  }
+
+  /** A link that is in use says something every few seconds, and one that is not closes itself. */
+  void closeIfSilent() {
+    if (!heard) {
+      onClosed();
+    }
+    heard = false;
+  }
+
+  private void greet(Frame.Hello first) {
+    if (first.from() == null && callers.areTooMany()) {
+      onClosed();
+    } else if (first.to() == null || first.to().equals(self)) {
+      hello = first;
+      send(Frame.CODEC.encode(new Frame.Welcome()));
+    } else {
+      onClosed(); // It wants a disk that was once at this address.
+    }
+  }
+
+  private boolean mayAsk(Object message) {
+    return hello != null && (hello.from() != null || !(message instanceof BetweenBrokers));
+  }
+
+  private <R> void serve(long id, Request<R> request, int weight) {
+    Callback<R> done =
+        result -> {
+          openBytes -= weight;
+          callers.opened(-weight);
+          Frame answer =
+              switch (result) {
+                case Result.Ok<R>(var reply) ->
+                    new Frame.Answer(id, request.replyCodec().encode(reply));
+                case Result.Failed<R>(var failure) -> new Frame.Refusal(id, failure);
+              };
+          Bytes frame = Frame.CODEC.encode(answer);
+          send(
+              frame.length() <= Network.MAX_FRAME_BYTES
+                  ? frame
+                  : Frame.CODEC.encode(new Frame.Refusal(id, ANSWER_TOO_LARGE)));
+        };
+    boolean full =
+        openBytes >= MAX_OPEN_BYTES
+            || (broker() == null && !callers.haveRoomFor(openBytes + weight));
+    openBytes += weight;
+    callers.opened(weight);
+    if (full) {
+      done.refuse(ErrorCode.OVERLOADED, "The broker has too many requests in progress: slow down.");
+    } else {
+      handler.handle(this, request, done);
+    }
+  }
+
+  private void send(Bytes frame) {
+    if (broker() != null) {
+      told = watermarks.tellIfMoved(connection, told);
+    }
+    quietSinceNanos = OptionalLong.empty();
+    vigil.noteSent();
+    connection.send(frame);
+    callers.buffered(frame.length());
+  }
+
+  private void reject(String what) {
+    LOG.info("Closed a connection that sent {}.", what);
+    onClosed();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.keel.runtime.rpc;
+
+import dev.keel.protocol.wire.Notice;
+import dev.keel.runtime.Loop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One server's connections, and the bounds on what all its clients can cost it together. */
+final class ServerConnections {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerConnections.class);
+  private static final int MAX_CONNECTIONS = 100_000;
+  private static final long MAX_OPEN_BYTES = 256 << 20;
+
+  /** A client may always have this much in progress, so that greedy ones cannot shut it out. */
+  private static final long OWN_OPEN_BYTES = 16 << 10;
+
+  private static final long MAX_BUFFERED_BYTES = 256 << 20;
+  private static final long REVIEW_EVERY_BYTES = 16 << 20;
+
+  /** A connection as it was at one moment: its bytes may be leaving on another thread. */
+  private record Stuck(ServerConnection caller, int reviews, long bytes) {}
+
+  /** For each connection, how many reviews in a row have found bytes waiting on it. */
+  private final Map<ServerConnection, Integer> all = new LinkedHashMap<>();
+
+  private final Loop loop;
+  private long openBytes;
+  private long sinceReviewBytes;
+  private boolean reviewDue;
+
+  ServerConnections(Loop loop) {
+    this.loop = loop;
+  }
+
+  void add(ServerConnection caller) {
+    all.put(caller, 0);
+  }
+
+  void remove(ServerConnection caller) {
+    all.remove(caller);
+  }
+
+  boolean areTooMany() {
+    return all.size() > MAX_CONNECTIONS;
+  }
+
+  void tellClients(Notice notice) {
+    all.keySet().stream()
+        .filter(ServerConnection::isClient)
+        .toList()
+        .forEach(client -> client.tell(notice));
+  }
+
+  void closeTheSilent() {
+    List.copyOf(all.keySet()).forEach(ServerConnection::closeIfSilent);
+  }
+
+  /** Whether one client may have this much in calls that are not answered yet. */
+  boolean haveRoomFor(long itsOpenBytes) {
+    return openBytes < MAX_OPEN_BYTES || itsOpenBytes <= OWN_OPEN_BYTES;
+  }
+
+  void opened(long bytes) {
+    openBytes += bytes;
+  }
+
+  /**
+   * Counts bytes that may stay in a connection's buffers. Only traffic can fill them, so it needs
+   * no timer.
+   */
+  void buffered(int bytes) {
+    sinceReviewBytes += bytes;
+    if (sinceReviewBytes >= REVIEW_EVERY_BYTES && !reviewDue) {
+      reviewDue = true;
+      loop.execute(this::review);
+    }
+  }
+
+  /**
+   * Closes the clients that have been stuck for longest, until the rest fit. They can come back.
+   */
+  private void review() {
+    reviewDue = false;
+    sinceReviewBytes = 0;
+    all.replaceAll(
+        (caller, reviews) ->
+            caller.broker() == null && caller.bufferedBytes() > 0 ? reviews + 1 : 0);
+    List<Stuck> stuck = new ArrayList<>();
+    all.forEach(
+        (caller, reviews) -> {
+          if (reviews > 0) {
+            stuck.add(new Stuck(caller, reviews, caller.bufferedBytes()));
+          }
+        });
+    long bufferedBytes = stuck.stream().mapToLong(Stuck::bytes).sum();
+    stuck.sort(Comparator.comparingInt(Stuck::reviews).thenComparingLong(Stuck::bytes));
+    int closed = 0;
+    for (; bufferedBytes > MAX_BUFFERED_BYTES; closed++) {
+      bufferedBytes -= stuck.getLast().bytes();
+      stuck.removeLast().caller().onClosed();
+    }
+    if (closed > 0) {
+      LOG.info(
+          "Closed {} connections that were holding memory, by reading or sending slowly.", closed);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.keel.runtime.rpc;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.Request;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who leads one vnode, as far as this process knows. While that is in doubt, calls wait here and a
+ * single look-up goes round the replicas, however many topics and groups the vnode has. Its answer
+ * also mends the routes that went to the same broker.
+ */
+final class VnodeRoute {
+  /** What waits for a leader. */
+  interface Rider {
+    void sendTo(LeaderHint leader);
+  }
+
+  private final VnodeId vnode;
+  private final ConnectionPool connections;
+  private final RetryBudget retries;
+  private final VnodeRouter router;
+  private final Set<Rider> waiting = new LinkedHashSet<>();
+  private List<DiskId> replicas = List.of();
+  private @Nullable LeaderHint hint;
+
+  /** A replica that still followed the leader, when there was no link to the leader from here. */
+  private @Nullable DiskId relay;
+
+  private boolean trusted;
+  private boolean searching;
+  private int lastAsked;
+
+  VnodeRoute(VnodeId vnode, ConnectionPool connections, RetryBudget retries, VnodeRouter router) {
+    this.router = router;
+    this.vnode = vnode;
+    this.connections = connections;
+    this.retries = retries;
+  }
+
+  void setReplicas(List<DiskId> current) {
+    replicas = current;
+  }
+
+  @Nullable LeaderHint lastKnown() {
+    return hint;
+  }
+
+  @Nullable LeaderHint leader() {
+    return trusted && hint != null && (relay != null || !connections.isDown(hint.leader()))
+        ? hint
+        : null;
+  }
+
+  /** Sends {@code call} to the leader, as soon as one is known. */
+  void dispatch(Rider call) {
+    LeaderHint leader = leader();
+    if (leader != null) {
+      call.sendTo(leader);
+      return;
+    }
+    waiting.add(call);
+    if (!searching) {
+      searching = true;
+      lastAsked = hint == null ? lastAsked : replicas.indexOf(hint.leader());
+      search(0);
+    }
+  }
+
+  /** Makes one attempt: directly if it can, so that a relay is used only while it is needed. */
+  <R> void send(DiskId leader, Request<R> request, Callback<R> done) {
+    if (relay == null || !connections.isDown(leader)) {
+      connections.call(leader, request, done);
+      return;
+    }
+    connections.call(
+        relay,
+        new Request.Relay<>(leader, request),
+        result -> {
+          if (result instanceof Result.Failed<R>(var failure) && failure.isTransient()) {
+            relay = null;
+          }
+          done.complete(result);
+        });
+  }
+
+  void abandon(Rider call) {
+    waiting.remove(call);
+  }
+
+  /** Takes a hint, if it is newer than what is known. */
+  void learn(LeaderHint news) {
+    if (hint == null || news.term().isAfter(hint.term())) {
+      trust(news, null);
+    }
+  }
+
+  void doubtIfLedBy(DiskId broker) {
+    trusted &= hint == null || !hint.leader().equals(broker);
+  }
+
+  /** Notes that {@code used} turned out not to lead. */
+  void doubt(LeaderHint used) {
+    if (used.equals(hint)) {
+      trusted = false;
+    }
+  }
+
+  /**
+   * Sends what waits, if there is a leader to send it to. A look-up may be stuck at a dead replica.
+   */
+  void release() {
+    LeaderHint leader = waiting.isEmpty() ? null : leader();
+    if (leader != null) {
+      List<Rider> released = List.copyOf(waiting);
+      waiting.clear();
+      released.forEach(call -> call.sendTo(leader));
+    }
+  }
+
+  private void trust(LeaderHint news, @Nullable DiskId through) {
+    if (hint != null && news.term().isAfter(hint.term())) {
+      router.reportNewTerm();
+    }
+    hint = news;
+    relay = through;
+    trusted = true;
+    release();
+  }
+
+  private void search(int failures) {
+    if (waiting.isEmpty() || replicas.isEmpty()) {
+      searching = false;
+      return;
+    }
+    if (failures >= replicas.size()) {
+      router.reportLost();
+    }
+    Term doubted = hint == null ? Term.NONE : hint.term();
+    DiskId asked = nextReplica();
+    connections.call(
+        asked,
+        new Request.FindLeader(vnode, doubted, hint == null ? List.of() : router.ledAlike(hint)),
+        result -> {
+          if (result instanceof Result.Ok<Request.FindLeader.Found>(var found)) {
+            take(found.leader(), asked);
+            found.others().forEach(router::learn);
+          }
+          if (waiting.isEmpty()) {
+            searching = false;
+          } else {
+            retries.after(failures + 1, () -> search(failures + 1));
+          }
+        });
+  }
+
+  private void take(LeaderHint found, DiskId asked) {
+    if (hint == null || !hint.term().isAfter(found.term())) {
+      boolean cutOff = connections.isDown(found.leader());
+      trust(found, cutOff && connections.mayRelayThrough(asked) ? asked : null);
+    }
+  }
+
+  private DiskId nextReplica() {
+    for (int tried = 0; tried < replicas.size(); tried++) {
+      lastAsked = (lastAsked + 1) % replicas.size();
+      if (!connections.isDown(replicas.get(lastAsked))) {
+        break;
+      }
+    }
+    return replicas.get(lastAsked);
+  }
+}

@@ -1,0 +1,155 @@
+package dev.keel.runtime.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes requests to the leaders of vnodes, with one cached route for each vnode. */
+public final class VnodeRouter {
+  private final Loop loop;
+  private final ConnectionPool connections;
+  private final RetryBudget retries;
+  private final Map<VnodeId, VnodeRoute> routes = new LinkedHashMap<>();
+  private @Nullable ClusterMap map;
+  private Runnable onLost = () -> {};
+  private Runnable onNewTerm = () -> {};
+
+  public VnodeRouter(Loop loop, ConnectionPool connections, RetryBudget retries) {
+    this.loop = loop;
+    this.connections = connections;
+    this.retries = retries;
+    connections.listen(
+        new ConnectionPool.Listener() {
+          @Override
+          public void up(DiskId peer) {
+            // One that went silent may be overloaded, and is spared all that waits for it at once.
+            if (!connections.wentSilent(peer)) {
+              routes.values().forEach(VnodeRoute::release);
+            }
+          }
+
+          @Override
+          public void hear(DiskId peer, Notice notice) {
+            if (notice instanceof Notice.Missing(var broker)) {
+              doubt(broker);
+            }
+          }
+        });
+  }
+
+  /** Takes in a newer picture of the cluster. There must be one before the first call. */
+  public void update(ClusterView view) {
+    if (map == null || map.epoch() < view.map().epoch()) {
+      map = view.map();
+      view.map()
+          .replicaSets()
+          .forEach(
+              (group, replicaSet) ->
+                  route(group)
+                      .setReplicas(
+                          replicaSet.hosts().stream().map(ReplicaIncarnation::disk).toList()));
+    }
+    view.leaders().forEach(this::learn);
+  }
+
+  /** Takes a hint, if it is newer than what is known. */
+  public void learn(LeaderHint hint) {
+    route(hint.vnode()).learn(hint);
+  }
+
+  /** Others have missed a broker. Its link checks that, or if it has none, its routes do. */
+  public void doubt(DiskId broker) {
+    if (!connections.accuse(broker)) {
+      routes.values().forEach(route -> route.doubtIfLedBy(broker));
+    }
+  }
+
+  /** The latest leader of a vnode that has been heard of, trusted or not. */
+  public @Nullable LeaderHint lastKnown(VnodeId vnode) {
+    VnodeRoute route = routes.get(vnode);
+    return route == null ? null : route.lastKnown();
+  }
+
+  /** Names who hears that no replica of a vnode knew its leader. They may all have moved. */
+  public void onLost(Runnable listener) {
+    onLost = listener;
+  }
+
+  /** Names who hears that some vnode is about to be known to have a later term. */
+  public void onNewTerm(Runnable listener) {
+    onNewTerm = listener;
+  }
+
+  public Ring ring() {
+    return requireNonNull(map, "The router has not been told of a cluster.").ring();
+  }
+
+  /** Who is taken to lead a vnode just now, if anyone. */
+  public @Nullable DiskId leaderOf(VnodeId vnode) {
+    LeaderHint hint = route(vnode).leader();
+    return hint == null ? null : hint.leader();
+  }
+
+  /** Tries until there is an answer that is not transient, or {@code limit} has passed. */
+  public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
+    call(request.vnodeIn(ring()), request, limit, done);
+  }
+
+  /** The same, for any request and any Raft group, the root included. */
+  public <R> void call(VnodeId vnode, Request<R> request, Duration limit, Callback<R> done) {
+    callAfresh(vnode, () -> request, limit, done);
+  }
+
+  /** The same, for a request that is made anew for each attempt, once its leader is known. */
+  public <R> void callAfresh(
+      VnodeId vnode, Supplier<? extends Request<R>> request, Duration limit, Callback<R> done) {
+    new RoutedCall<>(loop, request, route(vnode), retries, limit, done).attempt();
+  }
+
+  /** Runs {@code found} as soon as a vnode's leader is known, unless {@code limit} passes first. */
+  public void find(VnodeId vnode, Duration limit, Runnable found) {
+    VnodeRoute route = route(vnode);
+    VnodeRoute.Rider rider = leader -> found.run();
+    loop.schedule(limit, () -> route.abandon(rider));
+    route.dispatch(rider);
+  }
+
+  /** The other vnodes whose last known leader is the same broker. */
+  List<VnodeId> ledAlike(LeaderHint hint) {
+    return routes.values().stream()
+        .map(VnodeRoute::lastKnown)
+        .filter(
+            other -> other != null && other.leader().equals(hint.leader()) && !other.equals(hint))
+        .map(LeaderHint::vnode)
+        .toList();
+  }
+
+  void reportNewTerm() {
+    onNewTerm.run();
+  }
+
+  void reportLost() {
+    onLost.run();
+  }
+
+  private VnodeRoute route(VnodeId vnode) {
+    return routes.computeIfAbsent(vnode, id -> new VnodeRoute(id, connections, retries, this));
+  }
+}

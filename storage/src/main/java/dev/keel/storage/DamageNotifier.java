@@ -1,0 +1,33 @@
+package dev.keel.storage;
+
+import dev.keel.runtime.Loop;
+import dev.keel.storage.sorted.DamagedRegion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Carries word of damage from the loop that met it to the loops that must act on it. It exists
+ * before they do, and any loop may raise an alarm.
+ */
+final class DamageNotifier {
+  private final List<Consumer<DamagedRegion>> aboutRecords = new ArrayList<>();
+  private final List<LongConsumer> aboutJournal = new ArrayList<>();
+
+  void onSortedFile(Loop loop, Consumer<DamagedRegion> listener) {
+    aboutRecords.add(damage -> loop.execute(() -> listener.accept(damage)));
+  }
+
+  void onJournalFile(Loop loop, LongConsumer listener) {
+    aboutJournal.add(number -> loop.execute(() -> listener.accept(number)));
+  }
+
+  void sortedFile(DamagedRegion damage) {
+    aboutRecords.forEach(listener -> listener.accept(damage));
+  }
+
+  void journalFile(long number) {
+    aboutJournal.forEach(listener -> listener.accept(number));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.keel.storage;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.storage.format.ChunkReader;
+import dev.keel.storage.journal.ChangeEncoder;
+import dev.keel.storage.journal.ChangeFormat;
+import dev.keel.storage.journal.JournalEntry;
+import dev.keel.storage.journal.JournalReplay;
+import dev.keel.storage.journal.JournalUnit;
+import dev.keel.storage.journal.RaftLogWrite;
+import dev.keel.storage.journal.SegmentChange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Rebuilds what was in memory from the journal's units, copying all that it keeps. */
+final class JournalRecovery {
+  private final long sortedUnits;
+  private final LocalSegments localSegments;
+  private final ChangeEncoder encoder;
+  private final JournalTrimmer trimmer;
+  private final Map<VnodeId, List<Bytes>> ledgers =
+      new TreeMap<>(Comparator.comparingInt(VnodeId::value));
+
+  JournalRecovery(
+      long sortedUnits,
+      LocalSegments localSegments,
+      ChangeEncoder encoder,
+      JournalTrimmer trimmer) {
+    this.sortedUnits = sortedUnits;
+    this.localSegments = localSegments;
+    this.encoder = encoder;
+    this.trimmer = trimmer;
+  }
+
+  Map<VnodeId, List<Bytes>> ledgers() {
+    return ledgers;
+  }
+
+  void replay(JournalReplay.Found unit) {
+    List<JournalEntry> entries = new ArrayList<>();
+    for (ByteBuffer in = unit.entries(); in.hasRemaining(); ) {
+      if (RaftLogWrite.isNextIn(in)) {
+        entries.add(replay(RaftLogWrite.get(in)));
+      } else {
+        SegmentChange change = ChangeFormat.get(in);
+        replay(change, ChunkReader.getBytes(in, change.recordBytes()), unit.number() < sortedUnits);
+      }
+    }
+    entries.addAll(encoder.cut());
+    trimmer.note(new JournalUnit(unit.file(), unit.number(), entries));
+  }
+
+  private RaftLogWrite replay(RaftLogWrite write) {
+    if (write.replaces()) {
+      ledgers.remove(write.ledger());
+    }
+    if (!write.records().isEmpty()) {
+      ledgers.computeIfAbsent(write.ledger(), absent -> new ArrayList<>()).addAll(write.records());
+    }
+    return write;
+  }
+
+  private void replay(SegmentChange change, Bytes records, boolean isSorted) {
+    if (isSorted) {
+      encoder.count(change);
+    } else {
+      check(
+          localSegments.apply(change, records),
+          "the journal holds only changes that made a difference");
+    }
+  }
+}

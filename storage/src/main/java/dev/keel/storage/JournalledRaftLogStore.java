@@ -1,0 +1,78 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.journal.Journal;
+import dev.keel.storage.journal.JournalAppender;
+import dev.keel.storage.journal.JournalEntry;
+import dev.keel.storage.journal.RaftLogWrite;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Ledgers live in the journal alone: nothing reads them but a recovery. */
+final class JournalledRaftLogStore implements RaftLogStore {
+  private final JournalAppender appender;
+  private final RaftLogRewriteRequests requests;
+  private final List<JournalEntry> written = new ArrayList<>();
+  private Map<VnodeId, List<Bytes>> recovered;
+
+  JournalledRaftLogStore(
+      Loop control,
+      Journal journal,
+      long recoveredUnits,
+      RaftLogRewriteRequests requests,
+      Map<VnodeId, List<Bytes>> recovered) {
+    this.appender = new JournalAppender(control, journal, recoveredUnits, this::cut);
+    this.requests = requests;
+    this.recovered = recovered;
+  }
+
+  @Override
+  public Map<VnodeId, List<Bytes>> takeRecovered() {
+    Map<VnodeId, List<Bytes>> taken = recovered;
+    recovered = new LinkedHashMap<>();
+    return taken;
+  }
+
+  @Override
+  public void append(VnodeId ledger, Bytes record) {
+    write(new RaftLogWrite(ledger, false, List.of(record)));
+  }
+
+  @Override
+  public void replace(VnodeId ledger, List<Bytes> records) {
+    write(new RaftLogWrite(ledger, true, List.copyOf(records)));
+    requests.onReplacing(ledger);
+    appender.afterFlush(() -> requests.onReplaced(ledger));
+  }
+
+  @Override
+  public void afterFlush(Runnable task) {
+    appender.afterFlush(task);
+  }
+
+  @Override
+  public long journalUnits() {
+    return appender.journalUnits();
+  }
+
+  @Override
+  public void onReplaceWanted(Consumer<VnodeId> owner) {
+    requests.sendTo(owner);
+  }
+
+  private void write(RaftLogWrite write) {
+    written.add(write);
+    appender.onWrite();
+  }
+
+  private List<JournalEntry> cut() {
+    List<JournalEntry> entries = List.copyOf(written);
+    written.clear();
+    return entries;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.storage.catalog.CopyVersion;
+import dev.keel.storage.format.BatchHeader;
+import dev.keel.storage.journal.CopyState;
+import dev.keel.storage.journal.JournalAppender;
+import dev.keel.storage.journal.SegmentChange;
+import dev.keel.storage.sorted.DamagedRegion;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** Makes each change in memory, and writes it to the journal unless it changed nothing. */
+final class JournalledSegmentStore implements SegmentStore {
+  private final LocalSegments localSegments;
+  private final JournalAppender appender;
+  private Consumer<SegmentId> damageListener = segment -> {};
+
+  JournalledSegmentStore(LocalSegments localSegments, JournalAppender appender) {
+    this.localSegments = localSegments;
+    this.appender = appender;
+  }
+
+  @Override
+  public void append(SegmentId segment, Batch batch) {
+    make(new SegmentChange.Append(segment, BatchHeader.of(batch)), batch.records());
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return localSegments.isOverloaded();
+  }
+
+  @Override
+  public boolean isFull() {
+    return localSegments.freeSpace().isFull();
+  }
+
+  @Override
+  public boolean hasHeadroom() {
+    return localSegments.freeSpace().hasHeadroom();
+  }
+
+  @Override
+  public Duration flushDelay() {
+    return appender.flushDelay();
+  }
+
+  @Override
+  public long end(SegmentId segment) {
+    return localSegments.copy(segment).current().end();
+  }
+
+  @Override
+  public CopySummary summary(SegmentId segment) {
+    return localSegments.copy(segment).summary();
+  }
+
+  @Override
+  public void fence(SegmentId segment) {
+    make(new SegmentChange.Advance(segment, CopyState.FENCED));
+  }
+
+  @Override
+  public boolean isFenced(SegmentId segment) {
+    return localSegments.copy(segment).copyState().hasReached(CopyState.FENCED);
+  }
+
+  @Override
+  public void settle(SegmentId segment) {
+    make(new SegmentChange.Advance(segment, CopyState.SETTLED));
+  }
+
+  @Override
+  public void delete(SegmentId segment) {
+    make(new SegmentChange.Advance(segment, CopyState.DELETED));
+  }
+
+  @Override
+  public void deleteBelow(SegmentId lowestKept) {
+    make(new SegmentChange.DeleteBelow(lowestKept));
+  }
+
+  @Override
+  public void afterFlush(Runnable task) {
+    appender.afterFlush(task);
+  }
+
+  @Override
+  public long journalUnits() {
+    return appender.journalUnits();
+  }
+
+  @Override
+  public void read(
+      SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done) {
+    localSegments.read(segment, from, until, maxBytes, done);
+  }
+
+  @Override
+  public void seek(SegmentId segment, long timestampMillis, Callback<Long> done) {
+    localSegments.seek(segment, timestampMillis, done);
+  }
+
+  @Override
+  public OptionalLong damagedEnd(SegmentId segment) {
+    return localSegments.copy(segment).remains().stream().mapToLong(CopyVersion::end).findAny();
+  }
+
+  @Override
+  public void onDamage(Consumer<SegmentId> listener) {
+    damageListener = listener;
+    localSegments.damaged().forEach(listener);
+  }
+
+  /** Has every copy that may have had records there begin again. */
+  void setAside(DamagedRegion damage) {
+    for (SegmentId segment : localSegments.spoiledBy(damage.unreadableSpan())) {
+      make(new SegmentChange.Damaged(segment));
+      damageListener.accept(segment);
+    }
+  }
+
+  private void make(SegmentChange change) {
+    make(change, Bytes.EMPTY);
+  }
+
+  private void make(SegmentChange change, Bytes records) {
+    if (localSegments.apply(change, records)) {
+      appender.onWrite();
+    }
+  }
+}

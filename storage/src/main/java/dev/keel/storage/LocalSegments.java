@@ -1,0 +1,175 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.catalog.CopyVersion;
+import dev.keel.storage.catalog.SegmentCatalog;
+import dev.keel.storage.catalog.SegmentCopy;
+import dev.keel.storage.catalog.UnreadableSpan;
+import dev.keel.storage.format.CopyVersionId;
+import dev.keel.storage.format.WriteBuffer;
+import dev.keel.storage.journal.ChangeEncoder;
+import dev.keel.storage.journal.SegmentChange;
+import dev.keel.storage.sorted.BatchCollector;
+import dev.keel.storage.sorted.SortedFile;
+import dev.keel.storage.sorted.SortedFileSet;
+import dev.keel.storage.sorted.SortedFileSettings;
+import dev.keel.storage.space.DiskUsage;
+import dev.keel.storage.space.FreeSpaceEstimate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** What the data loop knows of the copies on this broker, and where to find their records. */
+final class LocalSegments {
+  /** Long enough that a load which comes and goes does not keep making new pages. */
+  private static final Duration PAGES_IDLE_FOR = Duration.ofMinutes(1);
+
+  private final Loop data;
+  private final ReadThreadPool readThreadPool;
+  private final SegmentCatalog catalog;
+  private final ChangeEncoder encoder;
+  private final WriteBufferIndex writeBufferIndex;
+  private final long overloadBytes;
+  private final SortedFileSettings sorted;
+  private final FreeSpaceEstimate freeSpace = new FreeSpaceEstimate();
+  private SortedFileSet fileSet;
+
+  LocalSegments(
+      Loop data,
+      StorageSettings settings,
+      Checkpoint from,
+      WriteBuffer writeBuffer,
+      ChangeEncoder encoder,
+      ReadThreadPool readThreadPool) {
+    this.encoder = encoder;
+    this.data = data;
+    this.readThreadPool = readThreadPool;
+    this.catalog = from.catalog();
+    this.writeBufferIndex = new WriteBufferIndex(writeBuffer, settings, catalog.appends());
+    this.overloadBytes = settings.overloadBytes();
+
+    this.sorted = settings.sorted();
+    this.fileSet = from.fileSet();
+  }
+
+  /** Any thread may call this, once the recovery is over. */
+  void start() {
+    data.execute(() -> data.every(PAGES_IDLE_FOR, writeBufferIndex::dropIdlePages));
+  }
+
+  SegmentCopy copy(SegmentId segment) {
+    return catalog.copy(segment);
+  }
+
+  List<SegmentId> damaged() {
+    return catalog.damaged();
+  }
+
+  /** The segments whose current editions may have records in a hole. */
+  List<SegmentId> spoiledBy(UnreadableSpan unreadableSpan) {
+    return catalog.editionsTouchedBy(unreadableSpan).stream()
+        .filter(this::isCurrent)
+        .map(CopyVersionId::segment)
+        .toList();
+  }
+
+  boolean isOverloaded() {
+    return writeBufferIndex.unsortedBytes() > overloadBytes;
+  }
+
+  FreeSpaceEstimate freeSpace() {
+    return freeSpace;
+  }
+
+  /** Any loop may call this. See {@link FreeSpaceEstimate#onMeasured}. */
+  void publishSpace(DiskUsage usage, long sortedBytes) {
+    data.execute(() -> freeSpace.onMeasured(usage, sortedBytes));
+  }
+
+  /** Says whether the change made any difference, and only then is it recorded. */
+  boolean apply(SegmentChange change, Bytes records) {
+    long previous = copy(change.segment()).current().lastAppend();
+    if (!catalog.apply(change, dead -> {})) {
+      return false;
+    }
+    long address = encoder.record(change, records);
+    if (change instanceof SegmentChange.Append append) {
+      writeBufferIndex.add(address, previous);
+      freeSpace.onAppended(append.sizeBytes());
+      int bytes = append.batch().batchBytes();
+      if (sorted.looksWorthKeeping(bytes, catalog.appends() - previous)) {
+        encoder.countKeepable(bytes);
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Takes a new shelf, which holds all that is on the tape below {@code sortedEnd}. Any loop may
+   * call this.
+   *
+   * @param whenUnused runs, on some other loop, once nobody reads the {@code retired} files
+   */
+  void publish(SortedFileSet next, long sortedEnd, List<SortedFile> retired, Runnable whenUnused) {
+    data.execute(
+        () -> {
+          fileSet = next;
+          writeBufferIndex.onSorted(sortedEnd);
+          if (!retired.isEmpty()) {
+            readThreadPool.forget(retired, whenUnused);
+          }
+        });
+  }
+
+  void read(SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done) {
+    CopyVersion version = copy(segment).editionHolding(from).orElse(null);
+    if (version == null) {
+      done.refuse(ErrorCode.MOVED, "This broker does not hold that part of the segment.");
+      return;
+    }
+    CopyVersionId id = version.idIn(segment);
+    BatchCollector collector = new BatchCollector(from, until, maxBytes);
+    if (writeBufferIndex.read(version, collector)) {
+      done.ok(collector.batches());
+    } else {
+      List<SortedFile> files = fileSet.during(version.span());
+      readThreadPool.search(reader -> reader.read(files, id, collector), done);
+    }
+  }
+
+  void seek(SegmentId segment, long timestampMillis, Callback<Long> done) {
+    CopyVersion version = copy(segment).current();
+    if (version.isEmpty() || version.lastTimestampMillis() < timestampMillis) {
+      done.ok(version.end());
+      return;
+    }
+    CopyVersionId id = version.idIn(segment);
+    Optional<Long> inMemory =
+        writeBufferIndex.first(version, batch -> batch.timestampMillis() >= timestampMillis);
+    if (inMemory.isPresent() && isFirstOrFollowsOneInMemory(version, inMemory.get())) {
+      done.ok(inMemory.get());
+    } else {
+      List<SortedFile> files = fileSet.during(version.span());
+      readThreadPool.search(
+          reader -> reader.seek(files, id, timestampMillis).or(() -> inMemory),
+          // A search steps over damage, which may have hidden an earlier record than it found.
+          found -> done.complete(isCurrent(id) ? found : Result.failed(ReadThreadPool.DAMAGED)));
+    }
+  }
+
+  private boolean isFirstOrFollowsOneInMemory(CopyVersion version, long position) {
+    return position == version.start()
+        || writeBufferIndex.first(version, batch -> batch.end() >= position).orElseThrow()
+            < position;
+  }
+
+  private boolean isCurrent(CopyVersionId edition) {
+    return copy(edition.segment()).current().idIn(edition.segment()).equals(edition);
+  }
+}

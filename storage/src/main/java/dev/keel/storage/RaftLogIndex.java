@@ -1,0 +1,83 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.storage.journal.JournalFileStart;
+import dev.keel.storage.journal.RaftLogWrite;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/** The journal file in which each ledger begins, and how large the ledgers are. */
+final class RaftLogIndex {
+  private static final class Ledger {
+    final JournalFileStart start;
+    final long baseBytes;
+    long bytes;
+
+    Ledger(JournalFileStart start, long baseBytes) {
+      this.start = start;
+      this.baseBytes = baseBytes;
+    }
+  }
+
+  /** Oldest first, since a ledger that is replaced goes to the end. */
+  private final SequencedMap<VnodeId, Ledger> ledgers = new LinkedHashMap<>();
+
+  private long bytes;
+  private long baseBytes;
+  private long largestBytes;
+
+  void note(RaftLogWrite write, JournalFileStart file) {
+    Ledger replaced = write.replaces() ? ledgers.remove(write.ledger()) : null;
+    if (replaced != null) {
+      bytes -= replaced.bytes;
+      baseBytes -= replaced.baseBytes;
+      largestBytes = ledgers.values().stream().mapToLong(each -> each.bytes).max().orElse(0);
+    }
+    if (!write.records().isEmpty()) {
+      int size = write.sizeBytes();
+      long base = write.replaces() ? size : 0;
+      Ledger ledger = ledgers.computeIfAbsent(write.ledger(), absent -> new Ledger(file, base));
+      ledger.bytes += size;
+      largestBytes = Math.max(largestBytes, ledger.bytes);
+      bytes += size;
+      baseBytes += base;
+    }
+  }
+
+  /** The most that replacing every ledger is expected to write. */
+  long bytes() {
+    return bytes;
+  }
+
+  long largestBytes() {
+    return largestBytes;
+  }
+
+  /** What the ledgers held when each was last replaced, which is mostly its snapshot. */
+  long baseBytes() {
+    return baseBytes;
+  }
+
+  Optional<JournalFileStart> oldestStart() {
+    return Optional.ofNullable(ledgers.firstEntry()).map(oldest -> oldest.getValue().start);
+  }
+
+  /** The oldest of the ledgers that begin below a file, until they make up {@code stepBytes}. */
+  List<VnodeId> nextToReplace(long belowFile, long stepBytes) {
+    List<VnodeId> next = new ArrayList<>();
+    long chosenBytes = 0;
+    for (Map.Entry<VnodeId, Ledger> entry : ledgers.entrySet()) {
+      Ledger ledger = entry.getValue();
+      if (ledger.start.number() >= belowFile || chosenBytes >= stepBytes) {
+        break;
+      }
+      next.add(entry.getKey());
+      chosenBytes += ledger.bytes;
+    }
+    return next;
+  }
+}

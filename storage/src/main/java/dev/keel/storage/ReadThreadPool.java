@@ -1,0 +1,99 @@
+package dev.keel.storage;
+
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.sorted.SortedFile;
+import dev.keel.storage.sorted.SortedFileSetReader;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The loops that read sorted files for the data loop. Each request goes to the least busy. */
+final class ReadThreadPool {
+  static final Failure DAMAGED =
+      Failure.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged.");
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReadThreadPool.class);
+
+  private static final class Lane {
+    final Loop loop;
+    final SortedFileSetReader reader;
+    int pending;
+
+    Lane(Loop loop, SortedFileSetReader reader) {
+      this.loop = loop;
+      this.reader = reader;
+    }
+  }
+
+  private final Loop data;
+  private final List<Lane> lanes = new ArrayList<>();
+
+  ReadThreadPool(
+      Host host, Disk disk, Loop data, StorageSettings settings, DamageNotifier damageNotifier) {
+    this.data = data;
+    for (int i = 0; i < settings.readers(); i++) {
+      lanes.add(
+          new Lane(
+              host.newLoop("reader-" + i),
+              new SortedFileSetReader(disk, settings.sorted(), damageNotifier::sortedFile)));
+    }
+  }
+
+  /**
+   * Fails with {@code MOVED} if the search finds nothing. The data loop hears first of any damage
+   * that it met.
+   */
+  <T> void search(Function<SortedFileSetReader, Optional<T>> search, Callback<T> done) {
+    Lane lane = Collections.min(lanes, Comparator.comparingInt(each -> each.pending));
+    lane.pending++;
+    lane.loop.execute(
+        () -> {
+          Result<T> result = attempt(search, lane.reader);
+          data.execute(
+              () -> {
+                lane.pending--;
+                done.complete(result);
+              });
+        });
+  }
+
+  /** Closes files, and runs {@code then} once no search begun so far can be using them. */
+  void forget(List<SortedFile> files, Runnable then) {
+    forget(0, files, then);
+  }
+
+  private void forget(int index, List<SortedFile> files, Runnable then) {
+    if (index == lanes.size()) {
+      then.run();
+      return;
+    }
+    Lane lane = lanes.get(index);
+    lane.loop.execute(
+        () -> {
+          files.forEach(lane.reader::forget);
+          forget(index + 1, files, then);
+        });
+  }
+
+  private static <T> Result<T> attempt(
+      Function<SortedFileSetReader, Optional<T>> search, SortedFileSetReader reader) {
+    try {
+      return search.apply(reader).map(Result::ok).orElse(Result.failed(DAMAGED));
+    } catch (UncheckedIOException e) {
+      LOG.error("{}", e.getMessage());
+      return Result.refused(ErrorCode.MOVED, "This broker cannot open its files just now.");
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.keel.storage;
+
+import dev.keel.runtime.Loop;
+import dev.keel.storage.format.ScrubPass;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads some files over and over, slowly, to find damage before their contents are needed. */
+final class ScrubSchedule {
+  private static final Logger LOG = LoggerFactory.getLogger(ScrubSchedule.class);
+
+  /** A shorter pass takes as long as one of this many steps, so that little data costs little. */
+  private static final int FEWEST_STEPS = 256;
+
+  private final Loop loop;
+  private final String subject;
+  private final Supplier<ScrubPass> passes;
+  private final int stepBytes;
+  private final Duration pause;
+
+  ScrubSchedule(Loop loop, StorageSettings settings, String subject, Supplier<ScrubPass> passes) {
+    this.loop = loop;
+    this.subject = subject;
+    this.passes = passes;
+    this.stepBytes = settings.sorted().stepBytes();
+    this.pause = Duration.ofSeconds(stepBytes).dividedBy(settings.scrubBytesPerSecond());
+  }
+
+  void start() {
+    loop.schedule(pause, this::beginPass);
+  }
+
+  private void beginPass() {
+    step(passes.get(), 1);
+  }
+
+  private void step(ScrubPass pass, long steps) {
+    if (pass.step(stepBytes)) {
+      loop.schedule(pause, () -> step(pass, steps + 1));
+    } else {
+      LOG.debug("The scrub has been through {}.", subject);
+      loop.schedule(pause.multipliedBy(Math.max(1, FEWEST_STEPS - steps)), this::beginPass);
+    }
+  }
+}

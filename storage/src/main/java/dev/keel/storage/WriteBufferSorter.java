@@ -1,0 +1,298 @@
+package dev.keel.storage;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.catalog.SegmentCatalog;
+import dev.keel.storage.format.WriteBuffer;
+import dev.keel.storage.journal.ChangeFormat;
+import dev.keel.storage.journal.JournalFileMap;
+import dev.keel.storage.journal.JournalFilePreallocator;
+import dev.keel.storage.journal.JournalFileStart;
+import dev.keel.storage.journal.SegmentChange;
+import dev.keel.storage.sorted.Compactor;
+import dev.keel.storage.sorted.RetainedJournalFile;
+import dev.keel.storage.sorted.SortedFile;
+import dev.keel.storage.sorted.SortedFileSet;
+import dev.keel.storage.sorted.UnsortedBatches;
+import dev.keel.storage.space.DiskUsage;
+import dev.keel.storage.space.MetadataHeadroom;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The background work, on a loop of its own. Flushed changes become a sorted file and a checkpoint,
+ * which lets the journal's old files go. Between sorts, the archive is tidied in small steps. What
+ * finds no room on the disk waits in memory, and is tried again.
+ */
+final class WriteBufferSorter {
+  /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
+  private static final int TIDIED_BYTES_PER_SORTED_BYTE = 4;
+
+  /** A checkpoint may wait until this many times its size has been sorted. */
+  private static final int SORTED_BYTES_PER_CHECKPOINT_BYTE = 16;
+
+  /** Tidying flat out would fill the disk's queue, in which the journal's flushes wait too. */
+  private static final int REST_FOR_TIDYING = 3;
+
+  /** A step that met a stall of the disk, or of the process, is no measure of its work. */
+  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+
+  /** A device may go on trimming a deleted file after the call has returned. */
+  private static final Duration REST_AFTER_DELETING = Duration.ofMillis(100);
+
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private final Disk disk;
+  private final Loop loop;
+  private final StorageSettings settings;
+  private final JournalFilePreallocator preallocator;
+  private final LocalSegments localSegments;
+  private final MetadataHeadroom metadata;
+  private final SegmentCatalog catalog;
+  private final Compactor compactor;
+  private final List<SortedFile> retired = new ArrayList<>();
+  private final Deque<SortedFile> unused = new ArrayDeque<>();
+  private final WriteBuffer writeBuffer;
+  private final UnsortedBatches unsortedBatches;
+  private final ByteBuffer buffer;
+  private long appliedEnd;
+  private long savedEnd;
+  private JournalFileStart keepFrom;
+  private long sortedUnits;
+  private long savedUnits;
+  private boolean unsaved;
+  private boolean tidying;
+
+  WriteBufferSorter(
+      Disk disk,
+      Loop loop,
+      StorageSettings settings,
+      Checkpoint from,
+      WriteBuffer writeBuffer,
+      JournalFilePreallocator preallocator,
+      LocalSegments localSegments,
+      MetadataHeadroom metadata,
+      DamageNotifier damageNotifier) {
+    this.disk = disk;
+    this.loop = loop;
+    this.settings = settings;
+    this.preallocator = preallocator;
+    this.localSegments = localSegments;
+    this.metadata = metadata;
+    this.catalog = from.catalog();
+    this.compactor =
+        new Compactor(
+            disk,
+            settings.sorted(),
+            from.fileSet(),
+            catalog,
+            this::retire,
+            damageNotifier::sortedFile);
+    this.unsortedBatches = new UnsortedBatches(writeBuffer, settings.sorted());
+    this.writeBuffer = writeBuffer;
+    this.buffer = ByteBuffer.allocateDirect(settings.sorted().bufferBytes());
+    this.keepFrom = from.keepFrom();
+    this.sortedUnits = from.sortedUnits();
+    this.savedUnits = sortedUnits;
+    from.fileSet().annexes().forEach(this::keep);
+    damageNotifier.onSortedFile(loop, compactor::condemn);
+  }
+
+  /** Takes up any tidying that the last run left undone. Any thread may call this. */
+  void start() {
+    loop.execute(
+        () -> {
+          review();
+          loop.every(PERIOD, this::review);
+        });
+  }
+
+  /**
+   * Any loop may call this.
+   *
+   * @param end the address after the changes in the journal's first {@code units} units
+   * @param needed the oldest journal file that will be needed once they are sorted
+   * @param finished the file in which those units end, if it is full and may be worth keeping
+   */
+  void submit(
+      long end,
+      long units,
+      JournalFileStart needed,
+      boolean checkpointMayWait,
+      Optional<JournalFileMap> finished) {
+    loop.execute(
+        () -> {
+          long bytes = end - appliedEnd;
+          applyUpTo(end);
+          boolean idle = unsortedBatches.appendedBytes() == 0;
+          sortedUnits = units;
+          keepFrom = needed;
+          sort(!checkpointMayWait || isCheckpointDue(), finished);
+          if (idle) {
+            preallocator.discard();
+          }
+          keepUpWithDeletions(bytes);
+          beginTidying();
+        });
+  }
+
+  /** Has the data loop told afresh how much room there is. Any loop may call this. */
+  void measureSoon() {
+    loop.execute(() -> localSegments.publishSpace(measure(), 0));
+  }
+
+  SortedFileSet fileSet() {
+    return compactor.fileSet();
+  }
+
+  /** Whether the disk should hold a checkpoint. */
+  boolean hasSaved() {
+    return savedUnits > 0 && !unsaved;
+  }
+
+  /** Writes what has not been sorted yet, and then a checkpoint. */
+  void save() {
+    sort(true, Optional.empty());
+  }
+
+  private void sort(boolean withCheckpoint, Optional<JournalFileMap> finished) {
+    unsaved = true;
+    long sortedBytes = 0;
+    try {
+      compactor
+          .add(unsortedBatches, finished, buffer)
+          .flatMap(SortedFile::retainedFile)
+          .ifPresent(this::keep);
+      sortedBytes = unsortedBatches.appendedBytes();
+      unsortedBatches.clear();
+      if (withCheckpoint) {
+        checkpoint();
+      } else {
+        localSegments.publish(compactor.fileSet(), appliedEnd, List.of(), () -> {});
+      }
+      unsaved = false;
+    } catch (DiskFullException e) {
+      preallocator.discard();
+    }
+    localSegments.publishSpace(measure(), sortedBytes);
+  }
+
+  /** A recovery must hold in memory all that the last checkpoint does not cover. */
+  private boolean isCheckpointDue() {
+    long bytes = appliedEnd - savedEnd;
+    return bytes >= SORTED_BYTES_PER_CHECKPOINT_BYTE * metadata.checkpointBytes()
+        || bytes + settings.sortBytes() >= settings.overloadBytes()
+        || unsaved
+        || measure().isTight();
+  }
+
+  private void applyUpTo(long end) {
+    while (appliedEnd < end) {
+      ByteBuffer in =
+          writeBuffer.view(
+              appliedEnd, (int) Math.min(SegmentChange.LONGEST_BYTES, end - appliedEnd));
+      SegmentChange change = ChangeFormat.get(in);
+      catalog.apply(change, compactor::onDead);
+      if (change instanceof SegmentChange.Append append) {
+        unsortedBatches.add(catalog.copy(append.segment()).current(), append, appliedEnd);
+      }
+      appliedEnd += in.position() + change.recordBytes();
+    }
+  }
+
+  private void retire(List<SortedFile> files) {
+    retired.addAll(files);
+    save();
+  }
+
+  /** Writes a checkpoint, and lets go of the files that it no longer names. */
+  private void checkpoint() {
+    metadata.setCheckpointBytes(
+        new Checkpoint(keepFrom, sortedUnits, compactor.fileSet(), catalog).write(disk, buffer));
+    savedEnd = appliedEnd;
+    savedUnits = sortedUnits;
+    List<SortedFile> gone = List.copyOf(retired);
+    retired.clear();
+    localSegments.publish(
+        compactor.fileSet(), appliedEnd, gone, () -> loop.execute(() -> onUnused(gone)));
+    preallocator.releaseBelow(keepFrom.number());
+  }
+
+  private void keep(RetainedJournalFile retainedFile) {
+    preallocator.keep(retainedFile.number());
+  }
+
+  private void onUnused(List<SortedFile> files) {
+    unused.addAll(files);
+    beginTidying();
+  }
+
+  private void delete(SortedFile file) {
+    disk.delete(file.name());
+    file.retainedFile().ifPresent(retainedFile -> preallocator.giveUp(retainedFile.number()));
+  }
+
+  private void review() {
+    if (unsaved) {
+      save();
+    }
+    DiskUsage usage = measure();
+    if (usage.isTight()) {
+      preallocator.discard();
+    }
+    localSegments.publishSpace(usage, 0);
+    beginTidying();
+  }
+
+  /** A write that has found no room outweighs the device's own figure, which knows of no quota. */
+  private DiskUsage measure() {
+    long keptBytes =
+        settings.headroomBytes() + compactor.fileSet().largestFileBytes() + metadata.bytes();
+    return new DiskUsage(unsaved ? 0 : disk.freeBytes(), keptBytes);
+  }
+
+  /**
+   * Flat out, there is no time between sorts, and what is deleted would stay until the disk was
+   * full. So while space is waiting to be freed, each sort pays for some of that before the next.
+   */
+  private void keepUpWithDeletions(long sortedBytes) {
+    long owedBytes = TIDIED_BYTES_PER_SORTED_BYTE * sortedBytes;
+    for (long left = owedBytes; left > 0 && !unused.isEmpty(); delete(unused.remove())) {
+      left -= unused.element().bytes();
+    }
+    while (owedBytes > 0 && compactor.mayFreeSpace(measure()) && compactor.tidy(measure())) {
+      owedBytes -= settings.sorted().stepBytes();
+    }
+  }
+
+  private void beginTidying() {
+    if (!tidying) {
+      tidy();
+    }
+  }
+
+  /** Takes one step, and rests before the next unless room is short. */
+  private void tidy() {
+    DiskUsage usage = measure();
+    long beganNanos = loop.nanoTime();
+    Duration rest;
+    if (unused.isEmpty()) {
+      tidying = compactor.tidy(usage);
+      long tookNanos = loop.nanoTime() - beganNanos;
+      rest = Duration.ofNanos(Math.min(REST_FOR_TIDYING * tookNanos, LONGEST_REST.toNanos()));
+    } else {
+      tidying = true;
+      delete(unused.remove());
+      rest = REST_AFTER_DELETING;
+    }
+    if (tidying) {
+      loop.schedule(usage.isTight() ? Duration.ZERO : rest, this::tidy);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.keel.storage.catalog;
+
+import dev.keel.protocol.segment.CopySummary;
+import dev.keel.storage.format.BatchHeader;
+import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.journal.CopyState;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog's account of this broker's copy of one segment.
+ *
+ * <p>When a copy is found damaged, what it held becomes its remains, and it begins again, empty.
+ * The remains can still be read where they are sound, by readers and by whoever mends this copy or
+ * another. They go only when the new edition holds all that they did, or all that was agreed.
+ */
+public final class SegmentCopy {
+  // These three are for the CopyTable.
+  final long topic;
+  final long number;
+  @Nullable SegmentCopy next;
+
+  private final LastSequences lastSequences = new LastSequences();
+  private CopyState copyState = CopyState.OPEN;
+  private CopyVersion current = new CopyVersion(0);
+  private @Nullable CopyVersion remains;
+
+  SegmentCopy(long topic, long number) {
+    this.topic = topic;
+    this.number = number;
+  }
+
+  public CopyState copyState() {
+    return copyState;
+  }
+
+  /** The edition that appends go to. */
+  public CopyVersion current() {
+    return current;
+  }
+
+  public Optional<CopyVersion> remains() {
+    return Optional.ofNullable(remains);
+  }
+
+  public Optional<CopyVersion> editionHolding(long position) {
+    return current.holds(position)
+        ? Optional.of(current)
+        : remains().filter(old -> old.holds(position));
+  }
+
+  public CopySummary summary() {
+    return new CopySummary(
+        current.end(), current.recordBytes(), current.lastTimestampMillis(), lastSequences.toMap());
+  }
+
+  Stream<CopyVersion> versions() {
+    return Stream.concat(Stream.of(current), remains().stream());
+  }
+
+  boolean has(int editionNumber) {
+    return copyState != CopyState.DELETED
+        && (current.number() == editionNumber
+            || (remains != null && remains.number() == editionNumber));
+  }
+
+  void append(BatchHeader batch, long appendNumber, Consumer<CopyVersion> onDead) {
+    current.append(batch, appendNumber);
+    if (!copyState.hasReached(CopyState.SETTLED)) {
+      lastSequences.put(batch.producer(), batch.lastSequence());
+    }
+    if (remains != null && current.end() >= remains.end()) {
+      buryRemains(onDead);
+    }
+  }
+
+  void advance(CopyState next) {
+    copyState = copyState.hasReached(next) ? copyState : next;
+    if (copyState.hasReached(CopyState.SETTLED)) {
+      lastSequences.clear();
+    }
+  }
+
+  /** If it is a half-made edition that is damaged, the remains stay, for they reach further. */
+  void beginAgain(Consumer<CopyVersion> onDead) {
+    if (remains == null) {
+      remains = current;
+    } else {
+      onDead.accept(current);
+    }
+    current = new CopyVersion(current.number() + 1);
+    lastSequences.clear();
+    advance(CopyState.FENCED);
+  }
+
+  void buryRemains(Consumer<CopyVersion> onDead) {
+    remains().ifPresent(onDead);
+    remains = null;
+  }
+
+  void put(ChunkWriter out) {
+    out.putByte(copyState.code());
+    current.put(out);
+    out.putByte(remains == null ? 0 : 1);
+    remains().ifPresent(old -> old.put(out));
+    lastSequences.writeTo(out);
+  }
+
+  static SegmentCopy get(long topic, long number, ByteBuffer in) {
+    SegmentCopy copy = new SegmentCopy(topic, number);
+    copy.advance(CopyState.ofCode(in.get()));
+    copy.current = CopyVersion.get(in);
+    copy.remains = in.get() == 0 ? null : CopyVersion.get(in);
+    copy.lastSequences.readFrom(in);
+    return copy;
+  }
+}

@@ -1,0 +1,66 @@
+package dev.keel.storage.format;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.runtime.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** Reads what a {@link ChunkWriter} wrote. Nothing is given out before its checksum is verified. */
+public final class ChunkReader {
+  private ChunkReader() {}
+
+  /** The contents of the chunk at that place in {@code bytes}, if a whole one is there. */
+  public static Optional<ByteBuffer> find(ByteBuffer bytes, int offset, int chunkBytes) {
+    int length = chunkBytes - ChunkWriter.CHECKSUM_BYTES;
+    if (length < 0 || chunkBytes > bytes.limit() - offset) {
+      return Optional.empty();
+    }
+    return checksumOf(bytes.slice(offset, length)) == bytes.getInt(offset + length)
+        ? Optional.of(bytes.slice(offset, length))
+        : Optional.empty();
+  }
+
+  /** The contents of a chunk that is known to have been flushed. */
+  public static ByteBuffer read(DiskFile file, String name, long offset, int chunkBytes) {
+    return find(readUnchecked(file, name, offset, ByteBuffer.allocate(chunkBytes)), 0, chunkBytes)
+        .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
+  }
+
+  /** Bytes that are known to have been flushed, and whose checksum is kept elsewhere. */
+  public static ByteBuffer read(DiskFile file, String name, long offset, int length, int checksum) {
+    ByteBuffer bytes = readUnchecked(file, name, offset, ByteBuffer.allocate(length));
+    if (bytes.limit() < length || checksumOf(bytes.slice()) != checksum) {
+      throw new DamageException(name, "is damaged at byte " + offset);
+    }
+    return bytes;
+  }
+
+  /** Fills a buffer with bytes in which to {@link #find} chunks, unless the file ends first. */
+  public static ByteBuffer readUnchecked(
+      DiskFile file, String name, long offset, ByteBuffer bytes) {
+    try {
+      file.read(offset, bytes.clear());
+    } catch (UncheckedIOException e) {
+      throw new DamageException(
+          name, "cannot be read at byte " + offset, requireNonNull(e.getCause()));
+    }
+    return bytes.flip();
+  }
+
+  /** Takes the next bytes of a chunk, without copying them. */
+  public static Bytes getBytes(ByteBuffer chunk, int length) {
+    Bytes bytes = Bytes.wrap(chunk.array(), chunk.arrayOffset() + chunk.position(), length);
+    chunk.position(chunk.position() + length);
+    return bytes;
+  }
+
+  static int checksumOf(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

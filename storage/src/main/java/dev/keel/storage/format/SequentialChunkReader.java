@@ -1,0 +1,64 @@
+package dev.keel.storage.format;
+
+import dev.keel.runtime.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/** Reads a file's chunks from first to last with few calls, through one buffer. */
+public final class SequentialChunkReader {
+  private final DiskFile file;
+  private final String name;
+  private final ByteBuffer buffer;
+  private long start;
+
+  public SequentialChunkReader(DiskFile file, String name, int bytes) {
+    this.file = file;
+    this.name = name;
+    this.buffer = ByteBuffer.allocate(bytes).limit(0);
+  }
+
+  /** Does as {@link ChunkReader#read}, but what it gives is good only until the next call. */
+  public ByteBuffer read(long offset, int chunkBytes) {
+    if (chunkBytes <= buffer.capacity() && !covers(offset, chunkBytes)) {
+      moveTo(offset);
+    }
+    Optional<ByteBuffer> found =
+        covers(offset, chunkBytes)
+            ? ChunkReader.find(buffer, (int) (offset - start), chunkBytes)
+            : Optional.empty();
+    return found.orElseGet(() -> ChunkReader.read(file, name, offset, chunkBytes));
+  }
+
+  /**
+   * Does as {@link ChunkReader#read} for bytes whose checksum is kept elsewhere, and gives a copy.
+   */
+  public ByteBuffer copy(long offset, int length, int checksum) {
+    if (length <= buffer.capacity() && !covers(offset, length)) {
+      moveTo(Math.clamp(file.size() - buffer.capacity(), 0, offset));
+    }
+    if (covers(offset, length)) {
+      ByteBuffer bytes = ByteBuffer.allocate(length).put(0, buffer, (int) (offset - start), length);
+      if (ChunkReader.checksumOf(bytes.slice()) == checksum) {
+        return bytes;
+      }
+    }
+    return ChunkReader.read(file, name, offset, length, checksum);
+  }
+
+  private boolean covers(long offset, int chunkBytes) {
+    return start <= offset && offset + chunkBytes <= start + buffer.limit();
+  }
+
+  private void moveTo(long offset) {
+    start = offset;
+
+    try {
+      file.read(offset, buffer.clear());
+      buffer.flip();
+    } catch (UncheckedIOException e) {
+      // The fault may lie beyond the chunk that is wanted, which will be read by itself.
+      buffer.limit(0);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.keel.storage.journal;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.storage.format.WriteBuffer;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Puts changes on the tape. This is the only time that they are encoded: the journal, the sorter
+ * and reads of the newest batches all take their bytes from there.
+ */
+public final class ChangeEncoder {
+  private final WriteBuffer writeBuffer;
+  private final ByteBuffer scratch = ByteBuffer.allocate(SegmentChange.LONGEST_BYTES);
+
+  private long from;
+  private long keepableBytes;
+  private long appendedBytes;
+  private boolean deletes;
+
+  public ChangeEncoder(WriteBuffer writeBuffer) {
+    this.writeBuffer = writeBuffer;
+  }
+
+  /** Returns the address of the change. */
+  public long record(SegmentChange change, Bytes records) {
+    long address = writeBuffer.end();
+    ChangeFormat.put(scratch.clear(), change);
+    writeBuffer.put(scratch.array(), 0, scratch.position());
+    writeBuffer.put(records.array(), records.offset(), records.length());
+    count(change);
+    return address;
+  }
+
+  /** Says that a batch of this turn looks worth keeping where the journal puts it. */
+  public void countKeepable(int batchBytes) {
+    keepableBytes += batchBytes;
+  }
+
+  /** Counts a change that takes room in the journal, whether or not the tape needs it. */
+  public void count(SegmentChange change) {
+    switch (change) {
+      case SegmentChange.Append append -> appendedBytes += append.sizeBytes();
+      case SegmentChange.Advance advance -> deletes |= advance.copyState() == CopyState.DELETED;
+      case SegmentChange.Damaged damaged -> {}
+      case SegmentChange.DeleteBelow below -> deletes = true;
+    }
+  }
+
+  /** Takes all the changes since the last cut, as an entry, unless there are none. */
+  public List<JournalEntry> cut() {
+    ChangeBatch changes =
+        new ChangeBatch(
+            writeBuffer, from, writeBuffer.end(), appendedBytes, keepableBytes, deletes);
+    boolean none = changes.sizeBytes() == 0 && appendedBytes == 0 && !deletes;
+    from = writeBuffer.end();
+    appendedBytes = 0;
+    keepableBytes = 0;
+    deletes = false;
+    return none ? List.of() : List.of(changes);
+  }
+}

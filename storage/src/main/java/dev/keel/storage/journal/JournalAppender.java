@@ -1,0 +1,107 @@
+package dev.keel.storage.journal;
+
+import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** One loop's way into the journal. It makes a unit of all that the loop writes in a turn. */
+public final class JournalAppender {
+  /** After a flush this slow, an idle loop times another, to find out if the disk has recovered. */
+  private static final Duration SLOW = Duration.ofMillis(100);
+
+  /** A flush that is too quick for that must not stand for the disk for good, either. */
+  private static final Duration REMEMBERED = Duration.ofSeconds(1);
+
+  private record Waiter(long units, Runnable task) {}
+
+  private final Loop loop;
+  private final Journal journal;
+  private final Supplier<List<JournalEntry>> cut;
+  private final Deferred release;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private final Deque<Long> unflushedSinceNanos = new ArrayDeque<>();
+  private int writes;
+  private long begunUnits;
+  private long flushedUnits;
+  private long lastFlushNanos;
+  private long lastFlushedAtNanos;
+  private long journalUnits;
+
+  /** {@code cut} gives all that has been written since it was last called. */
+  public JournalAppender(
+      Loop loop, Journal journal, long recoveredUnits, Supplier<List<JournalEntry>> cut) {
+    this.cut = cut;
+    this.journalUnits = recoveredUnits;
+    this.loop = loop;
+    this.journal = journal;
+    this.release = new Deferred(loop, this::release);
+  }
+
+  public void onWrite() {
+    if (writes++ == 0) {
+      begunUnits++;
+      loop.defer(() -> submitIfStill(0));
+    }
+  }
+
+  /** Runs {@code task} once all that was written so far is flushed, and never from in here. */
+  public void afterFlush(Runnable task) {
+    waiters.add(new Waiter(begunUnits, task));
+    if (begunUnits == flushedUnits) {
+      release.request();
+    }
+  }
+
+  /** How many units the whole journal had flushed, when this loop last heard from it. */
+  public long journalUnits() {
+    return journalUnits;
+  }
+
+  /** The time that the last unit took to be flushed, or that the next has taken, if longer. */
+  public Duration flushDelay() {
+    Long since = unflushedSinceNanos.peek();
+    long now = loop.nanoTime();
+    if (since != null) {
+      return Duration.ofNanos(Math.max(lastFlushNanos, now - since));
+    }
+    return Duration.ofNanos(now - lastFlushedAtNanos < REMEMBERED.toNanos() ? lastFlushNanos : 0);
+  }
+
+  /** Deferred tasks write too, so this steps behind them for as long as the unit keeps growing. */
+  private void submitIfStill(int sizeBefore) {
+    int size = writes;
+    if (size > sizeBefore) {
+      loop.defer(() -> submitIfStill(size));
+    } else {
+      submit();
+    }
+  }
+
+  private void submit() {
+    unflushedSinceNanos.add(loop.nanoTime());
+    journal.submit(cut.get(), units -> loop.execute(() -> onUnitFlushed(units)));
+    writes = 0;
+  }
+
+  private void onUnitFlushed(long units) {
+    journalUnits = units;
+    flushedUnits++;
+    lastFlushedAtNanos = loop.nanoTime();
+    lastFlushNanos = lastFlushedAtNanos - unflushedSinceNanos.remove();
+    release();
+    if (begunUnits == flushedUnits && lastFlushNanos >= SLOW.toNanos()) {
+      begunUnits++;
+      submit();
+    }
+  }
+
+  private void release() {
+    while (!waiters.isEmpty() && waiters.element().units() <= flushedUnits) {
+      waiters.remove().task().run();
+    }
+  }
+}

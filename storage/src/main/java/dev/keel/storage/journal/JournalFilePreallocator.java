@@ -1,0 +1,116 @@
+package dev.keel.storage.journal;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.Loop;
+import dev.keel.storage.format.FileKind;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Gets the journal's next file ready, away from the journal's loop. A file that already has its
+ * blocks flushes faster than one that grows, so a spare is an old file, or is filled with zeros.
+ */
+public final class JournalFilePreallocator {
+  /** With room for fewer files than this, a spare is not filled in advance. */
+  private static final int FILES_OF_ROOM_TO_FILL = 4;
+
+  /** While files are being kept, filling the next would write as much as its records do. */
+  private static final int FILES_LOOKED_BACK = 4;
+
+  private static final int FILL_STEP_BYTES = 512 << 10;
+  private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
+
+  private final Disk disk;
+  private final Loop loop;
+  private final JournalSettings settings;
+  private final Deque<String> reusable = new ArrayDeque<>();
+
+  /** The files that hold records for good, whether or not the journal still needs them. */
+  private final NavigableSet<Long> annexes = new TreeSet<>();
+
+  private long firstKept;
+
+  public JournalFilePreallocator(Disk disk, Loop loop, JournalSettings settings, long firstKept) {
+    this.disk = disk;
+    this.loop = loop;
+    this.settings = settings;
+    this.firstKept = firstKept;
+  }
+
+  /** Takes back the files below {@code number}, which a checkpoint has made needless. */
+  public void releaseBelow(long number) {
+    for (; firstKept < number; firstKept++) {
+      if (!annexes.contains(firstKept)) {
+        reusable.add(FileKind.JOURNAL.fileName(firstKept));
+      }
+    }
+    keepAtMost(settings.filesKept());
+  }
+
+  /** Sees that a file is neither reused nor deleted until it is given up. */
+  public void keep(long number) {
+    annexes.add(number);
+  }
+
+  public void giveUp(long number) {
+    annexes.remove(number);
+    if (isReleased(number)) {
+      disk.delete(FileKind.JOURNAL.fileName(number));
+    }
+  }
+
+  boolean isReleased(long number) {
+    return number < firstKept;
+  }
+
+  /** Deletes the files that were being kept for reuse. */
+  public void discard() {
+    keepAtMost(0);
+  }
+
+  /** Any loop may call this. {@code ready} runs on the spares' loop. */
+  void order(long number, long salt, Consumer<JournalFile> ready) {
+    loop.execute(() -> prepare(number, salt, ready));
+  }
+
+  private void prepare(long number, long salt, Consumer<JournalFile> ready) {
+    if (isReleased(number)) {
+      return; // The journal has started afresh meanwhile.
+    }
+    String draft = reusable.isEmpty() ? FileKind.JOURNAL.draftName(number) : reusable.remove();
+    try {
+      boolean likelyKept = annexes.ceiling(number - FILES_LOOKED_BACK) != null;
+      if (!likelyKept && disk.freeBytes() / FILES_OF_ROOM_TO_FILL >= settings.fileBytes()) {
+        fill(draft);
+      }
+      ready.accept(JournalFile.create(disk, draft, number, salt));
+    } catch (DiskFullException e) {
+      disk.delete(draft);
+      loop.schedule(WAIT_FOR_ROOM, () -> prepare(number, salt, ready));
+    }
+  }
+
+  /** Flushes as it goes, so that the journal's own flush never waits behind much. */
+  private void fill(String name) {
+    try (DiskFile file = disk.openUncached(name)) {
+      ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_STEP_BYTES, settings.bufferBytes()));
+      for (long size = file.size(); size < settings.fileBytes(); size += zeros.capacity()) {
+        file.write(size, zeros.clear());
+        file.flush();
+      }
+    }
+  }
+
+  private void keepAtMost(int files) {
+    while (reusable.size() > files) {
+      disk.delete(reusable.remove());
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.keel.storage.journal;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.storage.format.ChunkReader;
+import dev.keel.storage.format.DamageException;
+import dev.keel.storage.format.FileKind;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Reads the journal back. Each file counts up to its first unit that is not whole. That is a torn
+ * tail, unless something shows that the unit had been flushed: a later unit in the file that says
+ * so, a later file that begins beyond it, the checkpoint, or the {@link FlushWatermarkFile}. Then
+ * it is damage.
+ */
+public final class JournalReplay {
+  /** A whole unit, as it lies in its file. */
+  public record Found(JournalFileStart file, long number, ByteBuffer entries) {}
+
+  private final Disk disk;
+  private final Consumer<Found> onUnit;
+  private long nextUnit;
+
+  /** The file that would have held the next unit. */
+  private long lastUsedFile;
+
+  /** Where the last group begins in the file that is being read. */
+  private int lastGroupOffset;
+
+  private JournalReplay(Disk disk, JournalFileStart from, Consumer<Found> onUnit) {
+    this.disk = disk;
+    this.onUnit = onUnit;
+    this.nextUnit = from.unit();
+    this.lastUsedFile = from.number();
+  }
+
+  /**
+   * Gives each whole unit to {@code onUnit}, which must copy any bytes that it keeps.
+   *
+   * @param flushedUnits how many units are known, by other means, to have been flushed
+   * @return where the journal is to carry on
+   */
+  public static JournalFileStart run(
+      Disk disk, JournalFileStart from, long flushedUnits, Consumer<Found> onUnit) {
+    JournalReplay replay = new JournalReplay(disk, from, onUnit);
+    long nextFile = from.number();
+    for (long number : FileKind.JOURNAL.numbers(disk)) {
+      if (number >= from.number()) {
+        replay.readFile(number);
+        nextFile = number + 1;
+      }
+    }
+    replay.requireUnits(flushedUnits);
+    return new JournalFileStart(nextFile, replay.nextUnit);
+  }
+
+  private void readFile(long number) {
+    String name = FileKind.JOURNAL.fileName(number);
+    try (DiskFile file = disk.open(name)) {
+
+      long salt = FileKind.JOURNAL.readHeader(file, name);
+      ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      file.read(0, bytes);
+      int end = readUnits(new JournalFileStart(number, nextUnit), bytes.flip(), salt);
+      for (int offset = end; offset < bytes.limit(); offset++) {
+        Optional<JournalUnitHeader> beyond = JournalUnitHeader.find(bytes, offset, salt);
+        if (beyond.isPresent() && beyond.get().flushedUnits() > nextUnit) {
+          throw new DamageException(name, "is damaged at byte " + end);
+        }
+      }
+      // The last group may be only in the page cache, yet it will be taken as durable. If its
+      // flush failed, the kernel holds those pages to be clean, so they must be written again.
+      file.write(lastGroupOffset, bytes.slice(lastGroupOffset, end - lastGroupOffset));
+      file.flush();
+    }
+  }
+
+  /** Returns the offset after the last whole unit. */
+  private int readUnits(JournalFileStart file, ByteBuffer bytes, long salt) {
+    int offset = FileKind.HEADER_BYTES;
+    lastGroupOffset = offset;
+    while (true) {
+      JournalUnitHeader header = JournalUnitHeader.find(bytes, offset, salt).orElse(null);
+      if (header == null) {
+        return offset;
+      }
+      requireUnits(header.number());
+      ByteBuffer body =
+          ChunkReader.find(bytes, offset + JournalUnitHeader.BYTES, header.bodyBytes())
+              .orElse(null);
+      if (body == null || body.getLong() != salt) {
+        return offset;
+      }
+      check(header.number() == nextUnit, "no unit is in the journal twice");
+      if (header.flushedUnits() == header.number()) {
+        lastGroupOffset = offset;
+      }
+      onUnit.accept(new Found(file, nextUnit++, body));
+      lastUsedFile = file.number();
+      offset += JournalUnitHeader.BYTES + header.bodyBytes();
+    }
+  }
+
+  private void requireUnits(long flushedUnits) {
+    if (nextUnit < flushedUnits) {
+      throw new DamageException(
+          FileKind.JOURNAL.fileName(lastUsedFile),
+          "has lost writes that were flushed, or the file after it is missing");
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.keel.storage.journal;
+
+import dev.keel.storage.format.ChunkReader;
+import dev.keel.storage.format.ChunkWriter;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * The chunk before each unit's entries. Both chunks begin with the file's salt, a random number, so
+ * that neither the leftovers in a reused file nor the contents of a record can pass for a unit.
+ *
+ * @param flushedUnits how many units had been flushed when this one was written
+ * @param bodyBytes the length of the chunk that holds the entries
+ */
+record JournalUnitHeader(long number, long flushedUnits, int bodyBytes) {
+  static final int BYTES = 3 * Long.BYTES + Integer.BYTES + ChunkWriter.CHECKSUM_BYTES;
+
+  static Optional<JournalUnitHeader> find(ByteBuffer file, int offset, long salt) {
+    if (offset > file.limit() - BYTES || file.getLong(offset) != salt) {
+      return Optional.empty();
+    }
+    return ChunkReader.find(file, offset, BYTES)
+        .map(chunk -> chunk.position(Long.BYTES))
+        .map(chunk -> new JournalUnitHeader(chunk.getLong(), chunk.getLong(), chunk.getInt()));
+  }
+
+  void put(ChunkWriter out, long salt) {
+    out.putLong(salt);
+    out.putLong(number);
+    out.putLong(flushedUnits);
+    out.putInt(bodyBytes);
+    out.endChunk();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.keel.storage.journal;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.storage.format.ChunkReader;
+import dev.keel.storage.format.ChunkWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records for a ledger, which follow those that it has or else replace them. */
+public record RaftLogWrite(VnodeId ledger, boolean replaces, List<Bytes> records)
+    implements JournalEntry {
+  /** Every other tag is a {@link SegmentChange}'s. */
+  private static final int TAG = 1;
+
+  public static boolean isNextIn(ByteBuffer in) {
+    return in.get(in.position()) == TAG;
+  }
+
+  /** Copies what it takes. */
+  public static RaftLogWrite get(ByteBuffer in) {
+    check(in.get() == TAG, "a ledger's write begins with its tag");
+    VnodeId ledger = new VnodeId(in.getInt());
+    boolean replaces = in.get() == 1;
+    List<Bytes> records = new ArrayList<>();
+    for (int left = in.getInt(); left > 0; left--) {
+      records.add(Bytes.wrap(ChunkReader.getBytes(in, in.getInt()).toArray()));
+    }
+    return new RaftLogWrite(ledger, replaces, records);
+  }
+
+  @Override
+  public int sizeBytes() {
+    int size = 2 * Byte.BYTES + 2 * Integer.BYTES;
+    for (Bytes record : records) {
+      size += Integer.BYTES + record.length();
+    }
+    return size;
+  }
+
+  @Override
+  public void put(ChunkWriter out) {
+    out.putByte(TAG);
+    out.putInt(ledger.value());
+    out.putByte(replaces ? 1 : 0);
+    out.putInt(records.size());
+    records.forEach(out::putBytes);
+  }
+}

@@ -1,6 +1,0 @@
-package dev.keel.storage.journal;
-
-import java.util.List;
-
-/** Entries that survive a crash together or not at all, and where in the journal they are. */
-public record Unit(FileStart file, long number, List<Entry> entries) {}

@@ -1,0 +1,94 @@
+package dev.keel.storage.sorted;
+
+import dev.keel.runtime.Disk;
+import dev.keel.storage.catalog.AppendSpan;
+import dev.keel.storage.catalog.SegmentCatalog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites neighbouring files as one, a step at a time, leaving out dead editions and holes. */
+final class Compaction {
+  private final Disk disk;
+  private final SortedFileSettings settings;
+  private final List<SortedFile> inputs;
+  private final SortedFileWriter output;
+  private final Consumer<DamagedRegion> onDamage;
+  private final List<SortedFileReader> opened = new ArrayList<>();
+  private final List<SortedFileReader.Walk> walks = new ArrayList<>();
+
+  Compaction(
+      Disk disk,
+      SortedFileSettings settings,
+      List<SortedFile> inputs,
+      SortedFileWriter output,
+      Consumer<DamagedRegion> onDamage) {
+    this.disk = disk;
+    this.settings = settings;
+    this.inputs = List.copyOf(inputs);
+    this.output = output;
+    this.onDamage = onDamage;
+  }
+
+  AppendSpan span() {
+    return new AppendSpan(inputs.getFirst().span().first(), inputs.getLast().span().end());
+  }
+
+  /** Goes through about {@code bytes} of the inputs, and says whether that was the last of them. */
+  boolean step(SegmentCatalog catalog, long bytes) {
+    while (opened.size() < inputs.size()) {
+      SortedFileReader input =
+          new SortedFileReader(disk::openUncached, inputs.get(opened.size()), onDamage);
+      opened.add(input);
+      int aheadBytes = settings.bufferBytes();
+      walks.add(inputs.size() == 1 ? input.scanAlone(aheadBytes) : input.scan(aheadBytes));
+    }
+    for (long left = bytes; left > 0; ) {
+      SortedFileReader.Walk walk = lowest();
+      if (walk == null) {
+        return true;
+      }
+      IndexEntry block = walk.block();
+      if (catalog.isLive(block.edition())) {
+        walk.contents().ifPresent(batches -> copy(block, batches));
+      }
+      left -= block.length();
+      walk.advance();
+    }
+    return false;
+  }
+
+  Optional<SortedFile> finish() {
+    opened.forEach(SortedFileReader::close);
+    int tier = inputs.getFirst().tier();
+    return output.finish(inputs.size() > 1 ? tier + 1 : tier, span(), Optional.empty());
+  }
+
+  void abandon() {
+    opened.forEach(SortedFileReader::close);
+    output.abandon();
+  }
+
+  private void copy(IndexEntry block, ByteBuffer batches) {
+    output.blockOf(block.edition()).put(batches, 0, batches.limit());
+    output.reached(block.end(), block.lastTimestampMillis());
+  }
+
+  /** Of the inputs that are at the lowest edition, the oldest, for it has the lowest positions. */
+  private SortedFileReader.@Nullable Walk lowest() {
+    SortedFileReader.Walk lowest = null;
+    for (SortedFileReader.Walk walk : walks) {
+      if (walk.hasBlock() && (lowest == null || isBefore(walk.block(), lowest.block()))) {
+        lowest = walk;
+      }
+    }
+    return lowest;
+  }
+
+  private static boolean isBefore(IndexEntry one, IndexEntry other) {
+    return one.edition().compareTo(other.edition()) < 0;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keel.storage.sorted;
+
+import dev.keel.storage.space.DiskUsage;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides which files are worth the cost of writing again, with the room that there is. */
+record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
+  /** No merge takes more than this part of what is free, so a small disk has only small files. */
+  private static final int MERGE_ROOM_DIVISOR = 8;
+
+  /** Whether so much of a file may be dead that its index should be read to find out. */
+  boolean needsSurvey(SortedFile file) {
+    return !file.damaged() && file.deadBytesAtMost() >= worthFreeing(file);
+  }
+
+  /** For a surveyed file. The bar is lower, or one just under it would be surveyed very often. */
+  boolean needsRewrite(SortedFile file) {
+    return file.deadBytesAtMost() * 5 >= worthFreeing(file) * 4;
+  }
+
+  boolean hasRoomToRewrite(SortedFile file) {
+    double liveShare = 1 - (double) file.deadBytesAtMost() / file.bytes();
+    return file.sizeBytes() * liveShare <= usage.freeBytes();
+  }
+
+  /** The oldest run of neighbours, all of one tier, that would be better as one file. */
+  Optional<List<SortedFile>> nextMerge(List<SortedFile> files) {
+    for (int first = 0; first + settings.mergeWidth() <= files.size(); first++) {
+      List<SortedFile> run = files.subList(first, first + settings.mergeWidth());
+      if (isWorthMerging(run) && run.stream().noneMatch(SortedFile::damaged)) {
+        return Optional.of(run);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private long worthFreeing(SortedFile file) {
+    return Math.ceilDiv(file.bytes(), usage.isTight() ? 16 : 2);
+  }
+
+  /** Large files of long runs, as a firehose makes, already read well, and are left alone. */
+  private boolean isWorthMerging(List<SortedFile> run) {
+    long bytes = 0;
+    long segments = 0;
+    for (SortedFile file : run) {
+      if (file.tier() != run.getFirst().tier()) {
+        return false;
+      }
+      bytes += file.bytes();
+      segments += file.segments();
+    }
+    boolean small = bytes / run.size() < settings.smallFileBytes();
+    boolean scattered = bytes / segments < settings.longRunBytes();
+    long roomBytes = (usage.freeBytes() - usage.keptBytes()) / MERGE_ROOM_DIVISOR;
+    return bytes <= Math.min(settings.largestFileBytes(), roomBytes) && (small || scattered);
+  }
+}

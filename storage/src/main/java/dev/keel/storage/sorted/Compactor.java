@@ -1,0 +1,251 @@
+package dev.keel.storage.sorted;
+
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.DiskFullException;
+import dev.keel.storage.catalog.AppendSpan;
+import dev.keel.storage.catalog.CopyVersion;
+import dev.keel.storage.catalog.SegmentCatalog;
+import dev.keel.storage.format.FileKind;
+import dev.keel.storage.journal.JournalFileMap;
+import dev.keel.storage.space.DiskUsage;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the shelf in order: adds files to it, merges them in tiers, and gets rid of what is dead.
+ * It never deletes a file that has been on the shelf, since readers may still be using it.
+ */
+public final class Compactor {
+
+  private final Disk disk;
+  private final SortedFileSettings settings;
+
+  private final SegmentCatalog catalog;
+  private final Consumer<List<SortedFile>> onRetired;
+
+  private final Consumer<DamagedRegion> onDamage;
+  private final KnownDamage knownDamage;
+  private final ByteBuffer mergeBuffer;
+
+  /** The files whose count of dead bytes is exact, since nothing in them has died since. */
+  private final Set<SortedFile> surveyed = new HashSet<>();
+
+  private SortedFileSet fileSet;
+  private long nextNumber;
+  private @Nullable Compaction compaction;
+
+  /**
+   * Takes over a shelf.
+   *
+   * @param catalog says which editions are dead
+   * @param onRetired hears of files that have just left the shelf
+   * @param onDamage hears of the damage that a merge or a survey meets
+   */
+  public Compactor(
+      Disk disk,
+      SortedFileSettings settings,
+      SortedFileSet fileSet,
+      SegmentCatalog catalog,
+      Consumer<List<SortedFile>> onRetired,
+      Consumer<DamagedRegion> onDamage) {
+    this.disk = disk;
+    this.settings = settings;
+
+    this.fileSet = fileSet;
+    this.catalog = catalog;
+    this.onRetired = onRetired;
+    this.onDamage =
+        damage -> {
+          condemn(damage);
+          onDamage.accept(damage);
+        };
+    this.mergeBuffer = ByteBuffer.allocateDirect(settings.bufferBytes());
+    this.knownDamage = new KnownDamage(catalog);
+    this.nextNumber = fileSet.files().stream().mapToLong(SortedFile::number).max().orElse(0) + 1;
+  }
+
+  public SortedFileSet fileSet() {
+    return fileSet;
+  }
+
+  /** Writes the newest file, which covers the catalog's last appends, or leaves none. */
+  public Optional<SortedFile> add(
+      UnsortedBatches unsortedBatches, Optional<JournalFileMap> finished, ByteBuffer buffer) {
+    unsortedBatches.dropDead(catalog);
+    long liveBytes = unsortedBatches.liveBytes();
+    if (liveBytes == 0) {
+      return Optional.empty();
+    }
+    long keepableBytes = finished.map(unsortedBatches::keepableBytesIn).orElse(0L);
+    Optional<RetainedJournalFile> retainedFile =
+        finished
+            .flatMap(this::annexOf)
+            .filter(
+                file ->
+                    keepableBytes > 0
+                        && JournalFileMap.isWorthKeeping(keepableBytes, file.sizeBytes()));
+    // Trying in vain would use up the room that the journal needs.
+    if (liveBytes - (retainedFile.isPresent() ? keepableBytes : 0) > disk.freeBytes()) {
+      throw new DiskFullException("There is no room for a sorted file.");
+    }
+    AppendSpan span =
+        new AppendSpan(catalog.appends() - unsortedBatches.appends(), catalog.appends());
+    SortedFileWriter writer = newWriter(buffer);
+    try {
+      unsortedBatches.writeLive(writer, finished.filter(map -> retainedFile.isPresent()));
+      Optional<SortedFile> added = writer.finish(0, span, retainedFile);
+      fileSet = fileSet.with(span, added.stream().toList());
+      return added;
+    } catch (DiskFullException e) {
+      writer.abandon();
+      throw e;
+    }
+  }
+
+  /** Nothing says how an edition is spread over the files of its span, so each may hold it all. */
+  public void onDead(CopyVersion version) {
+    if (!version.isEmpty()) {
+      change(
+          version.span(),
+          file -> file.withDeadBytesAtMost(file.deadBytesAtMost() + version.storedBytes()));
+    }
+  }
+
+  /** Keeps a file out of merges, until it can be written again without the damage. */
+  public void condemn(DamagedRegion damage) {
+    AppendSpan span = damage.unreadableSpan().span();
+    if (fileSet.during(span).stream().anyMatch(file -> file.number() == damage.file())) {
+      knownDamage.add(damage);
+      change(span, SortedFile::asDamaged);
+    }
+  }
+
+  /** Whether some file may be worth writing again for the room that it would free. */
+  public boolean mayFreeSpace(DiskUsage usage) {
+    CompactionPolicy policy = new CompactionPolicy(settings, usage);
+    return find(file -> needsSurvey(file, policy) || needsRewrite(file, policy)).isPresent();
+  }
+
+  /** Does a little of whatever needs doing, and says whether it could. */
+  public boolean tidy(DiskUsage usage) {
+    try {
+      if (compaction == null) {
+        return beginSomething(new CompactionPolicy(settings, usage));
+      }
+      continueMerge(compaction);
+      return true;
+    } catch (DiskFullException e) {
+      abandonMerge();
+      return false;
+    }
+  }
+
+  /** A file that has been cut short or removed is no annex, for memory still has what it lost. */
+  private Optional<RetainedJournalFile> annexOf(JournalFileMap map) {
+    try (DiskFile file = disk.open(FileKind.JOURNAL.fileName(map.number()))) {
+      return Optional.of(new RetainedJournalFile(map.number(), file.size()))
+          .filter(retainedFile -> retainedFile.sizeBytes() >= map.bytes());
+    }
+  }
+
+  private void abandonMerge() {
+    if (compaction != null) {
+      compaction.abandon();
+      compaction = null;
+    }
+  }
+
+  private boolean beginSomething(CompactionPolicy policy) {
+    Optional<SortedFile> doubtful = find(file -> needsSurvey(file, policy));
+    if (doubtful.isPresent()) {
+      survey(doubtful.get());
+      return true;
+    }
+    find(file -> needsRewrite(file, policy))
+        .map(List::of)
+        .or(() -> policy.nextMerge(fileSet.files()))
+        .ifPresent(
+            inputs ->
+                compaction =
+                    new Compaction(disk, settings, inputs, newWriter(mergeBuffer), onDamage));
+    return compaction != null;
+  }
+
+  private boolean needsSurvey(SortedFile file, CompactionPolicy policy) {
+    return policy.needsSurvey(file) && !surveyed.contains(file);
+  }
+
+  private boolean needsRewrite(SortedFile file, CompactionPolicy policy) {
+    boolean wanted =
+        file.damaged()
+            ? knownDamage.isHarmless(file)
+            : policy.needsRewrite(file) && surveyed.contains(file);
+    return wanted && policy.hasRoomToRewrite(file);
+  }
+
+  private void survey(SortedFile file) {
+    long deadBytes = deadBytesIn(file);
+    if (deadBytes == file.bytes()) {
+      replace(file.span(), Optional.empty());
+    } else {
+      change(file.span(), same -> same.withDeadBytesAtMost(deadBytes));
+      surveyed.addAll(fileSet.during(file.span()));
+    }
+  }
+
+  private long deadBytesIn(SortedFile file) {
+    long deadBytes = 0;
+    try (SortedFileReader opened = new SortedFileReader(disk::openUncached, file, onDamage)) {
+      for (SortedFileReader.Walk walk = opened.walk(); walk.hasBlock(); walk.advance()) {
+        deadBytes += catalog.isLive(walk.block().edition()) ? 0 : walk.block().length();
+      }
+    }
+    return deadBytes;
+  }
+
+  /** A merge that meets damage still reads to the end, which finds all the rest of it. */
+  private void continueMerge(Compaction running) {
+    if (!running.step(catalog, settings.stepBytes())) {
+      return;
+    }
+    List<SortedFile> inputs = fileSet.during(running.span());
+    if (inputs.stream().allMatch(knownDamage::isHarmless)) {
+      // Editions that died while the merge ran may have been copied already.
+      long bound = inputs.stream().mapToLong(SortedFile::deadBytesAtMost).sum();
+      Optional<SortedFile> output = running.finish();
+      compaction = null;
+      replace(running.span(), output.map(file -> file.withDeadBytesAtMost(bound)));
+    } else {
+      abandonMerge();
+    }
+  }
+
+  private void replace(AppendSpan span, Optional<SortedFile> replacement) {
+    List<SortedFile> retired = fileSet.during(span);
+    fileSet = fileSet.with(span, replacement.stream().toList());
+    retired.forEach(surveyed::remove);
+    onRetired.accept(retired);
+    retired.forEach(knownDamage::onRetired);
+  }
+
+  private Optional<SortedFile> find(Predicate<SortedFile> test) {
+    return fileSet.files().stream().filter(test).findFirst();
+  }
+
+  private void change(AppendSpan span, UnaryOperator<SortedFile> how) {
+    fileSet.during(span).forEach(surveyed::remove);
+    fileSet = fileSet.with(span, fileSet.during(span).stream().map(how).toList());
+  }
+
+  private SortedFileWriter newWriter(ByteBuffer buffer) {
+    return new SortedFileWriter(disk, settings, nextNumber++, buffer);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keel.storage.sorted;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.runtime.Disk;
+import dev.keel.storage.format.ScrubPass;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reading of every block and page of the files that were on the shelf when it began. Nothing
+ * records how far it has got. Instead it begins at a random file, so that a broker that restarts
+ * often still comes to them all.
+ */
+public final class SortedFileScrub implements ScrubPass {
+  private static final int WINDOWS_PER_STEP = 8;
+
+  private final Disk disk;
+  private final Supplier<SortedFileSet> fileSet;
+  private final Consumer<DamagedRegion> onDamage;
+  private final Deque<SortedFile> files;
+
+  /**
+   * Batches of the open file, which are read in the order in which they lie, so that the annex is
+   * read once.
+   */
+  private final Queue<IndexEntry> inAnnex =
+      new PriorityQueue<>(Comparator.comparingLong(IndexEntry::offset));
+
+  private @Nullable SortedFileReader opened;
+  private SortedFileReader.@Nullable Walk walk;
+  private long unreadBytes;
+
+  public SortedFileScrub(
+      Disk disk,
+      Supplier<SortedFileSet> fileSet,
+      RandomGenerator random,
+      Consumer<DamagedRegion> onDamage) {
+    this.disk = disk;
+    this.fileSet = fileSet;
+    this.onDamage = onDamage;
+    List<SortedFile> all = new ArrayList<>(fileSet.get().files());
+    Collections.rotate(all, random.nextInt(Integer.MAX_VALUE));
+    this.files = new ArrayDeque<>(all);
+  }
+
+  @Override
+  public boolean step(int bytes) {
+    for (long left = bytes; left > 0 && !files.isEmpty(); ) {
+      SortedFile file = files.element();
+      if (!fileSet.get().has(file)) {
+        finishFile();
+      } else if (walk == null) {
+        opened = new SortedFileReader(disk::openUncached, file, onDamage);
+        walk = opened.scan(bytes / WINDOWS_PER_STEP);
+        unreadBytes = file.bytes();
+      } else if (walk.hasBlock()) {
+        IndexEntry block = walk.block();
+        if (block.annexChecksum().isPresent()) {
+          inAnnex.add(block);
+        } else {
+          left -= check(walk, block);
+        }
+        walk.advance();
+      } else if (!inAnnex.isEmpty()) {
+        left -= check(walk, inAnnex.remove());
+      } else {
+        // Blocks that a damaged index hides count too, so that alarms come no faster than reads.
+        left -= unreadBytes;
+        finishFile();
+      }
+    }
+    return !files.isEmpty();
+  }
+
+  private int check(SortedFileReader.Walk through, IndexEntry block) {
+    var unused = through.contentsOf(block);
+    unreadBytes -= block.length();
+    return block.length();
+  }
+
+  private void finishFile() {
+    inAnnex.clear();
+    if (opened != null) {
+      opened.close();
+    }
+    opened = null;
+    walk = null;
+    files.remove();
+  }
+}

@@ -1,0 +1,184 @@
+package dev.keel.storage.sorted;
+
+import dev.keel.storage.catalog.CopyVersion;
+import dev.keel.storage.catalog.SegmentCatalog;
+import dev.keel.storage.format.BatchHeader;
+import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.CopyVersionId;
+import dev.keel.storage.format.WriteBuffer;
+import dev.keel.storage.journal.JournalFileMap;
+import dev.keel.storage.journal.SegmentChange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The batches on the tape that are to be the next sorted file. They are put in order by counting,
+ * and copied without being looked at, so that fetching one from memory need not wait for the last.
+ */
+public final class UnsortedBatches {
+  private static final class Run {
+    final CopyVersionId edition;
+    final int index;
+    int batches;
+    long bytes;
+    boolean live = true;
+
+    Run(CopyVersionId edition, int index) {
+      this.edition = edition;
+      this.index = index;
+    }
+  }
+
+  private final WriteBuffer writeBuffer;
+  private final SortedFileSettings settings;
+  private final IdentityHashMap<CopyVersion, Run> byVersion = new IdentityHashMap<>();
+  private final List<Run> runs = new ArrayList<>();
+
+  // Each batch's run, its address and its size, in the order of appending.
+  private int[] runOf = new int[1];
+  private long[] addresses = new long[1];
+  private int[] sizes = new int[1];
+  private int count;
+  private long appendedBytes;
+
+  public UnsortedBatches(WriteBuffer writeBuffer, SortedFileSettings settings) {
+    this.settings = settings;
+    this.writeBuffer = writeBuffer;
+  }
+
+  /** Takes the broker's next append, which is at {@code address}. */
+  public void add(CopyVersion version, SegmentChange.Append append, long address) {
+    if (count == addresses.length) {
+      runOf = Arrays.copyOf(runOf, 2 * count);
+      addresses = Arrays.copyOf(addresses, 2 * count);
+      sizes = Arrays.copyOf(sizes, 2 * count);
+    }
+    Run run = byVersion.get(version);
+    if (run == null) {
+      run = new Run(version.idIn(append.segment()), runs.size());
+      byVersion.put(version, run);
+      runs.add(run);
+    }
+    run.batches++;
+    run.bytes += append.batch().batchBytes();
+    runOf[count] = run.index;
+    addresses[count] = address + SegmentChange.PREFIX_BYTES;
+    sizes[count++] = append.batch().batchBytes();
+    appendedBytes += append.sizeBytes();
+  }
+
+  public long appendedBytes() {
+    return appendedBytes;
+  }
+
+  public void clear() {
+    byVersion.clear();
+    runs.clear();
+    count = 0;
+    appendedBytes = 0;
+  }
+
+  int appends() {
+    return count;
+  }
+
+  void dropDead(SegmentCatalog catalog) {
+    runs.forEach(run -> run.live = catalog.isLive(run.edition));
+  }
+
+  long liveBytes() {
+    return runs.stream().filter(run -> run.live).mapToLong(run -> run.bytes).sum();
+  }
+
+  long keepableBytesIn(JournalFileMap map) {
+    return IntStream.range(0, count)
+        .filter(batch -> mayStayIn(map, batch) && runs.get(runOf[batch]).live)
+        .mapToLong(batch -> sizes[batch])
+        .sum();
+  }
+
+  /** The batches that may stay in the annex are not written, but only pointed to. */
+  void writeLive(SortedFileWriter writer, Optional<JournalFileMap> annex) {
+    IntPredicate stays = batch -> annex.isPresent() && mayStayIn(annex.get(), batch);
+    List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.edition)).toList();
+    int[] order = orderFor(sorted);
+    int from = 0;
+    for (Run run : sorted) {
+      int end = from + run.batches;
+      while (from < end && run.live) {
+        if (stays.test(order[from])) {
+          writer.point(extentIn(annex.orElseThrow(), run.edition, order[from++]));
+        } else {
+          from = writeBlock(run.edition, order, from, end, writer, stays);
+        }
+      }
+      from = end;
+    }
+  }
+
+  private boolean mayStayIn(JournalFileMap map, int batch) {
+    boolean readsWell =
+        sizes[batch] >= settings.largeBatchBytes()
+            || SortedFileSettings.isDense(runs.get(runOf[batch]).bytes, map.bytes());
+    return readsWell && map.holds(addresses[batch]);
+  }
+
+  private IndexEntry extentIn(JournalFileMap map, CopyVersionId edition, int batch) {
+    long address = addresses[batch];
+    BatchHeader header = header(batch);
+    return new IndexEntry(
+        edition,
+        header.end(),
+        header.timestampMillis(),
+        map.offsetOf(address),
+        sizes[batch],
+        OptionalInt.of(writeBuffer.checksum(address, sizes[batch])));
+  }
+
+  private BatchHeader header(int batch) {
+    return BatchHeader.get(writeBuffer.view(addresses[batch], BatchHeader.BYTES));
+  }
+
+  /** The batches' indexes, run by run. */
+  private int[] orderFor(List<Run> sorted) {
+    int[] places = new int[sorted.size()];
+    int place = 0;
+    for (Run run : sorted) {
+      places[run.index] = place;
+      place += run.batches;
+    }
+    int[] order = new int[count];
+    for (int batch = 0; batch < count; batch++) {
+      order[places[runOf[batch]]++] = batch;
+    }
+    return order;
+  }
+
+  /** Returns where in the order the next block begins. */
+  private int writeBlock(
+      CopyVersionId edition,
+      int[] order,
+      int from,
+      int end,
+      SortedFileWriter writer,
+      IntPredicate stays) {
+    ChunkWriter out = writer.blockOf(edition);
+    int place = from;
+    for (int bytes = 0;
+        place < end && bytes < settings.blockBytes() && !stays.test(order[place]);
+        place++) {
+      writeBuffer.copyTo(out, addresses[order[place]], sizes[order[place]]);
+      bytes += sizes[order[place]];
+    }
+    BatchHeader last = header(order[place - 1]);
+    writer.reached(last.end(), last.timestampMillis());
+    return place;
+  }
+}

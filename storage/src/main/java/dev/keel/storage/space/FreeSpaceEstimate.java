@@ -1,0 +1,54 @@
+package dev.keel.storage.space;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The data loop's reckoning of whether the disk has room for more records. The sorter measures now
+ * and then, and in between, each record counts as soon as it is taken.
+ */
+public final class FreeSpaceEstimate {
+  private static final Logger LOG = LoggerFactory.getLogger(FreeSpaceEstimate.class);
+
+  /** An unsorted record needs a place in the journal, and then another in a sorted file. */
+  private static final int PLACES = 2;
+
+  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0);
+  private long unsortedBytes;
+  private boolean full;
+
+  public boolean isFull() {
+    return full;
+  }
+
+  /** Whether all that has been taken would fit, were the headroom used too. */
+  public boolean hasHeadroom() {
+    return leftBytes() > 0;
+  }
+
+  public void onAppended(long bytes) {
+    unsortedBytes += bytes;
+    reckon();
+  }
+
+  /** Takes a new measurement, made when {@code sortedBytes} more of the records had been sorted. */
+  public void onMeasured(DiskUsage measured, long sortedBytes) {
+    usage = measured;
+    unsortedBytes -= sortedBytes;
+    reckon();
+  }
+
+  private void reckon() {
+    boolean wasFull = full;
+    full = leftBytes() < usage.keptBytes() + (wasFull ? usage.marginBytes() : 0);
+    if (full && !wasFull) {
+      LOG.warn("The disk is nearly full, so this broker takes no more records.");
+    } else if (wasFull && !full) {
+      LOG.info("The disk has room again.");
+    }
+  }
+
+  private long leftBytes() {
+    return usage.freeBytes() - PLACES * unsortedBytes;
+  }
+}
