@@ -137,7 +137,8 @@ public final class BrokerNode {
             settings.listen(),
             Map.of(Plane.CONTROL, control, Plane.DATA, data, Plane.CLIENTS, data));
     node.controlLoop.execute(node.control::get);
-    node.dataLoop.execute(() -> node.dataLoop.inStep(DataLoopStatus.PERIOD, node::reportOnData));
+    node.dataLoop.execute(
+        () -> node.dataLoop.everyAligned(DataLoopStatus.PERIOD, node::reportOnData));
     return node;
   }
 

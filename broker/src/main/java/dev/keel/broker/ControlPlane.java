@@ -86,7 +86,7 @@ final class ControlPlane implements RpcHandler {
             raftLogs,
             (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)),
             disk -> view().isFit(disk),
-            disk -> view().isStrained(disk));
+            disk -> view().isSlow(disk));
     this.router = new VnodeRouter(loop, peers, retries);
     this.grapevine = new Grapevine(loop, self, peers, replicas, router);
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
@@ -118,8 +118,8 @@ final class ControlPlane implements RpcHandler {
           @Override
           public void down(DiskId peer) {
             // The crowd that is coming would make turns so long that elections time out.
-            forTopics.bar();
-            vnodes.afterElections(peer, forTopics::unbar);
+            forTopics.pause();
+            vnodes.afterElections(peer, forTopics::resume);
             raft.suspect(peer);
             if (view != null && peers.wentSilent(peer)) {
               grapevine.report(peer, view.map());
@@ -152,7 +152,7 @@ final class ControlPlane implements RpcHandler {
       ServerConnection caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {
     if (request instanceof VnodeRequest && !(request instanceof BetweenBrokers)) {
       FairQueue fairQueue = request instanceof GroupRequest ? forGroups : forTopics;
-      fairQueue.pass(caller, 1, done, () -> handle(request, reply, done));
+      fairQueue.submit(caller, 1, done, () -> handle(request, reply, done));
     } else {
       handle(request, reply, done);
     }
@@ -185,7 +185,7 @@ final class ControlPlane implements RpcHandler {
   }
 
   @Override
-  public void hear(ServerConnection caller, Notice notice) {
+  public void onNotice(ServerConnection caller, Notice notice) {
     DiskId from = caller.broker();
     if (from != null && notice instanceof Notice.Raft(var group, var message)) {
       raft.receive(from, group, message);

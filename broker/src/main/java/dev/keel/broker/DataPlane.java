@@ -144,7 +144,7 @@ final class DataPlane implements RpcHandler {
   }
 
   @Override
-  public void hear(ServerConnection caller, Notice notice) {
+  public void onNotice(ServerConnection caller, Notice notice) {
     switch (notice) {
       case Notice.Subscribe early when view == null ->
           caller.tell(new Notice.End(early.stream(), STARTING));
@@ -153,7 +153,7 @@ final class DataPlane implements RpcHandler {
       case Notice.Cancel cancel -> subscriptions.cancel(caller, cancel);
       case Notice.Fenced fenced -> writers.abandon(fenced.segment());
       case Notice.Missing(var missed) when caller.broker() != null -> {
-        router.doubt(missed);
+        router.suspect(missed);
         crier.cry(missed);
       }
       default -> {}
@@ -161,7 +161,7 @@ final class DataPlane implements RpcHandler {
   }
 
   @Override
-  public void closed(ServerConnection caller) {
+  public void onClosed(ServerConnection caller) {
     subscriptions.closed(caller);
     lookout.closed(caller);
   }
@@ -170,7 +170,7 @@ final class DataPlane implements RpcHandler {
       ServerConnection caller, DataRequest<?> request, ClusterMap map, Callback<?> done) {
     switch (request) {
       case Produce produce ->
-          produces.pass(
+          produces.submit(
               caller,
               produce.records().length() + BATCH_OVERHEAD_BYTES,
               done,
@@ -187,7 +187,7 @@ final class DataPlane implements RpcHandler {
       case DeleteCopy deleteCopy -> replicaHandler.discard(deleteCopy, deleteCopy.replyTo(done));
       case ReadCopy readCopy -> replicaHandler.copy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
-      case DataRequest.CheckMarks check -> checkMarks(check, check.replyTo(done));
+      case DataRequest.CheckWatermarks check -> checkMarks(check, check.replyTo(done));
       case Seek seek -> replicaHandler.seek(seek, seek.replyTo(done));
       case DataRequest.FindLastRecords find -> LastRecordScan.run(store, find, find.replyTo(done));
       case DataRequest.ReadClock read ->
@@ -195,7 +195,7 @@ final class DataPlane implements RpcHandler {
     }
   }
 
-  private void checkMarks(DataRequest.CheckMarks request, Callback<Done> done) {
+  private void checkMarks(DataRequest.CheckWatermarks request, Callback<Done> done) {
     if (request.watermarks().stream().anyMatch(identity::isBehind)) {
       done.refuse(ErrorCode.CONFLICT, "This disk has lost writes that it had flushed.");
     } else {

@@ -19,11 +19,11 @@ public final class DeadlineTimer {
   }
 
   /** Has the task run no later than when the loop's clock reads {@code deadlineNanos}. */
-  public void ringBy(long deadlineNanos) {
+  public void fireBy(long deadlineNanos) {
     if (timer == null || deadlineNanos - dueNanos < 0) {
       cancel();
       dueNanos = deadlineNanos;
-      timer = loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::ring);
+      timer = loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::fire);
     }
   }
 
@@ -34,7 +34,7 @@ public final class DeadlineTimer {
     }
   }
 
-  private void ring() {
+  private void fire() {
     timer = null;
     task.run();
   }

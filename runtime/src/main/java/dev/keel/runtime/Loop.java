@@ -33,7 +33,7 @@ public interface Loop {
    * shorter. Light chores that keep in step share one waking, which on an idle loop is most of what
    * they cost.
    */
-  default Timer inStep(Duration period, Runnable task) {
+  default Timer everyAligned(Duration period, Runnable task) {
     long nanos = period.toNanos();
     return new RepeatingTimer(
         this,

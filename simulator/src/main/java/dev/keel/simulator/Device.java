@@ -18,7 +18,7 @@ final class Device {
   private final ArrayDeque<Change> ahead = new ArrayDeque<>();
   private Latency usualFlush = Latency.micros(200, 2_000);
   private long busyUntilNanos;
-  private long mostExtraFlushNanos;
+  private long maxExtraFlushNanos;
   private boolean nextFlushFails;
 
   Device(Timeline timeline) {
@@ -39,7 +39,7 @@ final class Device {
 
   void flush(Runnable undo) {
     boolean slow = timeline.random().nextInt(FLUSHES_PER_SLOW_ONE) == 0;
-    record((slow ? SLOW_FLUSH : usualFlush).stretchedBy(mostExtraFlushNanos), undo);
+    record((slow ? SLOW_FLUSH : usualFlush).stretchedBy(maxExtraFlushNanos), undo);
   }
 
   void setUsualFlush(Latency latency) {
@@ -47,7 +47,7 @@ final class Device {
   }
 
   void slowFlushesBy(long mostNanos) {
-    mostExtraFlushNanos = mostNanos;
+    maxExtraFlushNanos = mostNanos;
   }
 
   void setNextFlushFails(boolean fails) {

@@ -52,7 +52,7 @@ public final class Drive {
   }
 
   public void flipBit(String file, long offset) {
-    inode(file).rot(offset, random.nextInt(Byte.SIZE));
+    inode(file).flipBit(offset, random.nextInt(Byte.SIZE));
   }
 
   /**
@@ -72,7 +72,7 @@ public final class Drive {
   }
 
   public void truncate(String file, long size) {
-    inode(file).amputate(size);
+    inode(file).truncateExternally(size);
   }
 
   /** Puts zeros over a file from {@code offset} to its end. */
@@ -102,7 +102,7 @@ public final class Drive {
   }
 
   public void removeLimit() {
-    disk.limitTo(SimulatedDisk.AMPLE_BYTES);
+    disk.limitTo(SimulatedDisk.UNLIMITED_BYTES);
   }
 
   /**
@@ -115,7 +115,7 @@ public final class Drive {
   }
 
   /** Withdraws a {@link #failNextFlush} that no flush has met. */
-  public void mendFlushes() {
+  public void cancelFlushFailure() {
     device.setNextFlushFails(false);
   }
 

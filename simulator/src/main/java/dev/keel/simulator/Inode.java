@@ -30,7 +30,7 @@ final class Inode {
   /**
    * What a failed flush gave up on. No later flush saves such a sector, unless it is written again.
    */
-  private final List<Change> forsaken = new ArrayList<>();
+  private final List<Change> failedFlushChanges = new ArrayList<>();
 
   Inode(Device device) {
     this.device = device;
@@ -52,7 +52,7 @@ final class Inode {
     return Math.min(size, sectors.filledLength());
   }
 
-  void rot(long offset, int bit) {
+  void flipBit(long offset, int bit) {
     check(offset < size, "only what a file holds can rot");
     sectors.flipBit(offset, bit);
   }
@@ -62,7 +62,7 @@ final class Inode {
   }
 
   /** Shortens the file behind its owner's back. */
-  void amputate(long newSize) {
+  void truncateExternally(long newSize) {
     size = Math.min(size, newSize);
     zeroFrom(size);
   }
@@ -113,10 +113,11 @@ final class Inode {
     List<Change> flushed = unflushed;
     unflushed = new ArrayList<>();
     if (device.takeFlushFailure()) {
-      flushed.forEach(change -> (change.sector() == SIZE ? unflushed : forsaken).add(change));
+      flushed.forEach(
+          change -> (change.sector() == SIZE ? unflushed : failedFlushChanges).add(change));
       device.flush(
           () -> {
-            forsaken.removeAll(flushed);
+            failedFlushChanges.removeAll(flushed);
             unflushed = flushed;
           });
       throw new UncheckedIOException(
@@ -125,15 +126,15 @@ final class Inode {
     device.flush(() -> unflushed = flushed);
   }
 
-  boolean hasForsaken() {
-    return !forsaken.isEmpty();
+  boolean hasFailedFlushChanges() {
+    return !failedFlushChanges.isEmpty();
   }
 
   /** Tears what a failed flush did not save, now that the system no longer has it in memory. */
-  void dropForsaken(Supplier<BooleanSupplier> losses) {
-    if (!forsaken.isEmpty()) {
-      unflushed.addAll(0, forsaken);
-      forsaken.clear();
+  void dropFailedFlushChanges(Supplier<BooleanSupplier> losses) {
+    if (!failedFlushChanges.isEmpty()) {
+      unflushed.addAll(0, failedFlushChanges);
+      failedFlushChanges.clear();
       losePower(losses.get());
     }
   }
@@ -160,9 +161,11 @@ final class Inode {
 
   private void replace(int index, byte[] sector) {
     byte[] old = sectors.get(index);
-    if (!forsaken.isEmpty()) {
-      forsaken.stream().filter(change -> change.sector() == index).forEach(unflushed::add);
-      forsaken.removeIf(change -> change.sector() == index);
+    if (!failedFlushChanges.isEmpty()) {
+      failedFlushChanges.stream()
+          .filter(change -> change.sector() == index)
+          .forEach(unflushed::add);
+      failedFlushChanges.removeIf(change -> change.sector() == index);
     }
     if (!Arrays.equals(sector, old)) {
       unflushed.add(new Change(index, () -> sectors.set(index, old)));

@@ -3,16 +3,16 @@ package dev.keel.simulator;
 import java.util.random.RandomGenerator;
 
 /** How long something takes: any time from the least to the most. */
-record Latency(long leastNanos, long mostNanos) {
+record Latency(long minNanos, long maxNanos) {
   static Latency micros(long least, long most) {
     return new Latency(least * 1_000, most * 1_000);
   }
 
   Latency stretchedBy(long extraNanos) {
-    return new Latency(leastNanos, mostNanos + extraNanos);
+    return new Latency(minNanos, maxNanos + extraNanos);
   }
 
   long drawNanos(RandomGenerator random) {
-    return random.nextLong(leastNanos, mostNanos + 1);
+    return random.nextLong(minNanos, maxNanos + 1);
   }
 }

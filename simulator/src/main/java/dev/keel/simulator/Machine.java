@@ -20,7 +20,7 @@ public final class Machine {
   private final Clock clock;
   private @Nullable SimulatedHost process;
   private @Nullable Consumer<RuntimeException> crashListener;
-  private long mostTaskNanos;
+  private long maxTaskNanos;
 
   Machine(String name, Timeline timeline, Fabric fabric) {
     this.name = name;
@@ -107,7 +107,7 @@ public final class Machine {
 
   /** Makes each task take up to this long, as on a machine that limps. Zero ends the fault. */
   public void slowTasksBy(Duration most) {
-    mostTaskNanos = most.toNanos();
+    maxTaskNanos = most.toNanos();
   }
 
   /**
@@ -145,8 +145,8 @@ public final class Machine {
     return card.bytesSent();
   }
 
-  long mostTaskNanos() {
-    return mostTaskNanos;
+  long maxTaskNanos() {
+    return maxTaskNanos;
   }
 
   void crash(RuntimeException cause) {
@@ -154,13 +154,13 @@ public final class Machine {
     if (listener == null) {
       throw cause;
     }
-    SimulatedHost doomed = requireNonNull(process);
-    doomed.pause();
+    SimulatedHost crashed = requireNonNull(process);
+    crashed.pause();
     // The task may have run ahead, and all that it did on the way did happen.
     timeline.at(
         requireNonNull(timeline.running()).nowNanos(),
         () -> {
-          if (doomed.isAlive()) {
+          if (crashed.isAlive()) {
             kill();
             listener.accept(cause);
           }

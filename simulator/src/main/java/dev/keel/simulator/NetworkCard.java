@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One machine's place on the network: its ports, its connections, and its paths to the others. */
 final class NetworkCard implements Network {
-  static final long FIRST_RESEND_NANOS = 200_000_000;
-  static final int MOST_RESENDS = 4;
+  static final long FIRST_RETRANSMISSION_NANOS = 200_000_000;
+  static final int MAX_RETRANSMISSIONS = 4;
 
   final String name;
   private final Timeline timeline;
@@ -98,7 +98,7 @@ final class NetworkCard implements Network {
     }
   }
 
-  void mend(NetworkCard other) {
+  void restorePath(NetworkCard other) {
     cutFrom.remove(other);
   }
 
@@ -140,8 +140,10 @@ final class NetworkCard implements Network {
   long drawDelayNanos(NetworkCard other) {
     long nanos = latencies.getOrDefault(other, fabric.usualLatency()).drawNanos(timeline.random());
     double loss = losses.getOrDefault(other, 0.0);
-    for (int i = 0; i < MOST_RESENDS && loss > 0 && timeline.random().nextDouble() < loss; i++) {
-      nanos += FIRST_RESEND_NANOS << i;
+    for (int i = 0;
+        i < MAX_RETRANSMISSIONS && loss > 0 && timeline.random().nextDouble() < loss;
+        i++) {
+      nanos += FIRST_RETRANSMISSION_NANOS << i;
     }
     return nanos;
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * the process is paused, and what the handler then hears on its loop.
  */
 final class SimulatedConnection implements Connection {
-  private static final Handler DEAF =
+  private static final Handler DISCARDING_HANDLER =
       new Handler() {
         @Override
         public void onFrame(Bytes frame) {}
@@ -115,7 +115,7 @@ final class SimulatedConnection implements Connection {
   void repeat(Bytes frame) {
     if (dialling != null && firstFrame != null) {
       var twin = new SimulatedConnection(timeline, fabric, card, peer.card);
-      twin.dial(dialling.owner(), DEAF, dialling.open());
+      twin.dial(dialling.owner(), DISCARDING_HANDLER, dialling.open());
       twin.send(firstFrame);
       twin.send(frame);
       twin.close();
@@ -194,7 +194,7 @@ final class SimulatedConnection implements Connection {
     var checksum = new CRC32C();
     checksum.update(frame.array(), frame.offset(), frame.length());
     timeline.trace(checksum.getValue());
-    loop.enqueue(() -> hear(frame));
+    loop.enqueue(() -> deliver(frame));
   }
 
   private void receivePart(int soFarBytes) {
@@ -208,7 +208,7 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void hear(Bytes frame) {
+  private void deliver(Bytes frame) {
     peer.out.markRead(frame);
     if (handler != null) {
       handler.onFrame(frame);
@@ -217,12 +217,12 @@ final class SimulatedConnection implements Connection {
 
   private void lose() {
     if (loop != null) {
-      loop.enqueue(this::hearClose);
+      loop.enqueue(this::deliverClose);
       detach();
     }
   }
 
-  private void hearClose() {
+  private void deliverClose() {
     Handler last = handler;
     handler = null;
     if (last != null) {

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 
 /** A directory: the names that would survive a power cut, and the edits made to them since. */
 final class SimulatedDisk implements Disk {
-  static final long AMPLE_BYTES = 1L << 40;
+  static final long UNLIMITED_BYTES = 1L << 40;
 
   private interface Edit {
     void applyTo(SortedMap<String, Inode> names);
@@ -30,7 +30,7 @@ final class SimulatedDisk implements Disk {
   private SortedMap<String, Inode> flushed = new TreeMap<>();
   private List<Edit> edits = new ArrayList<>();
   private SortedMap<String, Inode> current = new TreeMap<>();
-  private long capacityBytes = AMPLE_BYTES;
+  private long capacityBytes = UNLIMITED_BYTES;
 
   SimulatedDisk(Device device, RandomGenerator random) {
     this.random = random;
@@ -80,7 +80,7 @@ final class SimulatedDisk implements Disk {
   public void flushDirectory() {
     SortedMap<String, Inode> oldFlushed = flushed;
     List<Edit> oldEdits = edits;
-    settle();
+    makeNamesDurable();
     device.flush(
         () -> {
           flushed = oldFlushed;
@@ -116,20 +116,20 @@ final class SimulatedDisk implements Disk {
     replay(() -> false);
     // The system may or may not keep what a failed flush left in its cache.
     current.values().stream()
-        .filter(inode -> inode.hasForsaken() && random.nextBoolean())
-        .forEach(inode -> inode.dropForsaken(this::drawLosses));
+        .filter(inode -> inode.hasFailedFlushChanges() && random.nextBoolean())
+        .forEach(inode -> inode.dropFailedFlushChanges(this::drawLosses));
   }
 
   void losePower() {
     replay(drawLosses());
-    settle();
-    current.values().forEach(inode -> inode.dropForsaken(this::drawLosses));
+    makeNamesDurable();
+    current.values().forEach(inode -> inode.dropFailedFlushChanges(this::drawLosses));
     current.values().forEach(inode -> inode.losePower(drawLosses()));
   }
 
   void replaceAll(SortedMap<String, Inode> files) {
     current = files;
-    settle();
+    makeNamesDurable();
   }
 
   /** Losing all, none and just a few each find their own bugs, so each is made likely. */
@@ -153,7 +153,7 @@ final class SimulatedDisk implements Disk {
     }
   }
 
-  private void settle() {
+  private void makeNamesDurable() {
     flushed = new TreeMap<>(current);
     edits = new ArrayList<>();
   }

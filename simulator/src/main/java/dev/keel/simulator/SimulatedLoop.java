@@ -54,10 +54,11 @@ final class SimulatedLoop implements Loop {
   public Timer schedule(Duration delay, Runnable task) {
     checkCaller();
     long delayNanos = Math.max(0, delay.toNanos());
-    var alarm = new Alarm(task, machine().clock().readingAt(nowNanos()) + delayNanos);
-    timeline.at(nowNanos() + machine().clock().leastWaitNanos(delayNanos), alarm::comeDue);
+    var simulatedTimer =
+        new SimulatedTimer(task, machine().clock().readingAt(nowNanos()) + delayNanos);
+    timeline.at(nowNanos() + machine().clock().leastWaitNanos(delayNanos), simulatedTimer::comeDue);
     pendingTimers++;
-    return alarm;
+    return simulatedTimer;
   }
 
   @Override
@@ -146,8 +147,8 @@ final class SimulatedLoop implements Loop {
         return;
       }
       timeline.trace(name.hashCode());
-      if (machine().mostTaskNanos() > 0) {
-        blockUntil(nowNanos() + timeline.random().nextLong(machine().mostTaskNanos()));
+      if (machine().maxTaskNanos() > 0) {
+        blockUntil(nowNanos() + timeline.random().nextLong(machine().maxTaskNanos()));
       }
       timeline.runOn(this, task);
     }
@@ -162,11 +163,11 @@ final class SimulatedLoop implements Loop {
     return ready.remove();
   }
 
-  private final class Alarm implements Timer {
+  private final class SimulatedTimer implements Timer {
     private final long dueReadingNanos;
     private @Nullable Runnable task;
 
-    Alarm(Runnable task, long dueReadingNanos) {
+    SimulatedTimer(Runnable task, long dueReadingNanos) {
       this.dueReadingNanos = dueReadingNanos;
       this.task = task;
     }
@@ -187,14 +188,14 @@ final class SimulatedLoop implements Loop {
       Clock clock = machine().clock();
       long leftNanos = dueReadingNanos - clock.readingAt(timeline.nowNanos());
       if (leftNanos <= 0) {
-        enqueue(this::ring);
+        enqueue(this::fire);
       } else {
         long waitNanos = Math.max(RECHECK_NANOS, clock.leastWaitNanos(leftNanos));
         timeline.at(timeline.nowNanos() + waitNanos, this::comeDue);
       }
     }
 
-    private void ring() {
+    private void fire() {
       Runnable due = task;
       if (due != null) {
         cancel();

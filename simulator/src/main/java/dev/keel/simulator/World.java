@@ -10,8 +10,8 @@ import java.util.random.RandomGenerator;
 /** Many machines, simulated on the caller's thread. Time passes only inside the run methods. */
 public final class World {
   /** The most that {@link #losePackets} delays a frame. */
-  public static final Duration LONGEST_RESENDING =
-      Duration.ofNanos(NetworkCard.FIRST_RESEND_NANOS << NetworkCard.MOST_RESENDS);
+  public static final Duration MAX_RETRANSMISSION_DELAY =
+      Duration.ofNanos(NetworkCard.FIRST_RETRANSMISSION_NANOS << NetworkCard.MAX_RETRANSMISSIONS);
 
   private static final Duration DEFAULT_LIMIT = Duration.ofMinutes(1);
 
@@ -109,8 +109,8 @@ public final class World {
   }
 
   /** Ends one {@link #cut}. */
-  public void mend(Machine from, Machine to) {
-    from.card().mend(to.card());
+  public void restorePath(Machine from, Machine to) {
+    from.card().restorePath(to.card());
     fabric.retryStalled();
   }
 

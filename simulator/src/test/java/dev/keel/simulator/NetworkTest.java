@@ -1,6 +1,6 @@
 package dev.keel.simulator;
 
-import static dev.keel.simulator.Ear.CLOSED;
+import static dev.keel.simulator.RecordingHandler.CLOSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
@@ -24,8 +24,8 @@ class NetworkTest {
     final World world;
     final Machine server;
     final Machine client;
-    final Ear serverEar = new Ear();
-    final Ear clientEar = new Ear();
+    final RecordingHandler serverRecordingHandler = new RecordingHandler();
+    final RecordingHandler clientRecordingHandler = new RecordingHandler();
     final List<Connection> accepted = new ArrayList<>();
     final Host clientHost;
     final Connection connection;
@@ -40,16 +40,18 @@ class NetworkTest {
               host.newLoop("main"),
               incoming -> {
                 accepted.add(incoming);
-                return serverEar;
+                return serverRecordingHandler;
               });
       host.network().listen(ADDRESS, Map.of(Plane.DATA, acceptor));
       clientHost = client.start();
-      connection = connect(ADDRESS, Plane.DATA, clientEar);
+      connection = connect(ADDRESS, Plane.DATA, clientRecordingHandler);
       settle();
     }
 
-    Connection connect(Address address, Plane plane, Ear ear) {
-      return clientHost.network().connect(clientHost.newLoop("main"), address, plane, ear);
+    Connection connect(Address address, Plane plane, RecordingHandler recordingHandler) {
+      return clientHost
+          .network()
+          .connect(clientHost.newLoop("main"), address, plane, recordingHandler);
     }
 
     void send(String text) {
@@ -71,9 +73,9 @@ class NetworkTest {
     pair.send("too late");
     pair.settle();
 
-    assertThat(String.join(" ", pair.serverEar.heard))
+    assertThat(String.join(" ", pair.serverRecordingHandler.heard))
         .isEqualTo(String.join(" ", sent) + " " + CLOSED);
-    assertThat(pair.clientEar.heard).isEmpty();
+    assertThat(pair.clientRecordingHandler.heard).isEmpty();
     assertThat(pair.server.openConnections()).isZero();
   }
 
@@ -84,23 +86,23 @@ class NetworkTest {
     pair.send("two");
     pair.accepted.getFirst().send(Bytes.utf8("back"));
     pair.settle();
-    assertThat(pair.serverEar.heard).isEmpty();
-    assertThat(pair.clientEar.heard).containsExactly("back");
+    assertThat(pair.serverRecordingHandler.heard).isEmpty();
+    assertThat(pair.clientRecordingHandler.heard).containsExactly("back");
 
     pair.world.heal();
     pair.settle();
 
-    assertThat(pair.serverEar.heard).containsExactly("one", "two");
+    assertThat(pair.serverRecordingHandler.heard).containsExactly("one", "two");
   }
 
   @Test
   void aKillClosesConnectionsAndRefusesNewOnes() {
-    var late = new Ear();
+    var late = new RecordingHandler();
     pair.server.kill();
     pair.connect(ADDRESS, Plane.DATA, late);
     pair.settle();
 
-    assertThat(pair.clientEar.heard).containsExactly(CLOSED);
+    assertThat(pair.clientRecordingHandler.heard).containsExactly(CLOSED);
     assertThat(late.heard).containsExactly(CLOSED);
   }
 
@@ -109,19 +111,19 @@ class NetworkTest {
     pair.server.cutPower();
     pair.send("anyone?");
     pair.settle();
-    assertThat(pair.clientEar.heard).isEmpty();
+    assertThat(pair.clientRecordingHandler.heard).isEmpty();
 
     pair.server.start();
     pair.settle();
 
-    assertThat(pair.clientEar.heard).containsExactly(CLOSED);
-    assertThat(pair.serverEar.heard).isEmpty();
+    assertThat(pair.clientRecordingHandler.heard).containsExactly(CLOSED);
+    assertThat(pair.serverRecordingHandler.heard).isEmpty();
   }
 
   @Test
   void aPausedServerTakesConnectionsAndBuildsABacklog() {
     pair.server.pause();
-    pair.connect(ADDRESS, Plane.DATA, new Ear());
+    pair.connect(ADDRESS, Plane.DATA, new RecordingHandler());
     pair.send("x".repeat(1 << 20));
     pair.settle();
     assertThat(pair.connection.backlogBytes()).isPositive();
@@ -130,7 +132,7 @@ class NetworkTest {
     pair.settle();
 
     assertThat(pair.accepted).hasSize(2);
-    assertThat(pair.serverEar.heard).hasSize(1);
+    assertThat(pair.serverRecordingHandler.heard).hasSize(1);
     assertThat(pair.connection.backlogBytes()).isZero();
   }
 
@@ -140,8 +142,8 @@ class NetworkTest {
     pair.world.breakConnections(pair.server, pair.client);
     pair.settle();
 
-    assertThat(pair.serverEar.heard).containsExactly(CLOSED);
-    assertThat(pair.clientEar.heard).containsExactly(CLOSED);
+    assertThat(pair.serverRecordingHandler.heard).containsExactly(CLOSED);
+    assertThat(pair.clientRecordingHandler.heard).containsExactly(CLOSED);
   }
 
   @Test
@@ -149,18 +151,18 @@ class NetworkTest {
     pair.connection.send(Bytes.wrap(new byte[Network.MAX_FRAME_BYTES + 1]));
     pair.settle();
 
-    assertThat(pair.serverEar.heard).containsExactly(CLOSED);
-    assertThat(pair.clientEar.heard).containsExactly(CLOSED);
+    assertThat(pair.serverRecordingHandler.heard).containsExactly(CLOSED);
+    assertThat(pair.clientRecordingHandler.heard).containsExactly(CLOSED);
   }
 
   @Test
   void nothingAnswersAtAnUnknownHostOrPlane() {
-    var ear = new Ear();
-    pair.connect(new Address("nowhere", 9), Plane.DATA, ear);
-    pair.connect(ADDRESS, Plane.CONTROL, ear);
+    var recordingHandler = new RecordingHandler();
+    pair.connect(new Address("nowhere", 9), Plane.DATA, recordingHandler);
+    pair.connect(ADDRESS, Plane.CONTROL, recordingHandler);
     pair.settle();
 
-    assertThat(ear.heard).containsExactly(CLOSED, CLOSED);
+    assertThat(recordingHandler.heard).containsExactly(CLOSED, CLOSED);
   }
 
   @Test
@@ -191,10 +193,12 @@ class NetworkTest {
 
     pair.send("held");
     pair.send("behind");
-    pair.connect(ADDRESS, Plane.DATA, new Ear()).send(Bytes.utf8("beside"));
+    pair.connect(ADDRESS, Plane.DATA, new RecordingHandler()).send(Bytes.utf8("beside"));
     pair.settle();
 
-    assertThat(pair.serverEar.heard).containsExactly("beside", "held", "behind").isEqualTo(arrived);
+    assertThat(pair.serverRecordingHandler.heard)
+        .containsExactly("beside", "held", "behind")
+        .isEqualTo(arrived);
   }
 
   @Test
@@ -204,12 +208,13 @@ class NetworkTest {
     pair.world.tap(sent::add);
     List.of("hello", "one", "two").forEach(pair::send);
     pair.settle();
-    pair.serverEar.heard.clear();
+    pair.serverRecordingHandler.heard.clear();
 
     sent.getLast().repeat();
     pair.settle();
 
-    assertThat(pair.serverEar.heard).containsExactly("hello", "two", Ear.CLOSED);
+    assertThat(pair.serverRecordingHandler.heard)
+        .containsExactly("hello", "two", RecordingHandler.CLOSED);
     assertThat(pair.accepted).hasSize(2);
   }
 
@@ -220,9 +225,9 @@ class NetworkTest {
 
     List.of("one", "two").forEach(pair::send);
     pair.settle();
-    assertThat(pair.serverEar.heard).isEmpty();
+    assertThat(pair.serverRecordingHandler.heard).isEmpty();
 
-    pair.world.runFor(World.LONGEST_RESENDING);
-    assertThat(pair.serverEar.heard).containsExactly("one", "two");
+    pair.world.runFor(World.MAX_RETRANSMISSION_DELAY);
+    assertThat(pair.serverRecordingHandler.heard).containsExactly("one", "two");
   }
 }

@@ -98,9 +98,11 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
     } else if (state.map() == null) {
       // Nothing has been committed, so the saved map is still the founding one.
       leadership.propose(
-          new RootCommand.Initialize(map), done.after(begun -> propose(begun, command, done)));
+          new RootCommand.Initialize(map),
+          done.delegateFailure(begun -> propose(begun, command, done)));
     } else {
-      leadership.propose(command, done.after(next -> saved.offer(next, () -> done.ok(next))));
+      leadership.propose(
+          command, done.delegateFailure(next -> saved.offer(next, () -> done.ok(next))));
     }
   }
 

@@ -83,10 +83,10 @@ final class ClusterViewPublisher {
     if (3
             * up.stream()
                 .map(BrokerLiveness::condition)
-                .filter(each -> each.strained() || each.limping())
+                .filter(each -> each.slow() || each.degraded())
                 .count()
         > up.size()) {
-      liveness.replaceAll((disk, seen) -> seen.excused());
+      liveness.replaceAll((disk, seen) -> seen.withoutDegraded());
     }
   }
 

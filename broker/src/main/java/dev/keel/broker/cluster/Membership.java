@@ -91,7 +91,7 @@ public final class Membership {
 
   private final ClusterMapWriter mapWriter;
   private final BrokerRegistration registration;
-  private BrokerCondition declared = BrokerCondition.FINE;
+  private BrokerCondition declared = BrokerCondition.HEALTHY;
 
   /**
    * Begins to gossip.
@@ -143,7 +143,7 @@ public final class Membership {
     minorityDetector.onChange(() -> declare(declared));
     rollbackCheck.whenCleared(watermarkTracker::beginTelling);
     loop.defer(this::runRound);
-    loop.inStep(ROUND, this::runRound);
+    loop.everyAligned(ROUND, this::runRound);
   }
 
   /** An immutable snapshot, which any loop may keep; or null until this broker has a cluster. */
@@ -177,7 +177,7 @@ public final class Membership {
   public void declare(BrokerCondition condition) {
     declared = condition;
     // The few that a broker in a minority does reach may reach everyone, and can take its work.
-    members.declare(condition.withLimping(condition.limping() || minorityDetector.inMinority()));
+    members.declare(condition.withDegraded(condition.degraded() || minorityDetector.inMinority()));
   }
 
   /** An empty state for the root group, each time that this disk becomes one of its replicas. */
@@ -238,18 +238,19 @@ public final class Membership {
   }
 
   /** A broker that has no cluster answers too: it may be one whose disk was wiped. */
-  private void recall(GetWatermarks request, Callback<GetWatermarks.Seen> done) {
+  private void recall(GetWatermarks request, Callback<GetWatermarks.PeerView> done) {
     if (saved.cluster() != null && !request.cluster().equals(saved.cluster())) {
       done.refuse(ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + saved.cluster() + ".");
     } else {
       watermarkTracker.recall(
           request.disk(),
-          watermarks -> done.ok(new GetWatermarks.Seen(members.self().broker().id(), watermarks)));
+          watermarks ->
+              done.ok(new GetWatermarks.PeerView(members.self().broker().id(), watermarks)));
     }
   }
 
   private Callback<ClusterMap> thenView(Callback<ClusterView> done) {
-    return done.after(map -> done.complete(formedView()));
+    return done.delegateFailure(map -> done.complete(formedView()));
   }
 
   private Result<ClusterView> formedView() {
@@ -275,6 +276,6 @@ public final class Membership {
         boot.value(),
         MemberState.Health.ALIVE,
         false,
-        BrokerCondition.FINE);
+        BrokerCondition.HEALTHY);
   }
 }

@@ -8,7 +8,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.wire.VnodeRequest.Confirm;
+import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.VnodeRouter;
@@ -108,18 +108,18 @@ final class Gate {
     for (int steps = 0; steps < FULL_STEPS && !line.waiting.isEmpty(); ) {
       askers.add(line.waiting.remove());
       claims.add(askers.getLast().claim());
-      steps += claims.getLast().keys().marks().size();
+      steps += claims.getLast().keys().membership().size();
     }
     line.unanswered++;
     router.call(
-        new Confirm(vnode, claims),
+        new ConfirmFetches(vnode, claims),
         LIMIT,
         result -> {
           line.unanswered--;
           for (int i = 0; i < askers.size(); i++) {
             askers.get(i).done().complete(verdictOn(i, result));
           }
-          if (result instanceof Result.Failed<Confirm.Verdicts>) {
+          if (result instanceof Result.Failed<ConfirmFetches.Decisions>) {
             turnAway(line, verdictOn(0, result));
           }
           if (!line.waiting.isEmpty()) {
@@ -136,15 +136,15 @@ final class Gate {
     }
   }
 
-  private static Result<Boolean> verdictOn(int index, Result<Confirm.Verdicts> result) {
+  private static Result<Boolean> verdictOn(int index, Result<ConfirmFetches.Decisions> result) {
     return switch (result) {
-      case Result.Ok<Confirm.Verdicts>(var verdicts) -> {
-        Failure refusal = verdicts.refusals().get(index);
+      case Result.Ok<ConfirmFetches.Decisions>(var decisions) -> {
+        Failure refusal = decisions.refusals().get(index);
         yield refusal == null
-            ? Result.ok(!verdicts.withoutPermit().contains(index))
+            ? Result.ok(!decisions.withoutPermit().contains(index))
             : Result.failed(refusal);
       }
-      case Result.Failed<Confirm.Verdicts>(var failure) ->
+      case Result.Failed<ConfirmFetches.Decisions>(var failure) ->
           Result.failed(failure.withOutcome(Outcome.REFUSED));
     };
   }

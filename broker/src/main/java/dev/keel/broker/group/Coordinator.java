@@ -37,7 +37,7 @@ import dev.keel.protocol.wire.GroupRequest.ReportLag;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.Heartbeat;
-import dev.keel.protocol.wire.VnodeRequest.Confirm;
+import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.VnodeRouter;
@@ -158,14 +158,15 @@ public final class Coordinator {
         replicatedTimeouts.strikeOff(
             new MemberRef(leave.group(), leave.member()),
             done,
-            () -> leadership.confirm(done.after(stands -> serve(leave, reply, done))));
+            () -> leadership.confirm(done.delegateFailure(stands -> serve(leave, reply, done))));
       }
       default -> serveWhenClear(request, reply, done);
     }
   }
 
   private void serveWhenClear(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
-    revocations.confirmAndClear(request.group(), done.after(clear -> serve(request, reply, done)));
+    revocations.confirmAndClear(
+        request.group(), done.delegateFailure(clear -> serve(request, reply, done)));
   }
 
   private void serve(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
@@ -188,9 +189,9 @@ public final class Coordinator {
   }
 
   /** Judges claims by the state as of a quorum round that begins now. */
-  public void confirm(List<FetchClaim> claims, Callback<Confirm.Verdicts> done) {
+  public void confirm(List<FetchClaim> claims, Callback<ConfirmFetches.Decisions> done) {
     leadership.confirm(
-        done.after(
+        done.delegateFailure(
             stands -> {
               Map<Integer, Failure> refusals = new LinkedHashMap<>();
               List<Integer> withoutPermit = new ArrayList<>();
@@ -200,12 +201,12 @@ public final class Coordinator {
                     .findAsMember(claim.memberRef().group())
                     .then(group -> judge(group, claim))) {
                   case Result.Failed<Boolean>(var refusal) ->
-                      refusals.put(i, refusal.givenBy(self));
+                      refusals.put(i, refusal.withCoordinator(self));
                   case Result.Ok<Boolean>(var permitted) when !permitted -> withoutPermit.add(i);
                   case Result.Ok<Boolean> permitted -> {}
                 }
               }
-              done.ok(new Confirm.Verdicts(refusals, withoutPermit));
+              done.ok(new ConfirmFetches.Decisions(refusals, withoutPermit));
             }));
   }
 
@@ -229,7 +230,7 @@ public final class Coordinator {
               }
               SubscribedTopic subscribedTopic = group.subscribedTopic(claim.topic());
               OwnedKeys holding =
-                  subscribedTopic == null ? null : member.holding(subscribedTopic.topic());
+                  subscribedTopic == null ? null : member.ownedKeysIn(subscribedTopic.topic());
               KeyRange active = claim.active();
               boolean known =
                   subscribedTopic != null
@@ -270,22 +271,23 @@ public final class Coordinator {
                               "The member was removed as soon as it had joined.")));
             },
             failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
-    Callback<Done> admitted = done.after(applied -> revocations.clear(request.group(), cleared));
+    Callback<Done> admitted =
+        done.delegateFailure(applied -> revocations.clear(request.group(), cleared));
     layoutTracker.lookUp(
         request,
-        done.after(
+        done.delegateFailure(
             topics ->
                 admit(request.group(), GroupChange.Admit.of(request.nonce(), topics), admitted)));
   }
 
   private void admit(GroupName name, GroupChange.Admit admit, Callback<Done> done) {
     rebalances.add(
-        name, admit, done.after(applied -> done.complete(groups.outcomeOf(name, admit))));
+        name, admit, done.delegateFailure(applied -> done.complete(groups.outcomeOf(name, admit))));
   }
 
   private void leave(Leave request, Callback<Done> done) {
     var removal = new GroupChange.Remove(request.member());
-    done.<Member>after(member -> rebalances.add(request.group(), removal, done))
+    done.<Member>delegateFailure(member -> rebalances.add(request.group(), removal, done))
         .complete(
             groups.findAsMember(request.group()).then(group -> group.member(request.member())));
   }
@@ -300,7 +302,8 @@ public final class Coordinator {
           member,
           () ->
               revocations.confirmAndClear(
-                  memberRef.group(), done.after(clear -> assignment(memberRef, reply, done))));
+                  memberRef.group(),
+                  done.delegateFailure(clear -> assignment(memberRef, reply, done))));
     } else {
       assignment(memberRef, reply, done);
     }
@@ -332,7 +335,7 @@ public final class Coordinator {
   private void delete(DeleteGroup request, Callback<Done> done) {
     if (groups.find(request.group()) instanceof Result.Ok<Group>(var group)) {
       var command = new GroupCommand.Dissolve(request.group(), request.generation());
-      done.<Done>after(idle -> writer.write(command, done))
+      done.<Done>delegateFailure(idle -> writer.write(command, done))
           .complete(group.idleSince(request.generation()));
     } else {
       done.ok(Done.DONE);

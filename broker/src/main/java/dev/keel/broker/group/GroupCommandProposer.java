@@ -37,7 +37,7 @@ final class GroupCommandProposer {
     }
     leadership.propose(
         command,
-        done.after(
+        done.delegateFailure(
             applied -> {
               note(command);
               done.ok(applied);

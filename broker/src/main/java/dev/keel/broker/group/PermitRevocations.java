@@ -71,13 +71,13 @@ final class PermitRevocations {
 
   /** Waits for a quorum round that begins now, and ends at a moment when the group is clear. */
   void confirmAndClear(GroupName name, Callback<Done> done) {
-    leadership.confirm(done.after(stands -> clear(name, done)));
+    leadership.confirm(done.delegateFailure(stands -> clear(name, done)));
   }
 
   /** The same for a caller that has just had a round. If it must wait, it gets another. */
   void clear(GroupName name, Callback<Done> done) {
     if (groups.find(name) instanceof Result.Ok<Group>(var group) && !isClear(group)) {
-      begin(group).add(done.after(revoked -> confirmAndClear(name, done)));
+      begin(group).add(done.delegateFailure(revoked -> confirmAndClear(name, done)));
     } else {
       done.ok(Done.DONE);
     }

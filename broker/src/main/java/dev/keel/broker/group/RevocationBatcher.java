@@ -22,7 +22,7 @@ final class RevocationBatcher {
   private static final Duration LIMIT = Duration.ofSeconds(4);
   private static final int MOST_IN_ONE = 1_000;
 
-  private record Wanted(RevokePermits.Readers readers, Callback<Done> done) {}
+  private record Wanted(RevokePermits.GroupTopic readers, Callback<Done> done) {}
 
   private final VnodeRouter router;
   private final TurnBatcher<VnodeId, Wanted> batcher;
@@ -35,7 +35,7 @@ final class RevocationBatcher {
   void revoke(GroupName group, SubscribedTopic subscribedTopic, Callback<Done> done) {
     batcher.add(
         router.ring().ownerOf(subscribedTopic.topic().value()),
-        new Wanted(new RevokePermits.Readers(group, subscribedTopic.layout().id()), done));
+        new Wanted(new RevokePermits.GroupTopic(group, subscribedTopic.layout().id()), done));
   }
 
   /** Each answer settles at least one, so the asking ends. */

@@ -11,7 +11,7 @@ import java.time.Duration;
 final class SessionTicks {
   static final Duration TICK = Duration.ofMillis(125);
 
-  static final long TIMEOUT = of(Member.TIMEOUT);
+  static final long TIMEOUT = of(Member.SESSION_TIMEOUT);
 
   /** The most silence that a failover may forget. A waiting fetch is heard more often than this. */
   static final long UNRECORDED = of(Duration.ofSeconds(1));

@@ -65,7 +65,7 @@ final class TopicLayoutTracker {
   /** The same for all that a member reads, and {@code then} runs once it is done or has failed. */
   void refreshAll(Group group, Member member, Runnable then) {
     Gather.<OwnedKeys, Done>each(
-        member.holdings(),
+        member.ownedKeys(),
         (holding, done) -> survey(group, holding.topic(), false, done),
         results -> then.run());
   }
@@ -88,22 +88,23 @@ final class TopicLayoutTracker {
       router.call(
           new GetLayout(topic, group.subscribersOf(topic) + 1, false),
           LIMIT,
-          done.after(layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
+          done.delegateFailure(
+              layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
     } else if (join.start() instanceof Start.From(Cursor cursor)) {
       // It is read here, or every topic would be sent the positions of all the others.
       router.call(
           new GetLayout(topic, 1, false),
           LIMIT,
-          done.after(
+          done.delegateFailure(
               layout ->
-                  done.<StepFunction>after(
+                  done.<StepFunction>delegateFailure(
                           positions -> startAtIfAcknowledged(layout, positions, done))
                       .complete(cursor.in(topic, layout.id()))));
     } else {
       router.call(
           new Resolve(topic, join.start()),
           LIMIT,
-          done.after(
+          done.delegateFailure(
               resolvedStart ->
                   done.complete(startAt(resolvedStart.layout(), resolvedStart.positions()))));
     }
@@ -114,7 +115,7 @@ final class TopicLayoutTracker {
     router.call(
         new CheckAcknowledged(layout.topic(), layout.id(), positions),
         LIMIT,
-        done.after(checked -> done.complete(startAt(layout, positions))));
+        done.delegateFailure(checked -> done.complete(startAt(layout, positions))));
   }
 
   private static Result<GroupChange.Admit.Subscription> startAt(
@@ -131,7 +132,7 @@ final class TopicLayoutTracker {
     router.call(
         new GetLayout(topic, group.subscribersOf(topic), lagging),
         LIMIT,
-        done.after(
+        done.delegateFailure(
             layout -> {
               if (layout.version() > known) {
                 rebalances.add(group.name(), new GroupChange.Relayout(layout), done);

@@ -27,7 +27,7 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   }
 
   @Override
-  public void hear(FlushWatermark watermark) {
+  public void onPeerWatermark(FlushWatermark watermark) {
     heard.add(watermark);
   }
 

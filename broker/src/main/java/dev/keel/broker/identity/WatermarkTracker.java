@@ -46,7 +46,7 @@ public final class WatermarkTracker {
     this.onControl = new LoopWatermarkExchange(identity, control.journalUnits());
     this.onData = new LoopWatermarkExchange(identity, data.journalUnits());
     files.watermarks().forEach(peerWatermarks::add);
-    loop.execute(() -> loop.inStep(GATHERING_PERIOD, this::keepUp));
+    loop.execute(() -> loop.everyAligned(GATHERING_PERIOD, this::keepUp));
   }
 
   public WatermarkExchange controlWatermarks() {

@@ -76,7 +76,7 @@ public final class RaftHost {
    * @return whether the lineup gives this disk a replica that is yet to be {@link #start started}
    */
   public boolean update(VnodeId group, ReplicaSet replicaSet) {
-    Optional<ReplicaIncarnation> incarnation = replicaSet.tenureOf(self);
+    Optional<ReplicaIncarnation> incarnation = replicaSet.incarnationOf(self);
     RaftReplica<?, ?> replica = replicas.get(group);
     if (replica != null && incarnation.equals(Optional.of(replica.replicaSetView().self()))) {
       replica.replicaSetView().update(replicaSet);
@@ -106,7 +106,7 @@ public final class RaftHost {
     check(!replicas.containsKey(group), "a group is started once");
     ReplicaSetView replicaSetView =
         new ReplicaSetView(
-            group, replicaSet.tenureOf(self).orElseThrow(), replicaSet, host.isFit());
+            group, replicaSet.incarnationOf(self).orElseThrow(), replicaSet, host.isFit());
     Bytes opening = RaftLogRecord.CODEC.encode(new RaftLogRecord.Opened(replicaSetView.self()));
     List<Bytes> ledger = unclaimedLedgers.remove(group);
     if (ledger == null || ledger.isEmpty() || !ledger.getFirst().equals(opening)) {

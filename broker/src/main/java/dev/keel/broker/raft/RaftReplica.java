@@ -79,7 +79,7 @@ final class RaftReplica<C, R> {
   void receive(DiskId sender, RaftEnvelope envelope) {
     ReplicaIncarnation from = new ReplicaIncarnation(sender, envelope.fromSince());
     if (envelope.toSince() == replicaSetView.self().since()
-        && !replicaSetView.replicaSet().isOver(from)
+        && !replicaSetView.replicaSet().hasEnded(from)
         && electionPriority.letsIn(from, envelope.message())) {
       if (leaderState != null) {
         leaderState.heard(from, envelope.message());

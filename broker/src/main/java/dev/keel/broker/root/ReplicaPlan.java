@@ -40,7 +40,7 @@ final class ReplicaPlan {
   }
 
   ClusterMap map() {
-    return map.withLineups(replicaSets);
+    return map.withReplicaSets(replicaSets);
   }
 
   /** The root, and then the vnodes. */
@@ -65,14 +65,14 @@ final class ReplicaPlan {
   }
 
   boolean mayJoin(ReplicaSet replicaSet, DiskId disk) {
-    return isFit(disk) && replicaSet.tenureOf(disk).isEmpty();
+    return isFit(disk) && replicaSet.incarnationOf(disk).isEmpty();
   }
 
   /** A limping disk is better for a group than a missing replica. One that is stopping is not. */
   boolean mayStandIn(ReplicaSet replicaSet, DiskId disk) {
     BrokerLiveness seen = view.liveness().get(disk);
     boolean staying = seen != null && seen.up() && !seen.condition().stopping();
-    return staying && isServing(disk) && replicaSet.tenureOf(disk).isEmpty();
+    return staying && isServing(disk) && replicaSet.incarnationOf(disk).isEmpty();
   }
 
   boolean isFull(DiskId disk) {
@@ -152,14 +152,14 @@ final class ReplicaPlan {
     boolean hasRival = serving().stream().anyMatch(disk -> mayJoin(replicaSet, disk));
     return isServing(in) && view.isUp(in) && !hasRival
         ? replicaSet
-        : replicaSet.with(move.callOff());
+        : replicaSet.with(move.cancel());
   }
 
   /** A move that cannot go on, for want of a majority, keeps no other from its newcomer. */
   private void count(VnodeId group) {
     ReplicaSet replicaSet = replicaSet(group);
     ReplicaMove move = replicaSet.move();
-    boolean moving = move != null && !move.calledOff();
+    boolean moving = move != null && !move.cancelled();
     DiskId in = move == null ? null : move.in();
     if (moving && in != null && hasMajority(group)) {
       arrivals.merge(in, 1, Integer::sum);

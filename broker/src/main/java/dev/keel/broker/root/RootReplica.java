@@ -62,7 +62,7 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
 
   /** Every broker is asked, since gossip would take seconds to notice one that has just gone. */
   public void inspect(Callback<RootStatus> done) {
-    raft.callRoll(VnodeId.ROOT, done.after(whole -> findTheSilent(whole, done)));
+    raft.callRoll(VnodeId.ROOT, done.delegateFailure(whole -> findTheSilent(whole, done)));
   }
 
   private void findTheSilent(boolean whole, Callback<RootStatus> done) {
@@ -74,7 +74,7 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
                 broker,
                 PATIENCE,
                 reached -> silent.ok(reached ? List.of() : List.of(broker.disk()))),
-        done.after(
+        done.delegateFailure(
             silent ->
                 done.ok(
                     new RootStatus(

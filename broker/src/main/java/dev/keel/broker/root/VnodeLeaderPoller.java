@@ -60,7 +60,7 @@ final class VnodeLeaderPoller {
             .filter(
                 disk ->
                     replicaSets.stream()
-                        .allMatch(replicaSet -> replicaSet.tenureOf(disk).isEmpty()))
+                        .allMatch(replicaSet -> replicaSet.incarnationOf(disk).isEmpty()))
             .toList();
     if (idle.isEmpty() || inspecting) {
       return;
@@ -96,7 +96,7 @@ final class VnodeLeaderPoller {
               }
             });
     List<DiskId> dropped = unneeded.epoch() == map.epoch() ? droppedFrom(map) : List.of();
-    return map.withLineups(ended)
+    return map.withReplicaSets(ended)
         .withRoster(
             map.roster().stream().filter(broker -> !dropped.contains(broker.disk())).toList());
   }
@@ -125,6 +125,6 @@ final class VnodeLeaderPoller {
 
   private static boolean noneMisses(DiskId disk, ClusterMap map, List<VnodeStatus> vnodes) {
     return vnodes.stream()
-        .allMatch(vnode -> vnode.epoch() == map.epoch() && !vnode.missed().contains(disk));
+        .allMatch(vnode -> vnode.epoch() == map.epoch() && !vnode.missingDisks().contains(disk));
   }
 }

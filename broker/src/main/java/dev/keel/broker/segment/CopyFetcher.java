@@ -65,7 +65,9 @@ final class CopyFetcher {
       done.ok(Done.DONE);
     } else {
       fetchChunk(
-          want, true, done.after(chunk -> context.loop().execute(() -> fillNow(want, done))));
+          want,
+          true,
+          done.delegateFailure(chunk -> context.loop().execute(() -> fillNow(want, done))));
     }
   }
 
@@ -81,7 +83,7 @@ final class CopyFetcher {
     Gather.<DiskId, List<Batch>>first(
         sourcesFor(want),
         (source, fetched) -> fetch(source, request, fetched),
-        done.after(
+        done.delegateFailure(
             chunk ->
                 admission.admit(
                     recordBytes(chunk), done, () -> addChunk(want, from, chunk, done))));

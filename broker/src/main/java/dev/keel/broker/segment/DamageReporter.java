@@ -60,14 +60,14 @@ public final class DamageReporter {
     }
     List<SegmentId> some = damaged.stream().limit(MAX_REPORTED).toList();
     some.forEach(damaged::addLast);
-    Gather.<Vnode, ReportDamage.Wanted>all(
+    Gather.<Vnode, ReportDamage.Accepted>all(
         context.router().ring().vnodes(),
         (vnode, answered) ->
             context
                 .router()
                 .call(new ReportDamage(vnode.id(), context.self(), some), LIMIT, answered),
         result -> {
-          if (result instanceof Result.Ok<List<ReportDamage.Wanted>>(var answers)) {
+          if (result instanceof Result.Ok<List<ReportDamage.Accepted>>(var answers)) {
             giveUpUnwanted(some, answers);
           }
           context.loop().schedule(PERIOD, this::report);
@@ -78,7 +78,7 @@ public final class DamageReporter {
    * A disk that was given up for lost may come back with copies that no vnode counts on. They will
    * never be mended, and their segments are sealed or gone, so their remains can go.
    */
-  private void giveUpUnwanted(List<SegmentId> reported, List<ReportDamage.Wanted> answers) {
+  private void giveUpUnwanted(List<SegmentId> reported, List<ReportDamage.Accepted> answers) {
     Set<SegmentId> wanted = new HashSet<>();
     answers.forEach(answer -> wanted.addAll(answer.segments()));
     reported.stream().filter(segment -> !wanted.contains(segment)).forEach(context.store()::settle);

@@ -45,7 +45,7 @@ public final class LastRecordScan {
         position,
         request.until(),
         READ_BYTES,
-        done.after(
+        done.delegateFailure(
             batches -> {
               batches.forEach(this::scan);
               readFrom(batches.getLast().end());

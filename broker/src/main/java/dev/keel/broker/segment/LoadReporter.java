@@ -21,7 +21,7 @@ final class LoadReporter {
   LoadReporter(DataContext context) {
     this.context = context;
     this.lastReportNanos = context.loop().nanoTime();
-    context.loop().every(SegmentLoad.PERIOD, this::report);
+    context.loop().every(SegmentLoad.REPORT_PERIOD, this::report);
   }
 
   void note(SegmentWriter writer) {
@@ -46,6 +46,6 @@ final class LoadReporter {
         (vnode, loads) ->
             context
                 .router()
-                .call(new ReportLoad(vnode, loads), SegmentLoad.PERIOD, Callback.ignore()));
+                .call(new ReportLoad(vnode, loads), SegmentLoad.REPORT_PERIOD, Callback.ignore()));
   }
 }

@@ -50,7 +50,7 @@ final class ProducerDeduplicator {
     this.keys = keys;
     this.inherited = inherited;
     this.maxRecordBytes = maxRecordBytes;
-    this.names = inherited.names();
+    this.names = inherited.namedProducers();
   }
 
   /**
@@ -60,7 +60,7 @@ final class ProducerDeduplicator {
   boolean isCrowded(long nowMillis) {
     return accepted.size() >= CROWDED_PRODUCERS
         || (names >= ProducerTable.MAX_PRODUCERS
-            && nowMillis - openedMillis >= ProducerTable.MOST_A_SEGMENT.toMillis());
+            && nowMillis - openedMillis >= ProducerTable.MAX_AGING_PER_SEGMENT.toMillis());
   }
 
   /** Takes the request or refuses it, whole. The caller must store what is fresh. */

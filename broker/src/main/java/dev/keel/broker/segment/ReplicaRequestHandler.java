@@ -40,7 +40,7 @@ public final class ReplicaRequestHandler {
     this.repairReadQueue = new RepairReadQueue(context);
   }
 
-  public void replicate(Replicate request, Callback<Replicate.Shortfalls> done) {
+  public void replicate(Replicate request, Callback<Replicate.Rejections> done) {
     long bytes = 0;
     for (Replicate.Append append : request.appends()) {
       bytes += CopyFetcher.recordBytes(append.batches());
@@ -48,22 +48,22 @@ public final class ReplicaRequestHandler {
     writers.admission().admit(bytes, done, () -> replicateAdmitted(request, done));
   }
 
-  private void replicateAdmitted(Replicate request, Callback<Replicate.Shortfalls> done) {
+  private void replicateAdmitted(Replicate request, Callback<Replicate.Rejections> done) {
     if (store.isFull()) {
       done.fail(CopyFetcher.NO_ROOM);
       return;
     }
-    Map<Integer, Replicate.Shortfall> shortfalls = new LinkedHashMap<>();
+    Map<Integer, Replicate.Rejection> rejections = new LinkedHashMap<>();
     for (int i = 0; i < request.appends().size(); i++) {
       Replicate.Append append = request.appends().get(i);
       boolean fenced = store.isFenced(append.segment());
       if (fenced || !copyFetcher.extend(append.segment(), append.start(), append.batches())) {
-        shortfalls.put(
+        rejections.put(
             i,
-            new Replicate.Shortfall(fenced, Math.max(append.start(), store.end(append.segment()))));
+            new Replicate.Rejection(fenced, Math.max(append.start(), store.end(append.segment()))));
       }
     }
-    store.afterFlush(() -> done.ok(new Replicate.Shortfalls(shortfalls)));
+    store.afterFlush(() -> done.ok(new Replicate.Rejections(rejections)));
   }
 
   /**
@@ -94,7 +94,7 @@ public final class ReplicaRequestHandler {
     fence(request.segment().id());
     copyFetcher.fillNow(
         want(request.segment(), request.end(), List.of(request.source())),
-        done.after(full -> flushThen(done)));
+        done.delegateFailure(full -> flushThen(done)));
   }
 
   /** Records beyond the sealed end may have been acknowledged, so only the vnode gives them up. */
@@ -106,7 +106,7 @@ public final class ReplicaRequestHandler {
     fence(request.id());
     backfill.fill(
         new CopyFetcher.Want(request.id(), request.start(), request.end(), request.replicas()),
-        done.after(
+        done.delegateFailure(
             full -> {
               store.settle(request.id());
               reportEnd(request.id(), done);

@@ -124,9 +124,9 @@ final class Replicator {
             result -> {
               unansweredBytes -= bytes;
               switch (result) {
-                case Result.Ok<Replicate.Shortfalls>(var shortfalls) ->
-                    answered(whose, request, shortfalls);
-                case Result.Failed<Replicate.Shortfalls>(var failure) -> {
+                case Result.Ok<Replicate.Rejections>(var rejections) ->
+                    answered(whose, request, rejections);
+                case Result.Failed<Replicate.Rejections>(var failure) -> {
                   lost(whose);
                   if (failure.code() == ErrorCode.DISK_FULL) {
                     awaitRoom();
@@ -140,20 +140,20 @@ final class Replicator {
   }
 
   private void answered(
-      List<FollowerProgress> whose, Replicate request, Replicate.Shortfalls shortfalls) {
+      List<FollowerProgress> whose, Replicate request, Replicate.Rejections rejections) {
     // Each advances once, when all the answer is known, so that its readers get one delivery.
     List<SegmentWriter> moved = new ArrayList<>(whose.size());
     for (int i = 0; i < whose.size(); i++) {
       FollowerProgress follower = whose.get(i);
-      Replicate.Shortfall shortfall = shortfalls.byIndex().get(i);
-      if (shortfall == null) {
+      Replicate.Rejection rejection = rejections.byIndex().get(i);
+      if (rejection == null) {
         follower.flushed =
             Math.max(follower.flushed, request.appends().get(i).batches().getLast().end());
         moved.add(follower.writer);
-      } else if (shortfall.fenced()) {
+      } else if (rejection.fenced()) {
         follower.writer.abandon();
       } else {
-        follower.sent = shortfall.end();
+        follower.sent = rejection.end();
         fallBehind(follower);
       }
     }
@@ -177,7 +177,7 @@ final class Replicator {
 
   /** An empty message finds out, and writers whose records it strands give up. */
   private void askForRoomLater() {
-    Callback<Replicate.Shortfalls> answered =
+    Callback<Replicate.Rejections> answered =
         result -> {
           full =
               result instanceof Result.Failed<?>(var failure)

@@ -115,7 +115,7 @@ final class SegmentWriter implements SegmentTail {
       return;
     }
     Callback<ProducerDeduplicator.Fresh> taken =
-        done.after(
+        done.delegateFailure(
             fresh -> {
               if (fresh.count() > 0) {
                 append(request.producer(), fresh, nowMillis);
@@ -131,7 +131,7 @@ final class SegmentWriter implements SegmentTail {
   void stop(Callback<CopySummary> done) {
     stopping = true;
     context.store().fence(segment.id());
-    awaitCommit(0, done.after(drained -> done.ok(context.store().summary(segment.id()))));
+    awaitCommit(0, done.delegateFailure(drained -> done.ok(context.store().summary(segment.id()))));
   }
 
   /**

@@ -60,7 +60,7 @@ final class LocalLeaderTable {
 
   void find(FindLeader request, Callback<LeaderHint> done) {
     LeaderHint now = of(request.vnode());
-    if (now != null && now.term().isAfter(request.doubted())) {
+    if (now != null && now.term().isAfter(request.suspectedTerm())) {
       done.ok(now);
       return;
     }

@@ -93,7 +93,8 @@ public final class VnodeHost {
     if (raft.hosts(request.vnode())) {
       leaders.find(
           request,
-          done.after(leader -> done.ok(new FindLeader.Found(leader, hintsOf(request.alike())))));
+          done.delegateFailure(
+              leader -> done.ok(new FindLeader.Found(leader, hintsOf(request.sameLeader())))));
     } else {
       done.fail(Failure.notLeader(null));
     }

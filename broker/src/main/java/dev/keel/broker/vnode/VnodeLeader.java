@@ -18,7 +18,7 @@ import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
-import dev.keel.protocol.wire.VnodeRequest.Confirm;
+import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.protocol.wire.VnodeRequest.Inspect;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;
@@ -115,7 +115,7 @@ final class VnodeLeader {
     switch (request) {
       case TopicRequest<?> aboutTopic -> topicLeader.handle(aboutTopic, done);
       case GroupRequest<?> aboutGroup -> coordinator.handle(aboutGroup, reply, done);
-      case Confirm confirm -> coordinator.confirm(confirm.claims(), confirm.replyTo(done));
+      case ConfirmFetches confirm -> coordinator.confirm(confirm.claims(), confirm.replyTo(done));
       case ListTopics list ->
           read(
               list.replyTo(done),
@@ -125,7 +125,8 @@ final class VnodeLeader {
               list.replyTo(done),
               () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
       case Inspect inspect ->
-          raft.callRoll(self.vnode(), done.after(whole -> inspect.replyTo(done).ok(status(whole))));
+          raft.callRoll(
+              self.vnode(), done.delegateFailure(whole -> inspect.replyTo(done).ok(status(whole))));
       case RevokePermits revoke -> topicLeader.revoke(revoke, revoke.replyTo(done));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
@@ -150,6 +151,6 @@ final class VnodeLeader {
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {
-    leadership.confirm(done.after(stands -> done.ok(answer.get())));
+    leadership.confirm(done.delegateFailure(stands -> done.ok(answer.get())));
   }
 }

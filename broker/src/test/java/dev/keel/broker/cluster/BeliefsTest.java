@@ -21,7 +21,8 @@ class BeliefsTest {
 
   private static MemberState alive(long disk) {
     var broker = new Broker(new BrokerId("b" + disk), new DiskId(disk), new Address("h", 1));
-    return new MemberState(broker, new Boot(1), null, 1, Health.ALIVE, false, BrokerCondition.FINE);
+    return new MemberState(
+        broker, new Boot(1), null, 1, Health.ALIVE, false, BrokerCondition.HEALTHY);
   }
 
   private void endRounds(int rounds) {

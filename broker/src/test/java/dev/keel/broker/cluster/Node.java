@@ -138,7 +138,7 @@ final class Node {
     Boot boot = other.running().identity().boot();
     return isFormed()
         && new BrokerLiveness(
-                other.disk(), boot, other.address, true, other.http(), BrokerCondition.FINE)
+                other.disk(), boot, other.address, true, other.http(), BrokerCondition.HEALTHY)
             .equals(view().liveness().get(other.disk()));
   }
 
@@ -146,7 +146,13 @@ final class Node {
   long incarnation() {
     var stranger =
         new MemberState(
-            broker(), new Boot(0), null, 0, MemberState.Health.ALIVE, false, BrokerCondition.FINE);
+            broker(),
+            new Boot(0),
+            null,
+            0,
+            MemberState.Health.ALIVE,
+            false,
+            BrokerCondition.HEALTHY);
     var hello =
         new ClusterRequest.Exchange(new GossipMessage(null, 0, stranger, List.of(), List.of()));
     return ((Result.Ok<GossipMessage>) ask(hello)).value().sender().incarnation();

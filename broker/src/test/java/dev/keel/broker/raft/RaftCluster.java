@@ -45,7 +45,7 @@ final class RaftCluster {
       histories.add(new History());
       List<DiskId> replicas = new ArrayList<>(sites.stream().map(Site::disk).toList());
       Collections.rotate(replicas, -i);
-      replicaSets.put(groups.getLast(), ReplicaSet.founding(replicas));
+      replicaSets.put(groups.getLast(), ReplicaSet.initial(replicas));
     }
   }
 
@@ -102,7 +102,7 @@ final class RaftCluster {
 
   void callOff(VnodeId group) {
     replicaSets.put(
-        group, replicaSet(group).with(requireNonNull(replicaSet(group).move()).callOff()));
+        group, replicaSet(group).with(requireNonNull(replicaSet(group).move()).cancel()));
   }
 
   /** Gives a site the latest map, if it is running. */

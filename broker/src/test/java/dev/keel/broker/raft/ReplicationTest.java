@@ -149,7 +149,7 @@ class ReplicationTest {
 
   @Test
   void aGroupOfOneIsRefused() {
-    leader.learn(new VnodeId(7), ReplicaSet.founding(List.of(leader.disk())), new History());
+    leader.learn(new VnodeId(7), ReplicaSet.initial(List.of(leader.disk())), new History());
 
     assertThatThrownBy(() -> world.runFor(ofMillis(1))).hasMessageContaining("more than one voter");
   }

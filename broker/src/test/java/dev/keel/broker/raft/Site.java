@@ -57,9 +57,9 @@ final class Site {
   /** Saves a lineup, as a broker saves the map, and then acts on it. */
   void learn(VnodeId group, ReplicaSet replicaSet, History history) {
     ReplicaSet old = savedMap.put(group, replicaSet);
-    if (replicaSet.tenureOf(disk).isEmpty()
+    if (replicaSet.incarnationOf(disk).isEmpty()
         || old == null
-        || !old.tenureOf(disk).equals(replicaSet.tenureOf(disk))) {
+        || !old.incarnationOf(disk).equals(replicaSet.incarnationOf(disk))) {
       process().seats().remove(group);
     }
     Seat seat =

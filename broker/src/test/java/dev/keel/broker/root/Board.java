@@ -79,7 +79,7 @@ final class Board {
           .forEach(made::add);
       Map<VnodeId, ReplicaSet> replicaSets = map.replicaSets();
       replicaSets.replaceAll((group, replicaSet) -> replicaSet.moved());
-      map = map.withLineups(replicaSets);
+      map = map.withReplicaSets(replicaSets);
     }
     assertThat(map.replicaSets().values())
         .as("at rest")

@@ -101,7 +101,7 @@ class PlannerTest {
     Board board = new Board(3, 64);
     Map<VnodeId, ReplicaSet> replicaSets = board.map.replicaSets();
     replicaSets.replaceAll((group, replicaSet) -> replicaSet.ledBy(board.disk(0)));
-    board.map = board.map.withLineups(replicaSets);
+    board.map = board.map.withReplicaSets(replicaSets);
 
     board.plan();
 
@@ -116,7 +116,7 @@ class PlannerTest {
 
     board.down.add(newcomer);
 
-    assertThat(board.plan()).isNotEmpty().allMatch(ReplicaMove::calledOff);
+    assertThat(board.plan()).isNotEmpty().allMatch(ReplicaMove::cancelled);
   }
 
   @Test
@@ -127,10 +127,10 @@ class PlannerTest {
     board.plan();
 
     board.limping.add(newcomer);
-    assertThat(board.plan()).isNotEmpty().noneMatch(ReplicaMove::calledOff);
+    assertThat(board.plan()).isNotEmpty().noneMatch(ReplicaMove::cancelled);
 
     board.add();
-    assertThat(board.plan()).isNotEmpty().allMatch(ReplicaMove::calledOff);
+    assertThat(board.plan()).isNotEmpty().allMatch(ReplicaMove::cancelled);
   }
 
   @Test

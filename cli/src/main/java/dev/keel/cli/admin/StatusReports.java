@@ -146,7 +146,7 @@ final class StatusReports {
             .row("Committed", status.committed());
     TextTable members = new TextTable().row("MEMBER", "TOPIC", "KEYS", "HANDING OVER");
     for (Member member : group.members()) {
-      for (OwnedKeys held : member.holdings()) {
+      for (OwnedKeys held : member.ownedKeys()) {
         members.row(member.id(), held.topic(), percent(held.keys()), percent(held.revoking()));
       }
     }

@@ -90,7 +90,7 @@ public final class Admin {
     return session.submit(
         done ->
             session.view(
-                done.after(
+                done.delegateFailure(
                     cached -> {
                       if (cached.namesOf(disks).size() == disks.size()) {
                         done.ok(cached);
@@ -104,7 +104,8 @@ public final class Admin {
     return session.submit(
         done ->
             session.freshView(
-                done.after(view -> new ClusterStatusQuery(view, done).begin(session.router()))));
+                done.delegateFailure(
+                    view -> new ClusterStatusQuery(view, done).begin(session.router()))));
   }
 
   /** Succeeds too if the topic exists with these very settings. */
@@ -183,7 +184,7 @@ public final class Admin {
         done ->
             session.call(
                 new TopicRequest.ReadOrphans(tail, from),
-                done.after(
+                done.delegateFailure(
                     read ->
                         done.ok(
                             ReadRecord.unpack(
@@ -210,7 +211,7 @@ public final class Admin {
         done ->
             session.call(
                 new DescribeGroup(new GroupName(group)),
-                done.after(description -> status(description, done))));
+                done.delegateFailure(description -> status(description, done))));
   }
 
   /** Deletes a group, which must have no members, and with it its committed cursor. */
@@ -220,7 +221,7 @@ public final class Admin {
         done ->
             session.call(
                 new DescribeGroup(new GroupName(group)),
-                done.after(
+                done.delegateFailure(
                     found ->
                         session.call(
                             new DeleteGroup(found.name(), found.token().generation()), done))));
@@ -310,12 +311,12 @@ public final class Admin {
     return session.submit(
         done ->
             session.view(
-                done.after(
+                done.delegateFailure(
                     view ->
                         Gather.<Vnode, Listing>all(
                             view.map().ring().vnodes(),
                             (vnode, listed) -> session.call(request.apply(vnode.id()), listed),
-                            done.after(
+                            done.delegateFailure(
                                 listings ->
                                     done.ok(
                                         listings.stream()
@@ -330,7 +331,7 @@ public final class Admin {
     Gather.all(
         group.topics(),
         this::measureLag,
-        done.<List<Lag>>after(
+        done.<List<Lag>>delegateFailure(
             lags ->
                 done.ok(
                     new GroupStatus(

@@ -30,8 +30,8 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
     ClusterMap map = view.map();
     int segments = vnodes.stream().mapToInt(VnodeStatus::underReplicated).sum();
     long wholeVnodes = vnodes.stream().filter(this::isWhole).count();
-    int shortRoot = root != null && root.whole() && areServing(VnodeId.ROOT) ? 0 : 1;
-    int silent = root == null ? 0 : root.silent().size();
+    int shortRoot = root != null && root.votersCaughtUp() && areServing(VnodeId.ROOT) ? 0 : 1;
+    int silent = root == null ? 0 : root.unresponsive().size();
     return segments + map.ring().vnodes().size() - (int) wholeVnodes + shortRoot + silent;
   }
 
@@ -49,7 +49,7 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
   }
 
   private boolean isWhole(VnodeStatus vnode) {
-    return vnode.whole()
+    return vnode.votersCaughtUp()
         && (root == null || vnode.epoch() >= root.epoch())
         && areServing(vnode.leader().vnode());
   }

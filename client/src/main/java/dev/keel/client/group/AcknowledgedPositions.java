@@ -48,18 +48,19 @@ final class AcknowledgedPositions {
 
   /** Checks the keys that the member holds, since the cursor can move no others. */
   void check(Assignment assignment, Cursor cursor, Callback<Done> done) {
-    Gather.<Assignment.Share, Done>all(
-        assignment.shares(),
+    Gather.<Assignment.TopicAssignment, Done>all(
+        assignment.topics(),
         (share, checked) ->
             check(
                 share, cursor.positions().getOrDefault(share.topic(), StepFunction.NONE), checked),
-        done.after(shares -> done.ok(Done.DONE)));
+        done.delegateFailure(shares -> done.ok(Done.DONE)));
   }
 
-  private void check(Assignment.Share share, StepFunction positions, Callback<Done> done) {
+  private void check(
+      Assignment.TopicAssignment share, StepFunction positions, Callback<Done> done) {
     StepFunction doubtful =
         share
-            .holding()
+            .ownedKeys()
             .keys()
             .select(positions)
             .combine(
@@ -70,7 +71,7 @@ final class AcknowledgedPositions {
       return;
     }
     session.call(
-        new CheckAcknowledged(share.holding().topic(), share.topic(), doubtful),
+        new CheckAcknowledged(share.ownedKeys().topic(), share.topic(), doubtful),
         Callback.of(
             checked -> {
               add(share.topic(), doubtful);

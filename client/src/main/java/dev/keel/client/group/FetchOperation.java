@@ -71,7 +71,7 @@ final class FetchOperation implements PollDispatcher.Owner {
           if (cursor == null) {
             read(assignment, Map.of(), Generation.NONE);
           } else {
-            done.<Cursor.Issuer>after(issuer -> readOn(assignment, cursor, issuer))
+            done.<Cursor.Issuer>delegateFailure(issuer -> readOn(assignment, cursor, issuer))
                 .complete(cursor.issuerIn(fetch.memberRef().group(), fetch.token().generation()));
           }
         });
@@ -105,14 +105,14 @@ final class FetchOperation implements PollDispatcher.Owner {
     boolean own = issuer.member().equals(assignment.member());
     Map<TopicId, StepFunction> lost = new LinkedHashMap<>(own ? Map.of() : cursor.positions());
     if (own) {
-      for (Assignment.Share share : assignment.shares()) {
+      for (Assignment.TopicAssignment share : assignment.topics()) {
         StepFunction positions = cursor.positions().getOrDefault(share.topic(), StepFunction.NONE);
-        lost.put(share.topic(), share.holding().lostOf(positions, issuer.generation()));
+        lost.put(share.topic(), share.ownedKeys().lostPositions(positions, issuer.generation()));
       }
     }
     lost.values().removeIf(StepFunction::isEmpty);
     Callback<Done> checked =
-        done.after(
+        done.delegateFailure(
             passed -> read(assignment, own ? cursor.positions() : Map.of(), issuer.generation()));
     if (lost.isEmpty()) {
       acknowledged.check(assignment, cursor, checked);
@@ -120,7 +120,7 @@ final class FetchOperation implements PollDispatcher.Owner {
     }
     session.call(
         new CheckCoverage(issuer.group(), new Cursor(lost, issuer)),
-        done.after(
+        done.delegateFailure(
             answer -> {
               if (answer.coverage() == Coverage.COMMITTED) {
                 acknowledged.check(assignment, cursor, checked);
@@ -134,8 +134,8 @@ final class FetchOperation implements PollDispatcher.Owner {
     if (finished) {
       return;
     }
-    for (Assignment.Share share : assignment.shares()) {
-      OwnedKeys holding = share.holding();
+    for (Assignment.TopicAssignment share : assignment.topics()) {
+      OwnedKeys holding = share.ownedKeys();
       StepFunction own =
           holding.heldSince(issued).select(given.getOrDefault(share.topic(), StepFunction.NONE));
       StepFunction others = holding.keys().minus(new KeySet(own)).select(share.committed());
@@ -147,7 +147,7 @@ final class FetchOperation implements PollDispatcher.Owner {
     }
     checkLater();
     if (fetch.skipExpired()) {
-      dispatcher.skipExpired(done.after(skipped -> poll(assignment)));
+      dispatcher.skipExpired(done.delegateFailure(skipped -> poll(assignment)));
     } else {
       poll(assignment);
     }
@@ -161,7 +161,7 @@ final class FetchOperation implements PollDispatcher.Owner {
         fetch.max(),
         fetch.maxWait(),
         CancellableCallback.of(
-            done.after(
+            done.delegateFailure(
                 records -> {
                   Cursor cursor =
                       new Cursor(
@@ -194,7 +194,7 @@ final class FetchOperation implements PollDispatcher.Owner {
         new Sync(fetch.memberRef().group(), fetch.memberRef().member(), recheck),
         Callback.of(
             assignment -> {
-              Failure stale = fetch.token().refusalAgainst(assignment.token());
+              Failure stale = fetch.token().refusalIfStale(assignment.token());
               if (stale != null) {
                 done.fail(stale);
               } else if (!finished) {

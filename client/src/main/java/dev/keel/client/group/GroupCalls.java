@@ -115,12 +115,14 @@ public final class GroupCalls {
         new Sync(commit.group(), commit.member(), false),
         Callback.of(
             assignment -> {
-              Failure stale = commit.token().refusalAgainst(assignment.token());
+              Failure stale = commit.token().refusalIfStale(assignment.token());
               if (stale != null) {
                 done.fail(stale);
               } else {
                 acknowledged.check(
-                    assignment, commit.cursor(), done.after(checked -> session.call(commit, done)));
+                    assignment,
+                    commit.cursor(),
+                    done.delegateFailure(checked -> session.call(commit, done)));
               }
             },
             failure -> {

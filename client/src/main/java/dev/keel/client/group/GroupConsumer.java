@@ -52,7 +52,7 @@ public final class GroupConsumer implements AutoCloseable {
                   heartbeats,
                   GroupCalls.joinRequest(session, group, names, start));
           membership.join(
-              done.after(
+              done.delegateFailure(
                   joined -> {
                     done.ok(new GroupConsumer(session, membership));
                     if (done.isAbandoned()) {

@@ -61,8 +61,8 @@ final class MemberCommits {
 
   /** Whether keys that are being revoked have records that were given out and not committed. */
   boolean isOwed() {
-    for (Assignment.Share share : memberSession.assignment().shares()) {
-      KeySet revoking = share.holding().revoking();
+    for (Assignment.TopicAssignment share : memberSession.assignment().topics()) {
+      KeySet revoking = share.ownedKeys().revoking();
       if (!revoking.isEmpty()
           && revoking
               .select(dispatcher.handedOut(share.topic()))
@@ -78,7 +78,7 @@ final class MemberCommits {
 
   void commit(Cursor cursor, Callback<Done> done) {
     Callback<Cursor.Issuer> checked =
-        done.after(
+        done.delegateFailure(
             issuer -> {
               if (memberRef.member().joined().isAfter(issuer.generation())) {
                 failAsLost(session, memberRef.group(), cursor, done);
@@ -87,7 +87,7 @@ final class MemberCommits {
                     session,
                     memberRef.group(),
                     cursor,
-                    coverage -> done.fail(coverage.explain(ErrorCode.INVALID_CURSOR, FOREIGN)));
+                    coverage -> done.fail(coverage.toFailure(ErrorCode.INVALID_CURSOR, FOREIGN)));
               } else if (!dispatcher.hasReached(cursor)) {
                 done.fail(FORGED);
               } else {
@@ -125,8 +125,8 @@ final class MemberCommits {
   private Cursor cursorOfRevoked() {
     Map<TopicId, StepFunction> reached = dispatcher.positions();
     Map<TopicId, StepFunction> positions = new LinkedHashMap<>();
-    for (Assignment.Share share : memberSession.assignment().shares()) {
-      KeySet revoking = share.holding().revoking();
+    for (Assignment.TopicAssignment share : memberSession.assignment().topics()) {
+      KeySet revoking = share.ownedKeys().revoking();
       if (!revoking.isEmpty()) {
         positions.put(
             share.topic(), revoking.select(reached.getOrDefault(share.topic(), StepFunction.NONE)));

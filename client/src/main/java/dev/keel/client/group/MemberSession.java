@@ -71,7 +71,7 @@ final class MemberSession {
 
   void begin() {
     heartbeats.add(this);
-    assignment.shares().forEach(share -> read(share, KeySet.NONE));
+    assignment.topics().forEach(share -> read(share, KeySet.NONE));
     commits.releaseIfDue();
   }
 
@@ -134,7 +134,7 @@ final class MemberSession {
   void accepted(FencingToken token) {
     if (token.term().isAfter(assignment.token().term())
         && token.generation().equals(assignment.token().generation())) {
-      assignment = new Assignment(assignment.member(), token, assignment.shares());
+      assignment = new Assignment(assignment.member(), token, assignment.topics());
       dispatcher.resume();
     }
   }
@@ -180,15 +180,15 @@ final class MemberSession {
     issuer = Cursor.Issuer.of(memberRef, next.token().generation());
     beat = new Heartbeat.Beat(memberRef, next.token().generation());
     revoking = next.isRevoking();
-    for (int i = 0; i < next.shares().size(); i++) {
-      Assignment.Share was = old.shares().get(i);
-      Assignment.Share now = next.shares().get(i);
+    for (int i = 0; i < next.topics().size(); i++) {
+      Assignment.TopicAssignment was = old.topics().get(i);
+      Assignment.TopicAssignment now = next.topics().get(i);
       if (!now.topic().equals(was.topic())) {
         lose(); // The topic was made again, so this member's cursors are void.
         return;
       }
-      if (!now.holding().equals(was.holding())) {
-        read(now, now.holding().heldSince(old.token().generation()));
+      if (!now.ownedKeys().equals(was.ownedKeys())) {
+        read(now, now.ownedKeys().heldSince(old.token().generation()));
       }
     }
     dispatcher.resume();
@@ -201,8 +201,8 @@ final class MemberSession {
   /**
    * Keys that were {@code kept} go on from where they are, and new ones from the committed cursor.
    */
-  private void read(Assignment.Share share, KeySet kept) {
-    OwnedKeys holding = share.holding();
+  private void read(Assignment.TopicAssignment share, KeySet kept) {
+    OwnedKeys holding = share.ownedKeys();
     StepFunction mine =
         kept.select(dispatcher.positions().getOrDefault(share.topic(), StepFunction.NONE));
     StepFunction gained = holding.keys().minus(kept).select(share.committed());

@@ -75,7 +75,7 @@ final class RecordAccumulator implements ClientSession.Part {
     record.deadlineNanos = record.takenNanos + options.timeout().toNanos();
     if (unsettled++ == 0) {
       session.add(this);
-      expiry.ringBy(record.deadlineNanos + SLACK_NANOS);
+      expiry.fireBy(record.deadlineNanos + SLACK_NANOS);
     }
     if (refusal != null || !fits) {
       turnAway(record, refusal != null ? refusal : FULL);
@@ -147,7 +147,7 @@ final class RecordAccumulator implements ClientSession.Part {
   private TopicAccumulator open(String topic) {
     String name = options.name();
     ProducerId id =
-        name != null ? ProducerId.named(name) : ProducerId.nameless(session.loop().random());
+        name != null ? ProducerId.named(name) : ProducerId.anonymous(session.loop().random());
     return new TopicAccumulator(
         session, inFlightWindows, this, new TopicName(topic), id, options.firstSequence());
   }
@@ -159,7 +159,7 @@ final class RecordAccumulator implements ClientSession.Part {
       leastLeftNanos = Math.min(leastLeftNanos, accumulator.expire(now));
     }
     if (unsettled > 0) {
-      expiry.ringBy(now + leastLeftNanos + SLACK_NANOS);
+      expiry.fireBy(now + leastLeftNanos + SLACK_NANOS);
     }
   }
 

@@ -184,7 +184,7 @@ final class TopicAccumulator {
     Callback<Locate.Locations> located =
         Callback.of(this::located, failure -> notLocated(askedAfter, failure));
     session.view(
-        located.after(
+        located.delegateFailure(
             view -> {
               maxRecordBytes = view.map().maxRecordBytes();
               session.call(request, limit, located);

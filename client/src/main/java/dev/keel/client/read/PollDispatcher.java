@@ -166,7 +166,7 @@ public final class PollDispatcher {
     Gather.<TopicFetcher, ResolvedStart>all(
         fetchBuffer.fetchers(),
         (fetcher, resolved) -> session.call(new Resolve(fetcher.topic(), Start.EARLIEST), resolved),
-        done.after(
+        done.delegateFailure(
             resolvedStarts -> {
               resolvedStarts.forEach(this::skipTo);
               if (problem != null && problem.code() == ErrorCode.CURSOR_EXPIRED) {
@@ -237,7 +237,7 @@ public final class PollDispatcher {
     } else if (poll.isOverdue(now)) {
       answer(poll, Result.failed(RecordStream.CUT_OFF));
     } else {
-      deadlineTimer.ringBy(poll.nextDeadlineNanos(now));
+      deadlineTimer.fireBy(poll.nextDeadlineNanos(now));
     }
   }
 

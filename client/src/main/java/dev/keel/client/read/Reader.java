@@ -53,7 +53,7 @@ public final class Reader implements AutoCloseable {
         done ->
             session.call(
                 new Resolve(new TopicName(topic), start),
-                done.after(
+                done.delegateFailure(
                     resolvedStart -> {
                       Reader reader = new Reader(session, streams, resolvedStart);
                       done.ok(reader);

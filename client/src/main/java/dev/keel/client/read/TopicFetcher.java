@@ -228,7 +228,7 @@ final class TopicFetcher {
       }
       RecordStream recordStream =
           new RecordStream(session, streams, this, location, sourceOf(location), from, windowBytes);
-      recordStream.leadOnTo(found.onward().getOrDefault(location.segment(), List.of()));
+      recordStream.leadOnTo(found.successors().getOrDefault(location.segment(), List.of()));
       recordStreams.put(location.segment(), recordStream);
       recordStream.open(dispatcher.memberToken());
     }

@@ -126,7 +126,7 @@ public final class ClientSession {
   public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
     long startNanos = loop.nanoTime();
     view(
-        done.after(
+        done.delegateFailure(
             view ->
                 router.call(
                     request,
@@ -136,7 +136,7 @@ public final class ClientSession {
 
   /** For a member, which has a picture of the cluster, and a request that carries its token. */
   public <R> void callAfresh(VnodeId vnode, Supplier<VnodeRequest<R>> request, Callback<R> done) {
-    router.callAfresh(
+    router.callRebuilding(
         vnode,
         request,
         REQUEST_LIMIT,

@@ -150,7 +150,7 @@ final class ClusterDiscovery implements ConnectionPool.Listener {
         .call(
             address,
             new ClusterRequest.View(),
-            done.after(
+            done.delegateFailure(
                 fresh -> {
                   if (view != null && !view.map().id().equals(fresh.map().id())) {
                     done.refuse(

@@ -27,7 +27,7 @@ public record GroupJson(
   public record MemberJson(String id, Map<String, Double> shares, boolean revoking) {
     static MemberJson of(Member member) {
       Map<String, Double> shares = new LinkedHashMap<>();
-      member.holdings().forEach(held -> shares.put(held.topic().value(), held.keys().share()));
+      member.ownedKeys().forEach(held -> shares.put(held.topic().value(), held.keys().share()));
       return new MemberJson(member.id().toString(), shares, member.isRevoking());
     }
   }

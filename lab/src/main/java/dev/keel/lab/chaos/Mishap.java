@@ -73,7 +73,7 @@ public enum Mishap {
           dice.millis(50, 6_000);
       case PAUSE, STUTTER, ONE_WAY, BROKEN_LINKS -> dice.millis(1_500, 9_000);
       case ISOLATE, PARTITION -> dice.millis(3_000, 14_000);
-      case MAROON -> Member.TIMEOUT.plus(dice.millis(100, 3_000));
+      case MAROON -> Member.SESSION_TIMEOUT.plus(dice.millis(100, 3_000));
       case FLIP_BIT, TRUNCATE, FAULTS_DURING_REPAIR, WIPE_AFTER_REPAIR -> Duration.ZERO;
     };
   }

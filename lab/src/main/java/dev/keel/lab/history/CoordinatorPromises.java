@@ -48,7 +48,7 @@ final class CoordinatorPromises {
     Era generation = new Era(ask.group(), answer.token().generation().value());
     Map<MemberId, Member> known = members.computeIfAbsent(generation, era -> new LinkedHashMap<>());
     for (Member member : answer.members()) {
-      known.merge(member.id(), member, (old, told) -> old.holdings().isEmpty() ? told : old);
+      known.merge(member.id(), member, (old, told) -> old.ownedKeys().isEmpty() ? told : old);
       known.values().stream()
           .filter(other -> contradict(member, other))
           .forEach(other -> breach(ask, other));
@@ -84,11 +84,11 @@ final class CoordinatorPromises {
 
   /** One member always holds the same keys, and two never hold the same key. HTTP may not tell. */
   private static boolean contradict(Member one, Member other) {
-    return !other.holdings().isEmpty()
-        && one.holdings().stream()
+    return !other.ownedKeys().isEmpty()
+        && one.ownedKeys().stream()
             .anyMatch(
                 holding -> {
-                  OwnedKeys rival = other.holding(holding.topic());
+                  OwnedKeys rival = other.ownedKeysIn(holding.topic());
                   KeySet theirs = rival == null ? KeySet.NONE : rival.keys();
                   return one.id().equals(other.id())
                       ? !holding.keys().equals(theirs)

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /** A member keeps its place while it is heard from, and loses it in time once it is not. */
 record MemberPromises(History history, Sightings sightings, Weather weather, Findings findings) {
-  private static final long TIMEOUT = Member.TIMEOUT.toNanos();
+  private static final long TIMEOUT = Member.SESSION_TIMEOUT.toNanos();
 
   void check() {
     Map<String, List<InGroup>> stays = new LinkedHashMap<>();
@@ -83,7 +83,7 @@ record MemberPromises(History history, Sightings sightings, Weather weather, Fin
     return ask.answer() != null
         && !ask.answer().members().isEmpty()
         && ask.answer().members().stream()
-            .allMatch(member -> !member.holdings().isEmpty() && !member.isRevoking());
+            .allMatch(member -> !member.ownedKeys().isEmpty() && !member.isRevoking());
   }
 
   /** Losing a member makes a new generation, so the last that a silent one was in must end. */
@@ -101,7 +101,8 @@ record MemberPromises(History history, Sightings sightings, Weather weather, Fin
       long lasted = sightings.generations(last.group()).lastConfirmed(generation);
       if (weather
           .spells()
-          .isExpiryOverdue(silent, lasted, weather.deadlines().failover(), Member.TIMEOUT)) {
+          .isExpiryOverdue(
+              silent, lasted, weather.deadlines().failover(), Member.SESSION_TIMEOUT)) {
         findings.breach(
             Promise.PROGRESS, "%s fell silent at %d, but was a member at %d", last, silent, lasted);
       }

@@ -107,14 +107,15 @@ final class ProgressPromises {
             .reduce(call.returned(), Math::min);
     Duration allowed = weather.deadlines().failover();
     if (isLate(call, since, allowed, Duration.ZERO)
-        && (!mayAwaitSilentMember(page, since) || isLate(call, since, allowed, Member.TIMEOUT))) {
+        && (!mayAwaitSilentMember(page, since)
+            || isLate(call, since, allowed, Member.SESSION_TIMEOUT))) {
       breach(Promise.PROGRESS, page, since);
     }
   }
 
   /** A range that is merged from two members' keys is served to neither until one has all of it. */
   private boolean mayAwaitSilentMember(Receiving page, long since) {
-    long lately = since - Member.TIMEOUT.toNanos();
+    long lately = since - Member.SESSION_TIMEOUT.toNanos();
     long until = page.call().returned();
     return page instanceof Fetch fetch
         && history

@@ -224,7 +224,7 @@ final class Trails {
       topics.addAll(join.topics());
     } else if (operation instanceof Ask ask && ask.answer() != null) {
       for (Member member : ask.answer().members()) {
-        member.holdings().forEach(holding -> topics.add(holding.topic().value()));
+        member.ownedKeys().forEach(holding -> topics.add(holding.topic().value()));
       }
     }
   }

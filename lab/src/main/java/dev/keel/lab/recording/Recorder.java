@@ -227,7 +227,8 @@ public final class Recorder {
   }
 
   static Standing standing(Assignment assignment) {
-    List<OwnedKeys> holdings = assignment.shares().stream().map(Assignment.Share::holding).toList();
+    List<OwnedKeys> holdings =
+        assignment.topics().stream().map(Assignment.TopicAssignment::ownedKeys).toList();
     return new Standing(
         assignment.token(),
         null,

@@ -119,7 +119,7 @@ final class Trespasser {
     Memory memory = memories.getLast();
     description.members().stream()
         .filter(member -> member.id().equals(memberRef.member()))
-        .forEach(member -> findSegment(memory, station.dice.any(member.holdings())));
+        .forEach(member -> findSegment(memory, station.dice.any(member.ownedKeys())));
   }
 
   private void findSegment(Memory memory, OwnedKeys holding) {

@@ -96,14 +96,14 @@ final class OldRoute implements AutoCloseable {
     MemberRef memberRef = new MemberRef(group.name(), member.id());
     FencingToken token = group.token();
     Map<TopicId, StepFunction> own = new HashMap<>(committed.positions());
-    own.replaceAll((topic, positions) -> member.holdings().getFirst().keys().select(positions));
+    own.replaceAll((topic, positions) -> member.ownedKeys().getFirst().keys().select(positions));
     Cursor cursor = new Cursor(own, Cursor.Issuer.of(memberRef, token.generation()));
     probes.add(
         new Probe(
             "commit",
             line.call(new GroupRequest.Commit(group.name(), member.id(), token, cursor, false))));
     for (Source source : sources) {
-      if (member.holdings().getFirst().holdsAll(KeySet.of(source.keys()))) {
+      if (member.ownedKeys().getFirst().holdsAll(KeySet.of(source.keys()))) {
         probes.add(
             new Probe(
                 source.until() == SegmentLocation.OPEN ? "active fetch" : "sealed fetch",

@@ -130,7 +130,7 @@ class WokenCoordinatorIT {
     return group.members().size() == 3
         && group.members().stream()
             .noneMatch(
-                member -> member.isRevoking() || member.holdings().getFirst().keys().isEmpty());
+                member -> member.isRevoking() || member.ownedKeys().getFirst().keys().isEmpty());
   }
 
   private static void assertRefused(String when, List<Probe> probes) {

@@ -52,7 +52,7 @@ class MemberPromisesTest {
   @Test
   void heartbeatsDoNotSaveAMemberThatWillNotRelease() {
     Member member = Story.member(1, KeyRange.ALL);
-    OwnedKeys all = member.holdings().getFirst();
+    OwnedKeys all = member.ownedKeys().getFirst();
     story.pass(8);
     beat(new Member(member.id(), List.of(new OwnedKeys(all.topic(), all.since(), KeySet.ALL))));
     story.pass(3);

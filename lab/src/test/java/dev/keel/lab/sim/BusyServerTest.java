@@ -68,7 +68,7 @@ class BusyServerTest {
           public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
             Runnable answer = () -> WORK.replyTo(done).ok(new Listing(List.of()));
             if (request.equals(WORK)) {
-              fairQueue.pass(caller, 1, done, answer);
+              fairQueue.submit(caller, 1, done, answer);
             } else if (request.equals(URGENT)) {
               answer.run();
             }

@@ -84,7 +84,7 @@ class CommitCoverageTest {
     FencingToken token = tokenOf(gone);
     Cursor cursor = fetch(gone);
     cluster.await(commit(gone, cursor, false));
-    cluster.runFor(Member.TIMEOUT.plusSeconds(2));
+    cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(2));
 
     assertFails(calls.commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
     assertFails(otherGateway().commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
@@ -132,7 +132,7 @@ class CommitCoverageTest {
     cluster.await(member.commit(committed));
 
     client.machine().pause();
-    cluster.runFor(Member.TIMEOUT.plusSeconds(2));
+    cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(2));
     client.machine().resume();
     cluster.runFor(Duration.ofSeconds(3));
 
@@ -156,7 +156,8 @@ class CommitCoverageTest {
     cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(empty.records()).isEmpty();
-    assertThat(cluster.await(other.assignment()).orElseThrow().shares().getFirst().holding().keys())
+    assertThat(
+            cluster.await(other.assignment()).orElseThrow().topics().getFirst().ownedKeys().keys())
         .isNotEqualTo(KeySet.NONE);
     cluster.await(member.commit(empty.cursor()));
   }

@@ -250,9 +250,9 @@ class CursorPropertiesTest {
     }
 
     private static boolean speaksFor(Cursor cursor, Assignment now, String key) {
-      return now.shares()
+      return now.topics()
           .getFirst()
-          .holding()
+          .ownedKeys()
           .heldSince(requireNonNull(cursor.issuer()).generation())
           .contains(KeyRange.hash(Bytes.utf8(key)));
     }

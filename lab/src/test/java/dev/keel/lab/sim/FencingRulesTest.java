@@ -25,7 +25,7 @@ import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Stop;
-import dev.keel.protocol.wire.VnodeRequest.Confirm;
+import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -59,7 +59,7 @@ class FencingRulesTest {
       follower.start();
 
       var answer = cluster.awaitAnswer(() -> peer.send(follower, append), any -> true);
-      assertThat(answer.byIndex()).containsEntry(0, new Replicate.Shortfall(true, 0));
+      assertThat(answer.byIndex()).containsEntry(0, new Replicate.Rejection(true, 0));
     }
   }
 
@@ -91,7 +91,7 @@ class FencingRulesTest {
     cluster.await(peer.send(follower, new FillCopy(segment, 1, segment.placement().writer())));
 
     assertThat(cluster.await(peer.send(follower, new Replicate(List.of(late)))).byIndex())
-        .containsEntry(0, new Replicate.Shortfall(true, 1));
+        .containsEntry(0, new Replicate.Rejection(true, 1));
   }
 
   @Test
@@ -143,7 +143,7 @@ class FencingRulesTest {
     cluster.await(calls.commit(first, cluster.await(calls.heartbeat(first)).token(), null, true));
     var half = cluster.await(calls.heartbeat(first));
     var topic = segment.id().topic();
-    var own = half.shares().getFirst().holding().keys();
+    var own = half.topics().getFirst().ownedKeys().keys();
     var claims =
         List.of(
             new FetchClaim(first, half.token(), topic, own, null),
@@ -151,11 +151,12 @@ class FencingRulesTest {
             new FetchClaim(first, half.token(), topic, KeySet.ALL, null));
     var vnode = cluster.await(cluster.admin().view()).map().ring().ownerOf("billing");
 
-    var verdicts =
-        cluster.await(peer.send(cluster.coordinatorOf("billing"), new Confirm(vnode, claims)));
+    var decisions =
+        cluster.await(
+            peer.send(cluster.coordinatorOf("billing"), new ConfirmFetches(vnode, claims)));
 
-    assertThat(verdicts.refusals()).containsOnlyKeys(1, 2);
-    assertThat(verdicts.refusals().values())
+    assertThat(decisions.refusals()).containsOnlyKeys(1, 2);
+    assertThat(decisions.refusals().values())
         .extracting(Failure::code)
         .containsOnly(ErrorCode.NOT_OWNER);
   }

@@ -112,7 +112,7 @@ class HandingOverTest {
     cluster.runFor(Duration.ofSeconds(9));
 
     assertThat(cluster.await(cluster.admin().view()).liveness().values())
-        .allMatch(seen -> seen.condition().equals(BrokerCondition.FINE));
+        .allMatch(seen -> seen.condition().equals(BrokerCondition.HEALTHY));
   }
 
   @Test

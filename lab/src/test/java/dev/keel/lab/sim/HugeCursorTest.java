@@ -67,9 +67,9 @@ class HugeCursorTest {
 
     SimBroker successor = cluster.coordinatorOf(GROUP.value());
     Join another = new Join(GROUP, 2, List.of(topics.getFirst().name()), Start.EARLIEST);
-    cluster.runFor(Member.TIMEOUT.plusSeconds(1));
-    assertThat(cluster.await(new Probe(cluster).send(successor, another)).shares())
-        .extracting(Assignment.Share::committed)
+    cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(1));
+    assertThat(cluster.await(new Probe(cluster).send(successor, another)).topics())
+        .extracting(Assignment.TopicAssignment::committed)
         .containsExactly(positions.max(StepFunction.ZERO));
   }
 

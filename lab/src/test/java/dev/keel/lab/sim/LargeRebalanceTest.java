@@ -79,7 +79,8 @@ class LargeRebalanceTest {
     assertThat(expelled).isZero();
     assertThat(describe().members().size()).isEqualTo(2 * members);
     assertThat(describe().members())
-        .allMatch(member -> !member.isRevoking() && !member.holdings().getFirst().keys().isEmpty());
+        .allMatch(
+            member -> !member.isRevoking() && !member.ownedKeys().getFirst().keys().isEmpty());
     assertThat(generation() - before).isLessThanOrEqualTo(FEW);
   }
 

@@ -139,7 +139,7 @@ class LookoutTest {
     var before = seated();
     cluster.isolate(lookout);
 
-    cluster.runFor(Member.TIMEOUT.multipliedBy(2));
+    cluster.runFor(Member.SESSION_TIMEOUT.multipliedBy(2));
 
     cluster.world().heal();
     assertThat(seated()).isEqualTo(before);

@@ -64,7 +64,7 @@ class MinorityTest {
                 calls.join("billing", List.of("arrivals"), Start.EARLIEST)))
         .extracting(call -> cluster.awaitFailure(call).code())
         .containsOnly(ErrorCode.MINORITY);
-    cluster.runFor(Member.TIMEOUT);
+    cluster.runFor(Member.SESSION_TIMEOUT);
     cluster.world().heal();
     cluster.runFor(PROMPTLY);
     assertThat(cluster.await(calls.heartbeat(memberRef)).token().generation())

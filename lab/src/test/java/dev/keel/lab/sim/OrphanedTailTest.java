@@ -10,7 +10,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicSettings;
-import dev.keel.protocol.wire.DataRequest.CheckMarks;
+import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.StorageSettings;
@@ -108,7 +108,7 @@ class OrphanedTailTest {
   void aReplicaThatIsBehindAMarkFailsTheAudit() {
     var unmatched = new FlushWatermark(segment.placement().writer(), new Boot(1), 1);
 
-    var answer = peer.send(writer, new CheckMarks(List.of(unmatched)));
+    var answer = peer.send(writer, new CheckWatermarks(List.of(unmatched)));
 
     assertThat(cluster.awaitFailure(answer).code()).isEqualTo(ErrorCode.CONFLICT);
   }

@@ -83,7 +83,7 @@ class ReshapingTest {
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(members)
-        .extracting(member -> member.assignment().shares().getFirst().holding().keys())
+        .extracting(member -> member.assignment().topics().getFirst().ownedKeys().keys())
         .containsExactlyInAnyOrder(KeySet.ALL, KeySet.NONE);
     books.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
   }

@@ -44,7 +44,7 @@ class StalledConsumerTest {
     cluster.runFor(Duration.ofMillis(12_000 - coordinatorPausedAfterMillis));
 
     Assignment inherited = cluster.await(heir.assignment()).orElseThrow();
-    assertThat(inherited.shares().getFirst().holding().keys().share()).isEqualTo(1.0);
+    assertThat(inherited.topics().getFirst().ownedKeys().keys().share()).isEqualTo(1.0);
   }
 
   /** Under one coordinator too, a stall is safe for the timeout less the heartbeats' period. */

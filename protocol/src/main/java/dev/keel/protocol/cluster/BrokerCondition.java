@@ -5,14 +5,14 @@ package dev.keel.protocol.cluster;
  * and no answer's rightness rests on it.
  *
  * @param stopping it has been asked to stop, and waits for its work to be taken over
- * @param strained it is somewhat slow, as every broker is when the whole cluster is overloaded
- * @param limping its process keeps stalling, its disk is slow, or it is in a minority
+ * @param slow it is somewhat slow, as every broker is when the whole cluster is overloaded
+ * @param degraded its process keeps stalling, its disk is slow, or it is in a minority
  * @param full its disk has no room for more records
  */
-public record BrokerCondition(boolean stopping, boolean strained, boolean limping, boolean full) {
-  public static final BrokerCondition FINE = new BrokerCondition(false, false, false, false);
+public record BrokerCondition(boolean stopping, boolean slow, boolean degraded, boolean full) {
+  public static final BrokerCondition HEALTHY = new BrokerCondition(false, false, false, false);
 
-  public BrokerCondition withLimping(boolean limps) {
-    return new BrokerCondition(stopping, strained, limps, full);
+  public BrokerCondition withDegraded(boolean isDegraded) {
+    return new BrokerCondition(stopping, slow, isDegraded, full);
   }
 }

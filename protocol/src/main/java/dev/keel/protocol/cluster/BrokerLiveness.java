@@ -15,7 +15,7 @@ public record BrokerLiveness(
     @Nullable Address http,
     BrokerCondition condition) {
   /** The same, but not taken to be limping. */
-  public BrokerLiveness excused() {
-    return new BrokerLiveness(disk, boot, address, up, http, condition.withLimping(false));
+  public BrokerLiveness withoutDegraded() {
+    return new BrokerLiveness(disk, boot, address, up, http, condition.withDegraded(false));
   }
 }

@@ -65,7 +65,7 @@ public record ClusterMap(
     return replicaSets;
   }
 
-  public ClusterMap withLineups(Map<VnodeId, ReplicaSet> changed) {
+  public ClusterMap withReplicaSets(Map<VnodeId, ReplicaSet> changed) {
     List<Vnode> vnodes =
         ring.vnodes().stream()
             .map(

@@ -27,12 +27,15 @@ public record ClusterView(
   /** Whether a broker should be given work: it is up, and neither stopping nor limping. */
   public boolean isFit(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
-    return seen != null && seen.up() && !seen.condition().stopping() && !seen.condition().limping();
+    return seen != null
+        && seen.up()
+        && !seen.condition().stopping()
+        && !seen.condition().degraded();
   }
 
-  public boolean isStrained(DiskId disk) {
+  public boolean isSlow(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
-    return seen != null && seen.condition().strained();
+    return seen != null && seen.condition().slow();
   }
 
   /**

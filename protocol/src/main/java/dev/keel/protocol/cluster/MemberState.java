@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param http where it serves HTTP, if it does
  * @param incarnation raised only by the broker itself, to overrule all that was said of it before
- * @param founding whether it has begun to found a cluster, which it may have finished unseen
+ * @param initializing whether it has begun to found a cluster, which it may have finished unseen
  */
 public record MemberState(
     Broker broker,
@@ -16,7 +16,7 @@ public record MemberState(
     @Nullable Address http,
     long incarnation,
     Health health,
-    boolean founding,
+    boolean initializing,
     BrokerCondition condition) {
 
   /** Within one incarnation, a later constant overrules an earlier one. */
@@ -42,24 +42,25 @@ public record MemberState(
     return health != Health.DEAD;
   }
 
-  public boolean overrules(MemberState other) {
+  public boolean supersedes(MemberState other) {
     return incarnation != other.incarnation
         ? incarnation > other.incarnation
         : health.compareTo(other.health) > 0;
   }
 
   public MemberState with(Health newHealth) {
-    return new MemberState(broker, boot, http, incarnation, newHealth, founding, condition);
+    return new MemberState(broker, boot, http, incarnation, newHealth, initializing, condition);
   }
 
-  public MemberState reborn(long newIncarnation, boolean nowFounding) {
+  public MemberState withIncarnation(long newIncarnation, boolean nowInitializing) {
     return new MemberState(
-        broker, boot, http, newIncarnation, Health.ALIVE, nowFounding, condition);
+        broker, boot, http, newIncarnation, Health.ALIVE, nowInitializing, condition);
   }
 
   /** A broker's word that its condition has changed. */
-  public MemberState in(BrokerCondition changed) {
-    return new MemberState(broker, boot, http, incarnation + 1, Health.ALIVE, founding, changed);
+  public MemberState withCondition(BrokerCondition changed) {
+    return new MemberState(
+        broker, boot, http, incarnation + 1, Health.ALIVE, initializing, changed);
   }
 
   public BrokerLiveness liveness() {

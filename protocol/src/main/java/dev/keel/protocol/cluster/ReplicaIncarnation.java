@@ -7,7 +7,7 @@ package dev.keel.protocol.cluster;
  * @param since the epoch of the map that sent it there, or zero if it was there at the founding
  */
 public record ReplicaIncarnation(DiskId disk, long since) {
-  public static ReplicaIncarnation founding(DiskId disk) {
+  public static ReplicaIncarnation initial(DiskId disk) {
     return new ReplicaIncarnation(disk, 0);
   }
 }

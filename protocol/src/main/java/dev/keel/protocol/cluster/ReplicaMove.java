@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  * other. The root orders it, and the group says how it ended.
  *
  * @param epoch of the map that ordered it
- * @param calledOff the root no longer wants the newcomer, though the move may have been made
+ * @param cancelled the root no longer wants the newcomer, though the move may have been made
  *     already
  */
 public record ReplicaMove(
-    long epoch, @Nullable DiskId in, @Nullable DiskId out, boolean calledOff) {
+    long epoch, @Nullable DiskId in, @Nullable DiskId out, boolean cancelled) {
   /** Once a move is not under way, it stays as it is. */
   public enum Stage {
     @Tag(0)
@@ -25,17 +25,17 @@ public record ReplicaMove(
 
   public record Report(Stage stage) {}
 
-  public @Nullable ReplicaIncarnation newcomer() {
+  public @Nullable ReplicaIncarnation addedReplica() {
     return in == null ? null : new ReplicaIncarnation(in, epoch);
   }
 
-  public ReplicaMove callOff() {
+  public ReplicaMove cancel() {
     return new ReplicaMove(epoch, in, out, true);
   }
 
   /** Whether the root said this after {@code other}. */
   public boolean supersedes(@Nullable ReplicaMove other) {
     return other == null
-        || (epoch != other.epoch ? epoch > other.epoch : calledOff && !other.calledOff);
+        || (epoch != other.epoch ? epoch > other.epoch : cancelled && !other.cancelled);
   }
 }

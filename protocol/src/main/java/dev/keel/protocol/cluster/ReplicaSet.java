@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replicas those before any {@code move}. The first that is fit leads
  * @param epoch of the latest move, ended or not
- * @param founders the voters with which the group's log begins
+ * @param initialVoters the voters with which the group's log begins
  */
 public record ReplicaSet(
     List<ReplicaIncarnation> replicas,
     @Nullable ReplicaMove move,
     long epoch,
-    List<DiskId> founders) {
-  public static ReplicaSet founding(List<DiskId> disks) {
+    List<DiskId> initialVoters) {
+  public static ReplicaSet initial(List<DiskId> disks) {
     return new ReplicaSet(
-        disks.stream().map(ReplicaIncarnation::founding).toList(), null, 0, List.copyOf(disks));
+        disks.stream().map(ReplicaIncarnation::initial).toList(), null, 0, List.copyOf(disks));
   }
 
   public List<DiskId> disks() {
@@ -30,26 +30,26 @@ public record ReplicaSet(
 
   /** The replicas and any newcomer, which ranks just above the one that it replaces. */
   public List<ReplicaIncarnation> hosts() {
-    ReplicaIncarnation newcomer = move == null ? null : move.newcomer();
-    if (move == null || newcomer == null) {
+    ReplicaIncarnation added = move == null ? null : move.addedReplica();
+    if (move == null || added == null) {
       return replicas;
     }
     List<ReplicaIncarnation> hosts = new ArrayList<>(replicas);
-    hosts.add(move.out() == null ? hosts.size() : disks().indexOf(move.out()), newcomer);
+    hosts.add(move.out() == null ? hosts.size() : disks().indexOf(move.out()), added);
     return hosts;
   }
 
-  public Optional<ReplicaIncarnation> tenureOf(DiskId disk) {
+  public Optional<ReplicaIncarnation> incarnationOf(DiskId disk) {
     return hosts().stream().filter(incarnation -> incarnation.disk().equals(disk)).findFirst();
   }
 
   /** Whether a tenure has ended. One that began under a later map than this is merely unknown. */
-  public boolean isOver(ReplicaIncarnation incarnation) {
+  public boolean hasEnded(ReplicaIncarnation incarnation) {
     return incarnation.since() <= epoch && !hosts().contains(incarnation);
   }
 
   public ReplicaSet with(ReplicaMove ordered) {
-    return new ReplicaSet(replicas, ordered, ordered.epoch(), founders);
+    return new ReplicaSet(replicas, ordered, ordered.epoch(), initialVoters);
   }
 
   /** The lineup once any move has been made. */
@@ -57,12 +57,12 @@ public record ReplicaSet(
     DiskId out = move == null ? null : move.out();
     List<ReplicaIncarnation> staying =
         hosts().stream().filter(host -> !host.disk().equals(out)).toList();
-    return new ReplicaSet(staying, null, epoch, founders);
+    return new ReplicaSet(staying, null, epoch, initialVoters);
   }
 
   /** The lineup once its move has been undone. */
   public ReplicaSet unmoved() {
-    return new ReplicaSet(replicas, null, epoch, founders);
+    return new ReplicaSet(replicas, null, epoch, initialVoters);
   }
 
   public ReplicaSet ledBy(DiskId leader) {
@@ -70,6 +70,6 @@ public record ReplicaSet(
         replicas.stream()
             .sorted(Comparator.comparing(replica -> !replica.disk().equals(leader)))
             .toList();
-    return new ReplicaSet(reordered, move, epoch, founders);
+    return new ReplicaSet(reordered, move, epoch, initialVoters);
   }
 }

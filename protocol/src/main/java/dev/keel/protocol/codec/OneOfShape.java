@@ -39,11 +39,11 @@ final class OneOfShape implements MessageShape {
       int field = Shapes.tagOf(type, 1);
       Variant variant = new Variant(type, field, Shapes.message(type));
       byType.put(type, variant);
-      Variant rival = byField.put(field, variant);
-      if (rival != null) {
+      Variant duplicate = byField.put(field, variant);
+      if (duplicate != null) {
         throw new IllegalArgumentException(
             "%s and %s have the same tag in %s: change that of the newer."
-                .formatted(rival.type().getName(), type.getName(), name));
+                .formatted(duplicate.type().getName(), type.getName(), name));
       }
     }
   }

@@ -27,7 +27,7 @@ public record RecordField(
   }
 
   /** Whether it must be written: it need not be where a reader would assume the same value. */
-  public boolean isWorthWriting(@Nullable Object value) {
+  public boolean mustWrite(@Nullable Object value) {
     return nullable ? value != null : value == null || !shape.isZero(value);
   }
 
@@ -43,7 +43,7 @@ public record RecordField(
   }
 
   /** What was read, or if that is null, what a missing field stands for. */
-  public @Nullable Object orAssumed(@Nullable Object read) {
+  public @Nullable Object orDefault(@Nullable Object read) {
     return read != null || nullable ? read : zero();
   }
 

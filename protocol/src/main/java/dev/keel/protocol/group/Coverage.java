@@ -22,7 +22,7 @@ public enum Coverage {
    * The failure of a commit that cannot be applied. It is a refusal only if no earlier copy of the
    * commit can have taken effect, since a caller that is refused does not bill.
    */
-  public Failure explain(ErrorCode code, String cause) {
+  public Failure toFailure(ErrorCode code, String cause) {
     return switch (this) {
       case UNCOMMITTED ->
           Failure.refused(
@@ -42,12 +42,12 @@ public enum Coverage {
 
   /** For a cursor that names keys which the member presenting it has not held ever since. */
   public Failure notOwner() {
-    return explain(
+    return toFailure(
         ErrorCode.NOT_OWNER, "The cursor covers keys that this member has released or never held");
   }
 
   public Failure unknownMember() {
-    return explain(
+    return toFailure(
         ErrorCode.UNKNOWN_MEMBER,
         "The member that was given the cursor has left or timed out, and must join again");
   }

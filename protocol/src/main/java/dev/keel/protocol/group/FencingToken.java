@@ -17,7 +17,7 @@ public record FencingToken(Term term, Generation generation) {
   }
 
   /** Why this token is not good, given the current one; or null if it is. */
-  public @Nullable Failure refusalAgainst(FencingToken current) {
+  public @Nullable Failure refusalIfStale(FencingToken current) {
     if (!term.equals(current.term)) {
       return Failure.refused(
           ErrorCode.STALE_TERM,

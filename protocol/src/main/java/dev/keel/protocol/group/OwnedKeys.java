@@ -16,7 +16,7 @@ public record OwnedKeys(TopicName topic, StepFunction since, KeySet revoking) {
   }
 
   public boolean holdsAll(KeySet wanted) {
-    return !wanted.marks().exceeds(since);
+    return !wanted.membership().exceeds(since);
   }
 
   public OwnedKeys without(KeySet gone) {
@@ -24,7 +24,7 @@ public record OwnedKeys(TopicName topic, StepFunction since, KeySet revoking) {
   }
 
   /** What a cursor issued in {@code generation} says of the keys that have been lost since. */
-  public StepFunction lostOf(StepFunction positions, Generation generation) {
+  public StepFunction lostPositions(StepFunction positions, Generation generation) {
     return KeySet.ALL.minus(heldSince(generation)).select(positions);
   }
 

@@ -2,13 +2,13 @@ package dev.keel.protocol.keys;
 
 import java.util.function.LongPredicate;
 
-/** Any set of key hashes: those for which {@code marks} is present. */
-public record KeySet(StepFunction marks) {
+/** Any set of key hashes: those for which {@code membership} is present. */
+public record KeySet(StepFunction membership) {
   public static final KeySet NONE = new KeySet(StepFunction.NONE);
   public static final KeySet ALL = new KeySet(StepFunction.ZERO);
 
   public KeySet {
-    marks = marks.map(value -> 0);
+    membership = membership.map(value -> 0);
   }
 
   public static KeySet of(KeyRange range) {
@@ -21,42 +21,43 @@ public record KeySet(StepFunction marks) {
   }
 
   public boolean isEmpty() {
-    return marks.isEmpty();
+    return membership.isEmpty();
   }
 
   public boolean contains(long hash) {
-    return marks.at(hash) != StepFunction.ABSENT;
+    return membership.at(hash) != StepFunction.ABSENT;
   }
 
   public boolean containsAll(KeySet other) {
-    return !other.marks.exceeds(marks);
+    return !other.membership.exceeds(membership);
   }
 
   public KeySet plus(KeySet other) {
-    return new KeySet(marks.max(other.marks));
+    return new KeySet(membership.max(other.membership));
   }
 
   public KeySet minus(KeySet other) {
     return new KeySet(
-        marks.combine(
-            other.marks,
+        membership.combine(
+            other.membership,
             (mine, theirs) -> theirs == StepFunction.ABSENT ? mine : StepFunction.ABSENT));
   }
 
   /** What {@code steps} says of these keys, and nothing of any other. */
   public StepFunction select(StepFunction steps) {
     return steps.combine(
-        marks, (value, mark) -> mark == StepFunction.ABSENT ? StepFunction.ABSENT : value);
+        membership,
+        (value, present) -> present == StepFunction.ABSENT ? StepFunction.ABSENT : value);
   }
 
   /** Has {@code value} over these keys, and is absent elsewhere. */
   public StepFunction at(long value) {
-    return marks.map(mark -> value);
+    return membership.map(present -> value);
   }
 
   /** The part of the whole key space that this is, from 0 to 1. */
   public double share() {
-    return marks.present().stream().mapToDouble(step -> step.to() - step.from()).sum()
+    return membership.present().stream().mapToDouble(step -> step.to() - step.from()).sum()
         / KeyRange.SPACE;
   }
 }

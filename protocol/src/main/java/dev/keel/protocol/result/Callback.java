@@ -37,7 +37,7 @@ public interface Callback<T> {
   }
 
   /** A callback for an earlier step: its value goes to {@code next}, and its failure comes here. */
-  default <U> Callback<U> after(Consumer<U> next) {
+  default <U> Callback<U> delegateFailure(Consumer<U> next) {
     return of(next, this::fail);
   }
 }

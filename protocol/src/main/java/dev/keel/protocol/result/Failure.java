@@ -42,7 +42,7 @@ public record Failure(
     };
   }
 
-  public Failure givenBy(LeaderHint coordinator) {
+  public Failure withCoordinator(LeaderHint coordinator) {
     return new Failure(code, outcome, message, coordinator);
   }
 

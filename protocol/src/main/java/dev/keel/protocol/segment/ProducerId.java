@@ -16,7 +16,7 @@ public record ProducerId(long value) {
   }
 
   /** An identity for one run of one producer. */
-  public static ProducerId nameless(RandomGenerator random) {
+  public static ProducerId anonymous(RandomGenerator random) {
     return new ProducerId(random.nextLong() >>> 1);
   }
 

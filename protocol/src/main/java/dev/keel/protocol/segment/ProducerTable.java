@@ -17,7 +17,7 @@ import java.util.Map;
  *
  * <p>It must fit in one message. A nameless producer knows when it is resending, so it may be
  * forgotten early and told so. A named one may be a successor that does not know, so it is kept for
- * the whole of {@link #MEMORY}, and new names are refused while there is no room.
+ * the whole of {@link #EXPIRATION}, and new names are refused while there is no room.
  *
  * @param forgottenThrough the number of the latest segment with a record of a forgotten producer
  * @param asOfMillis the time of the last seal. It may fall, so that one clock far ahead does not
@@ -28,10 +28,10 @@ public record ProducerTable(
   public static final ProducerTable EMPTY = new ProducerTable(Map.of(), 0, 0);
 
   /** How long a silent producer is remembered: far longer than any library retries. */
-  public static final Duration MEMORY = Duration.ofDays(1);
+  public static final Duration EXPIRATION = Duration.ofDays(1);
 
   /** The most that one segment adds to a silence, so that no jump of a clock wipes the table. */
-  public static final Duration MOST_A_SEGMENT = Duration.ofHours(1);
+  public static final Duration MAX_AGING_PER_SEGMENT = Duration.ofHours(1);
 
   /** How many nameless producers a range remembers, and how many names it takes. */
   public static final int MAX_PRODUCERS = 50_000;
@@ -40,25 +40,25 @@ public record ProducerTable(
   private static final int MAX_STEPS = 150_000;
 
   /** {@code segment} is the number of the latest that has a record of this producer. */
-  public record Entry(StepFunction lastSequence, long segment, long silentMillis) {
+  public record Entry(StepFunction lastSequence, long segment, long idleMillis) {
     Entry plus(Entry other) {
       return new Entry(
           lastSequence.max(other.lastSequence),
           Math.max(segment, other.segment),
-          Math.min(silentMillis, other.silentMillis));
+          Math.min(idleMillis, other.idleMillis));
     }
   }
 
   /** The table after a segment of {@code keys}, which was sealed at {@code nowMillis}. */
   public ProducerTable after(
       SegmentId segment, KeyRange keys, CopySummary summary, long nowMillis) {
-    long passed = Math.clamp(nowMillis - asOfMillis, 0, MOST_A_SEGMENT.toMillis());
+    long passed = Math.clamp(nowMillis - asOfMillis, 0, MAX_AGING_PER_SEGMENT.toMillis());
     Map<ProducerId, Entry> next = new LinkedHashMap<>();
     entries.forEach(
         (producer, entry) ->
             next.put(
                 producer,
-                new Entry(entry.lastSequence(), entry.segment(), entry.silentMillis() + passed)));
+                new Entry(entry.lastSequence(), entry.segment(), entry.idleMillis() + passed)));
     summary
         .lastSequences()
         .forEach(
@@ -81,7 +81,7 @@ public record ProducerTable(
         || new KeySet(lastSequenceOf(producer)).containsAll(KeySet.of(keys));
   }
 
-  public int names() {
+  public int namedProducers() {
     return (int) entries.keySet().stream().filter(ProducerId::isNamed).count();
   }
 
@@ -93,7 +93,7 @@ public record ProducerTable(
             .filter(row -> row.getKey().isNamed())
             .mapToInt(row -> row.getValue().lastSequence().size())
             .sum();
-    return merged.names() <= MAX_PRODUCERS && steps <= MAX_STEPS;
+    return merged.namedProducers() <= MAX_PRODUCERS && steps <= MAX_STEPS;
   }
 
   public ProducerTable plus(ProducerTable other) {
@@ -112,7 +112,7 @@ public record ProducerTable(
     latestFirst.sort(Comparator.comparingLong(row -> -row.getValue().segment()));
     Map<ProducerId, Entry> kept = new LinkedHashMap<>();
     long forgotten = forgottenThrough;
-    int nameless = 0;
+    int anonymous = 0;
     int steps = 0;
     for (var row : latestFirst) {
       Entry whole = row.getValue();
@@ -122,9 +122,9 @@ public record ProducerTable(
       }
       boolean fits =
           row.getKey().isNamed()
-              || (++nameless <= MAX_PRODUCERS && (steps += part.size()) <= MAX_STEPS);
-      if (fits && whole.silentMillis() <= MEMORY.toMillis()) {
-        kept.put(row.getKey(), new Entry(part, whole.segment(), whole.silentMillis()));
+              || (++anonymous <= MAX_PRODUCERS && (steps += part.size()) <= MAX_STEPS);
+      if (fits && whole.idleMillis() <= EXPIRATION.toMillis()) {
+        kept.put(row.getKey(), new Entry(part, whole.segment(), whole.idleMillis()));
       } else {
         forgotten = Math.max(forgotten, whole.segment());
       }

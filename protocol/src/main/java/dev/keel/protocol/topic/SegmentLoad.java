@@ -11,13 +11,13 @@ import java.time.Duration;
 public record SegmentLoad(
     TopicName topic, SegmentId segment, long recordsPerSecond, long bytesPerSecond, int dominance) {
   /** How often writers report. */
-  public static final Duration PERIOD = Duration.ofSeconds(1);
+  public static final Duration REPORT_PERIOD = Duration.ofSeconds(1);
 
   private static final long FULL_RECORDS_PER_SECOND = 2_000;
   private static final long FULL_BYTES_PER_SECOND = 2 << 20;
 
   /** The load as a part of what one range should carry. */
-  private double heat() {
+  private double utilization() {
     return Math.max(
         (double) recordsPerSecond / FULL_RECORDS_PER_SECOND,
         (double) bytesPerSecond / FULL_BYTES_PER_SECOND);
@@ -25,7 +25,7 @@ public record SegmentLoad(
 
   /** Whether halving the range would help: it is hot, and not merely because of one key. */
   public boolean wantsSplit() {
-    return heat() * (100 - dominance) >= 100;
+    return utilization() * (100 - dominance) >= 100;
   }
 
   /** Whether a single key has about three quarters of the load, or more. */
@@ -35,6 +35,6 @@ public record SegmentLoad(
 
   /** A quiet segment is not reported, so most segments cost no message. */
   public boolean isQuiet() {
-    return heat() < 0.1;
+    return utilization() < 0.1;
   }
 }

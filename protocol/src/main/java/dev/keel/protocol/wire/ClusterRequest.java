@@ -55,8 +55,8 @@ public sealed interface ClusterRequest<R> extends Request<R> {
    */
   @Tag(509)
   record GetWatermarks(ClusterId cluster, DiskId disk)
-      implements ClusterRequest<GetWatermarks.Seen>, BetweenBrokers {
-    public record Seen(BrokerId witness, List<FlushWatermark> watermarks) {}
+      implements ClusterRequest<GetWatermarks.PeerView>, BetweenBrokers {
+    public record PeerView(BrokerId peer, List<FlushWatermark> watermarks) {}
   }
 
   /** Asks for the map of a broker whose gossip showed a later epoch. */

@@ -71,16 +71,16 @@ public sealed interface DataRequest<R> extends Request<R> {
   /** All that one writing broker has for one follower. It is answered once that is flushed. */
   @Tag(103)
   record Replicate(List<Append> appends)
-      implements DataRequest<Replicate.Shortfalls>, BetweenBrokers {
+      implements DataRequest<Replicate.Rejections>, BetweenBrokers {
     public record Append(SegmentId segment, long start, List<Batch> batches) {}
 
     /**
      * Why an append was not taken: the segment is fenced, or the copy reaches only to {@code end}.
      */
-    public record Shortfall(boolean fenced, long end) {}
+    public record Rejection(boolean fenced, long end) {}
 
     /** The appends that were not taken, by their index. */
-    public record Shortfalls(Map<Integer, Shortfall> byIndex) {}
+    public record Rejections(Map<Integer, Rejection> byIndex) {}
   }
 
   /** Has the writer take up its segment, if it has not, and say how far it is. */
@@ -143,7 +143,8 @@ public sealed interface DataRequest<R> extends Request<R> {
    * Succeeds only if the broker's journal holds all that these marks of its disk say it flushed.
    */
   @Tag(111)
-  record CheckMarks(List<FlushWatermark> watermarks) implements DataRequest<Done>, BetweenBrokers {}
+  record CheckWatermarks(List<FlushWatermark> watermarks)
+      implements DataRequest<Done>, BetweenBrokers {}
 
   /** Reads whole batches of a replica's copy. Unless it is urgent, it may wait for its turn. */
   @Tag(112)

@@ -29,12 +29,13 @@ public sealed interface Request<R>
         Request.Heartbeat,
         Request.Renew {
   /**
-   * Asks a replica who leads. It waits briefly for a leader of a later term than {@code doubted}.
+   * Asks a replica who leads. It waits briefly for a leader of a later term than {@code
+   * suspectedTerm}.
    *
-   * @param alike the other vnodes that the caller takes the doubted leader to lead
+   * @param sameLeader the other vnodes that the caller takes the doubted leader to lead
    */
   @Tag(1)
-  record FindLeader(VnodeId vnode, Term doubted, List<VnodeId> alike)
+  record FindLeader(VnodeId vnode, Term suspectedTerm, List<VnodeId> sameLeader)
       implements Request<FindLeader.Found> {
     /** {@code others} is what the broker has heard of those vnodes. */
     public record Found(LeaderHint leader, List<LeaderHint> others) {}

@@ -85,7 +85,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
    * once that names the dismissed one no more.
    */
   @Tag(209)
-  record ReplaceFollower(TopicName topic, SegmentId segment, DiskId dismissed)
+  record ReplaceFollower(TopicName topic, SegmentId segment, DiskId dropped)
       implements TopicRequest<Placement>, BetweenBrokers {}
 
   /**
@@ -101,10 +101,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
      * Keys whose writer is still being replaced are left out. There is at least one leg, unless a
      * range is offline.
      *
-     * @param onward the active legs that directly follow a sealed one, which spares another look-up
+     * @param successors the active legs that directly follow a sealed one, which spares another
+     *     look-up
      */
     public record Locations(
-        List<SegmentLocation> locations, Map<SegmentId, List<SegmentLocation>> onward) {}
+        List<SegmentLocation> locations, Map<SegmentId, List<SegmentLocation>> successors) {}
   }
 
   @Tag(211)

@@ -16,18 +16,18 @@ import java.util.Map;
 
 /** A request for the leader of one vnode. */
 public sealed interface VnodeRequest<R> extends Request<R>
-    permits TopicRequest, GroupRequest, VnodeRequest.Whole {
+    permits TopicRequest, GroupRequest, VnodeRequest.ById {
   VnodeId vnodeIn(Ring ring);
 
   /** Whether it only looks at what is there, and hands out neither a writer nor an assignment. */
   default boolean isServedInMinority() {
-    return (this instanceof Whole && !(this instanceof RevokePermits))
+    return (this instanceof ById && !(this instanceof RevokePermits))
         || this instanceof TopicRequest.DescribeTopic
         || this instanceof GroupRequest.DescribeGroup;
   }
 
   /** A request that names its vnode, since it concerns no one topic or group. */
-  sealed interface Whole<R> extends VnodeRequest<R> {
+  sealed interface ById<R> extends VnodeRequest<R> {
     VnodeId vnode();
 
     @Override
@@ -37,45 +37,44 @@ public sealed interface VnodeRequest<R> extends Request<R>
   }
 
   @Tag(401)
-  record ListTopics(VnodeId vnode) implements Whole<Listing> {}
+  record ListTopics(VnodeId vnode) implements ById<Listing> {}
 
   @Tag(402)
-  record ListGroups(VnodeId vnode) implements Whole<Listing> {}
+  record ListGroups(VnodeId vnode) implements ById<Listing> {}
 
   record Listing(List<String> names) {}
 
   @Tag(403)
-  record Inspect(VnodeId vnode) implements Whole<VnodeStatus> {}
+  record Inspect(VnodeId vnode) implements ById<VnodeStatus> {}
 
   /** Asks the coordinator about the batches that a broker has ready for members. */
   @Tag(404)
-  record Confirm(VnodeId vnode, List<FetchClaim> claims)
-      implements Whole<Confirm.Verdicts>, BetweenBrokers {
+  record ConfirmFetches(VnodeId vnode, List<FetchClaim> claims)
+      implements ById<ConfirmFetches.Decisions>, BetweenBrokers {
     /** Claims by their index. All that are not refused stand, and earn a permit unless listed. */
-    public record Verdicts(Map<Integer, Failure> refusals, List<Integer> withoutPermit) {}
+    public record Decisions(Map<Integer, Failure> refusals, List<Integer> withoutPermit) {}
   }
 
   /** Has it seen to that no writer can deliver anything new by a permit that these have now. */
   @Tag(405)
-  record RevokePermits(VnodeId vnode, List<Readers> readers)
-      implements Whole<RevokePermits.Ended>, BetweenBrokers {
+  record RevokePermits(VnodeId vnode, List<GroupTopic> readers)
+      implements ById<RevokePermits.Revoked>, BetweenBrokers {
     /** A group, in one of the vnode's topics. */
-    public record Readers(GroupName group, TopicId topic) {}
+    public record GroupTopic(GroupName group, TopicId topic) {}
 
     /** Those for which that is done, by their index: at least one. The rest must be asked again. */
-    public record Ended(List<Integer> indexes) {}
+    public record Revoked(List<Integer> indexes) {}
   }
 
   /** Tells of the segments that are not quiet. */
   @Tag(406)
-  record ReportLoad(VnodeId vnode, List<SegmentLoad> loads)
-      implements Whole<Done>, BetweenBrokers {}
+  record ReportLoad(VnodeId vnode, List<SegmentLoad> loads) implements ById<Done>, BetweenBrokers {}
 
   /** Tells of a replica's damaged copies, some of which may be of this vnode's segments. */
   @Tag(407)
   record ReportDamage(VnodeId vnode, DiskId replica, List<SegmentId> segments)
-      implements Whole<ReportDamage.Wanted>, BetweenBrokers {
+      implements ById<ReportDamage.Accepted>, BetweenBrokers {
     /** Those that the vnode will have mended. */
-    public record Wanted(List<SegmentId> segments) {}
+    public record Accepted(List<SegmentId> segments) {}
   }
 }

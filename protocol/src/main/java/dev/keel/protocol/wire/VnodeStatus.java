@@ -9,9 +9,9 @@ import java.util.List;
  * What a vnode's leader says of it.
  *
  * @param underReplicated how many of its segments lack a whole copy on a broker that is up
- * @param missed the disks that are not serving, but are still named by one of its segments
+ * @param missingDisks the disks that are not serving, but are still named by one of its segments
  * @param epoch of the map by which it judged those two
- * @param whole whether every voter has answered since the question came, and is caught up
+ * @param votersCaughtUp whether every voter has answered since the question came, and is caught up
  * @param offlineTopics those with a range that has lost a majority of its replicas
  * @param orphanedTails those that may have been acknowledged
  */
@@ -20,8 +20,8 @@ public record VnodeStatus(
     int topics,
     int groups,
     int underReplicated,
-    List<DiskId> missed,
+    List<DiskId> missingDisks,
     long epoch,
-    boolean whole,
+    boolean votersCaughtUp,
     List<String> offlineTopics,
     List<OrphanedTail> orphanedTails) {}

@@ -12,7 +12,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class RingTest {
-  private static final ReplicaSet LINEUP = ReplicaSet.founding(List.of(new DiskId(1)));
+  private static final ReplicaSet LINEUP = ReplicaSet.initial(List.of(new DiskId(1)));
 
   @Property
   void aNameBelongsToTheLastArcThatStartsBeforeItHoweverUnevenTheyAre(

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** Shared by a host's loops. The first exception blows it, and then nothing runs on any of them. */
 final class FatalErrorLatch {
-  private final AtomicBoolean blown = new AtomicBoolean();
+  private final AtomicBoolean tripped = new AtomicBoolean();
   private final Consumer<Throwable> onFatal;
 
   FatalErrorLatch(Consumer<Throwable> onFatal) {
@@ -13,18 +13,18 @@ final class FatalErrorLatch {
   }
 
   void run(Runnable task) {
-    if (blown.get()) {
+    if (tripped.get()) {
       return;
     }
     try {
       task.run();
     } catch (Throwable e) {
-      blow(e);
+      trip(e);
     }
   }
 
-  void blow(Throwable cause) {
-    if (blown.compareAndSet(false, true)) {
+  void trip(Throwable cause) {
+    if (tripped.compareAndSet(false, true)) {
       onFatal.accept(cause);
     }
   }

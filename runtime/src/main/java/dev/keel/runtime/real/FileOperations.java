@@ -17,7 +17,7 @@ final class FileOperations {
     void run() throws IOException;
   }
 
-  private static final Pattern NO_ROOM = Pattern.compile("No space left|quota exceeded");
+  private static final Pattern DISK_FULL = Pattern.compile("No space left|quota exceeded");
 
   private FileOperations() {}
 
@@ -42,16 +42,16 @@ final class FileOperations {
     try {
       return query.get();
     } catch (IOException e) {
-      throw isForWantOfRoom(e, path)
+      throw isDiskFull(e, path)
           ? new DiskFullException(describe(verb, path, e), e)
           : failure(verb, path, e);
     }
   }
 
   /** Java gives only the C library's words for an error, and they may be in another language. */
-  private static boolean isForWantOfRoom(IOException cause, Path path) {
+  private static boolean isDiskFull(IOException cause, Path path) {
     File directory = path.toAbsolutePath().resolveSibling(".").toFile();
-    return NO_ROOM.matcher(cause.toString()).find()
+    return DISK_FULL.matcher(cause.toString()).find()
         || (directory.getTotalSpace() > 0 && directory.getUsableSpace() == 0);
   }
 

@@ -7,36 +7,36 @@ import java.util.concurrent.TimeUnit;
 
 /** Carries tasks from one loop to another in order, all of a turn's in one crossing. */
 final class HandoffQueue {
-  private static final int MOST_CROSSINGS = 4;
+  private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
   /** The other loop may have stopped, and then takes nothing in. */
-  private static final long LONGEST_WAIT_MILLIS = 1_000;
+  private static final long MAX_WAIT_MILLIS = 1_000;
 
   private final RealLoop destination;
-  private final Semaphore crossings = new Semaphore(MOST_CROSSINGS);
-  private List<Runnable> aboard = new ArrayList<>();
+  private final Semaphore inFlight = new Semaphore(MAX_BATCHES_IN_FLIGHT);
+  private List<Runnable> pending = new ArrayList<>();
 
   HandoffQueue(RealLoop destination) {
     this.destination = destination;
   }
 
   void add(Runnable task) {
-    aboard.add(task);
+    pending.add(task);
   }
 
   /**
    * Sends off what is aboard.
    *
-   * @param waits whether to hold this loop up while the other is behind, which leaves what it has
-   *     not read in its sockets. Of two loops, only one may.
+   * @param backpressure whether to hold this loop up while the other is behind, which leaves what
+   *     it has not read in its sockets. Of two loops, only one may.
    */
-  void cross(boolean waits) {
-    if (aboard.isEmpty()) {
+  void flush(boolean backpressure) {
+    if (pending.isEmpty()) {
       return;
     }
-    List<Runnable> tasks = aboard;
-    aboard = new ArrayList<>();
-    boolean counted = waits && awaitRoom();
+    List<Runnable> tasks = pending;
+    pending = new ArrayList<>();
+    boolean counted = backpressure && awaitCapacity();
     destination.execute(
         () -> {
           for (Runnable task : tasks) {
@@ -44,14 +44,14 @@ final class HandoffQueue {
             destination.run(task);
           }
           if (counted) {
-            crossings.release();
+            inFlight.release();
           }
         });
   }
 
-  private boolean awaitRoom() {
+  private boolean awaitCapacity() {
     try {
-      return crossings.tryAcquire(LONGEST_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+      return inFlight.tryAcquire(MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return false;

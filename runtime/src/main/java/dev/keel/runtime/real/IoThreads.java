@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * grow only to a call for each of its connections, so those decide how many there are.
  */
 final class IoThreads {
-  private static final int CORES_FOR_EACH = 8;
-  private static final int CONNECTIONS_FOR_EACH = 1000;
+  private static final int CORES_PER_THREAD = 8;
+  private static final int CONNECTIONS_PER_THREAD = 1000;
 
   private static final class IoThread {
     final RealLoop loop;
@@ -28,12 +28,13 @@ final class IoThreads {
   }
 
   private final RealHost host;
-  private final int most = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_FOR_EACH);
+  private final int maxThreads =
+      Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
   private final List<IoThread> ioThreads = new ArrayList<>();
 
   IoThreads(RealHost host) {
     this.host = host;
-    hire();
+    startThread();
   }
 
   /** Only the listener's loop may call this. */
@@ -42,14 +43,16 @@ final class IoThreads {
     IoThread least =
         Collections.min(ioThreads, Comparator.comparingInt(ioThread -> ioThread.connections.get()));
     IoThread chosen =
-        least.connections.get() >= CONNECTIONS_FOR_EACH && ioThreads.size() < most ? hire() : least;
+        least.connections.get() >= CONNECTIONS_PER_THREAD && ioThreads.size() < maxThreads
+            ? startThread()
+            : least;
     chosen.connections.incrementAndGet();
     channel.closeFuture().addListener(closed -> chosen.connections.decrementAndGet());
     return chosen.loop;
   }
 
-  private IoThread hire() {
-    ioThreads.add(new IoThread(host.newPorter("porter-" + ioThreads.size())));
+  private IoThread startThread() {
+    ioThreads.add(new IoThread(host.newIoThread("porter-" + ioThreads.size())));
     return ioThreads.getLast();
   }
 }

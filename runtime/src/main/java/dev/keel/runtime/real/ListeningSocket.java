@@ -19,19 +19,22 @@ import java.util.concurrent.CompletableFuture;
 
 /** A listening socket. It has a loop to itself, so a busy plane delays no other's connections. */
 final class ListeningSocket extends ChannelInitializer<Channel> {
-  static final Duration PREAMBLE_PATIENCE = Duration.ofSeconds(10);
+  static final Duration PREAMBLE_TIMEOUT = Duration.ofSeconds(10);
 
   private final RealLoop loop;
   private final IoThreads ioThreads;
   private final Map<Plane, Acceptor> acceptors;
-  private final Duration patience;
+  private final Duration preambleTimeout;
 
   ListeningSocket(
-      RealLoop loop, IoThreads ioThreads, Map<Plane, Acceptor> acceptors, Duration patience) {
+      RealLoop loop,
+      IoThreads ioThreads,
+      Map<Plane, Acceptor> acceptors,
+      Duration preambleTimeout) {
     this.loop = loop;
     this.ioThreads = ioThreads;
     this.acceptors = Map.copyOf(acceptors);
-    this.patience = patience;
+    this.preambleTimeout = preambleTimeout;
   }
 
   void bind(Address address) {
@@ -59,7 +62,9 @@ final class ListeningSocket extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    channel.pipeline().addLast(new PreambleHandler(loop, ioThreads, channel, acceptors, patience));
+    channel
+        .pipeline()
+        .addLast(new PreambleHandler(loop, ioThreads, channel, acceptors, preambleTimeout));
   }
 
   private UncheckedIOException cannotListen(Address address, Throwable cause) {

@@ -32,11 +32,11 @@ final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
       IoThreads ioThreads,
       Channel channel,
       Map<Plane, Acceptor> acceptors,
-      Duration patience) {
+      Duration timeout) {
     this.ioThreads = ioThreads;
     this.channel = channel;
     this.acceptors = acceptors;
-    this.deadline = loop.schedule(patience, channel::close);
+    this.deadline = loop.schedule(timeout, channel::close);
   }
 
   @Override

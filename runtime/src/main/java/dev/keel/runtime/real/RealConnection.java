@@ -39,7 +39,7 @@ final class RealConnection implements Connection {
 
   private long sentBytes;
   private volatile boolean closed;
-  private boolean silenced;
+  private boolean closeReported;
 
   RealConnection(RealLoop loop, RealLoop socketLoop) {
     this.loop = loop;
@@ -74,7 +74,7 @@ final class RealConnection implements Connection {
   @Override
   public void close() {
     loop.checkCurrent();
-    silenced = true;
+    closeReported = true;
     write();
     shut();
   }
@@ -87,7 +87,7 @@ final class RealConnection implements Connection {
   void attach(Channel socket) {
     if (closed || !socket.isActive()) {
       socket.close();
-      lost();
+      onSocketLost();
       return;
     }
     socket.pipeline().addLast(new Events());
@@ -102,12 +102,12 @@ final class RealConnection implements Connection {
       Bytes frame = reader.next(bytes);
       if (frame != null) {
         socketLoop.noteWork();
-        socketLoop.post(loop, () -> hear(frame));
+        socketLoop.post(loop, () -> deliver(frame));
       } else if (reader.isBroken()) {
-        lost();
+        onSocketLost();
       } else {
         int soFarBytes = reader.filledBytes();
-        socketLoop.post(loop, () -> hearPart(soFarBytes));
+        socketLoop.post(loop, () -> deliverPart(soFarBytes));
       }
     }
   }
@@ -117,27 +117,27 @@ final class RealConnection implements Connection {
     loop.execute(
         () -> {
           shut();
-          if (!silenced) {
-            silenced = true;
+          if (!closeReported) {
+            closeReported = true;
             requireNonNull(handler).onClosed();
           }
         });
   }
 
-  private void hear(Bytes frame) {
+  private void deliver(Bytes frame) {
     if (!closed) {
       requireNonNull(handler).onFrame(frame);
     }
   }
 
-  private void hearPart(int soFarBytes) {
+  private void deliverPart(int soFarBytes) {
     if (!closed) {
       requireNonNull(handler).onPartOfFrame(soFarBytes);
     }
   }
 
   /** The socket's loop says that it is of no more use. The frames that came before still count. */
-  private void lost() {
+  private void onSocketLost() {
     socketLoop.post(loop, this::abandon);
   }
 
@@ -163,7 +163,7 @@ final class RealConnection implements Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      lost();
+      onSocketLost();
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** Loops that are threads, and a network that is TCP. No thread keeps the JVM alive. */
 public final class RealHost implements Host, AutoCloseable {
-  private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final String threadPrefix;
   private final FatalErrorLatch fatalErrorLatch;
@@ -27,14 +27,14 @@ public final class RealHost implements Host, AutoCloseable {
    *     timer or a connection's handler. By then no loop will begin another task or send a frame.
    */
   public RealHost(String threadPrefix, Consumer<Throwable> onFatal) {
-    this(threadPrefix, onFatal, ListeningSocket.PREAMBLE_PATIENCE);
+    this(threadPrefix, onFatal, ListeningSocket.PREAMBLE_TIMEOUT);
   }
 
-  RealHost(String threadPrefix, Consumer<Throwable> onFatal, Duration preamblePatience) {
+  RealHost(String threadPrefix, Consumer<Throwable> onFatal, Duration preambleTimeout) {
     this.threadPrefix = threadPrefix;
     this.fatalErrorLatch = new FatalErrorLatch(onFatal);
     this.resolver = new HostNameResolver(new DaemonThreadFactory(threadPrefix + "-resolver"));
-    this.network = new RealNetwork(this, resolver, preamblePatience);
+    this.network = new RealNetwork(this, resolver, preambleTimeout);
   }
 
   @Override
@@ -42,14 +42,14 @@ public final class RealHost implements Host, AutoCloseable {
     return start(name, false);
   }
 
-  RealLoop newPorter(String name) {
+  RealLoop newIoThread(String name) {
     return start(name, true);
   }
 
-  private synchronized RealLoop start(String name, boolean porter) {
+  private synchronized RealLoop start(String name, boolean ioThread) {
     Invariant.check(!closed, "a closed host starts no loops");
     RealLoop loop =
-        new RealLoop(new DaemonThreadFactory(threadPrefix + "-" + name), fatalErrorLatch, porter);
+        new RealLoop(new DaemonThreadFactory(threadPrefix + "-" + name), fatalErrorLatch, ioThread);
     loops.add(loop);
     return loop;
   }
@@ -73,7 +73,7 @@ public final class RealHost implements Host, AutoCloseable {
     resolver.close();
     all.forEach(RealLoop::stop);
     if (all.stream().noneMatch(RealLoop::isCurrent)) {
-      all.forEach(loop -> loop.awaitStop(CLOSE_PATIENCE));
+      all.forEach(loop -> loop.awaitStop(CLOSE_TIMEOUT));
     }
   }
 }

@@ -22,7 +22,7 @@ final class RealLoop implements Loop {
   private static final int DEFERRED_ROUNDS_PER_TURN = 64;
 
   private final FatalErrorLatch fatalErrorLatch;
-  private final boolean porter;
+  private final boolean ioThread;
   private final EventLoop netty;
   private final RandomGenerator random = new SplittableRandom();
   private final Queue<Runnable> deferred = new ArrayDeque<>();
@@ -34,10 +34,10 @@ final class RealLoop implements Loop {
   private boolean lastTurn;
   private boolean stopped;
 
-  /** A {@code porter} only serves the sockets of other loops. */
-  RealLoop(ThreadFactory threads, FatalErrorLatch fatalErrorLatch, boolean porter) {
+  /** A {@code ioThread} only serves the sockets of other loops. */
+  RealLoop(ThreadFactory threads, FatalErrorLatch fatalErrorLatch, boolean ioThread) {
     this.fatalErrorLatch = fatalErrorLatch;
-    this.porter = porter;
+    this.ioThread = ioThread;
     this.netty = new TurnBasedEventLoop(threads, this::endTurn);
   }
 
@@ -123,7 +123,7 @@ final class RealLoop implements Loop {
   }
 
   void fail(Throwable cause) {
-    fatalErrorLatch.blow(cause);
+    fatalErrorLatch.trip(cause);
   }
 
   /** Runs {@code write} last in this turn, when every frame of the turn has been queued. */
@@ -140,8 +140,8 @@ final class RealLoop implements Loop {
     submit(() -> lastTurn = true);
   }
 
-  void awaitStop(Duration patience) {
-    netty.terminationFuture().awaitUninterruptibly(patience.toMillis());
+  void awaitStop(Duration timeout) {
+    netty.terminationFuture().awaitUninterruptibly(timeout.toMillis());
   }
 
   private void submit(Runnable task) {
@@ -158,8 +158,8 @@ final class RealLoop implements Loop {
       runWaiting(deferred);
     }
     runWaiting(writes);
-    handoffs.values().forEach(handoff -> handoff.cross(porter));
-    run(this::flushOutlets);
+    handoffs.values().forEach(handoff -> handoff.flush(ioThread));
+    run(this::flushSockets);
     if (lastTurn) {
       stopped = true;
       netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -171,7 +171,7 @@ final class RealLoop implements Loop {
     }
   }
 
-  private void flushOutlets() {
+  private void flushSockets() {
     while (!unflushed.isEmpty()) {
       unflushed.remove().flush();
     }

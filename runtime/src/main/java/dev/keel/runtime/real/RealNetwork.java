@@ -20,18 +20,18 @@ final class RealNetwork implements Network {
 
   private final RealHost host;
   private final HostNameResolver resolver;
-  private final Duration preamblePatience;
+  private final Duration preambleTimeout;
 
-  RealNetwork(RealHost host, HostNameResolver resolver, Duration preamblePatience) {
+  RealNetwork(RealHost host, HostNameResolver resolver, Duration preambleTimeout) {
     this.host = host;
     this.resolver = resolver;
-    this.preamblePatience = preamblePatience;
+    this.preambleTimeout = preambleTimeout;
   }
 
   @Override
   public void listen(Address address, Map<Plane, Acceptor> acceptors) {
     new ListeningSocket(
-            (RealLoop) host.newLoop("listener"), new IoThreads(host), acceptors, preamblePatience)
+            (RealLoop) host.newLoop("listener"), new IoThreads(host), acceptors, preambleTimeout)
         .bind(address);
   }
 

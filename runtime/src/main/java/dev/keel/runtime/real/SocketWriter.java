@@ -20,9 +20,9 @@ final class SocketWriter {
   /** Frames share a buffer up to this size, which Netty's pools serve cheaply. */
   private static final int BUFFER_BYTES = 256 << 10;
 
-  private static final int SHORTCUT_BYTES = 64 << 10;
-  private static final ThreadLocal<ByteBuffer> SHORTCUT =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(SHORTCUT_BYTES));
+  private static final int DIRECT_WRITE_BYTES = 64 << 10;
+  private static final ThreadLocal<ByteBuffer> DIRECT_WRITE_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(DIRECT_WRITE_BYTES));
 
   private final RealLoop loop;
   private @Nullable List<Bytes> gathered;
@@ -70,7 +70,7 @@ final class SocketWriter {
     for (Bytes frame : frames) {
       bytes += sizeOf(frame);
     }
-    if (socket != null && socket.isOpen() && queuedBytes == 0 && bytes <= SHORTCUT_BYTES) {
+    if (socket != null && socket.isOpen() && queuedBytes == 0 && bytes <= DIRECT_WRITE_BYTES) {
       writeAtOnce(channel, socket, frames);
     } else {
       enqueue(channel, frames, bytes);
@@ -86,7 +86,7 @@ final class SocketWriter {
   }
 
   private void writeAtOnce(Channel to, Socket raw, List<Bytes> frames) {
-    ByteBuffer buffer = SHORTCUT.get().clear();
+    ByteBuffer buffer = DIRECT_WRITE_BUFFER.get().clear();
     for (Bytes frame : frames) {
       buffer.putInt(frame.length()).put(frame.array(), frame.offset(), frame.length());
     }
@@ -106,8 +106,8 @@ final class SocketWriter {
   private void enqueue(Channel to, List<Bytes> frames, long bytes) {
     long left = bytes;
     for (int next = 0; next < frames.size(); ) {
-      int room = Math.max(sizeOf(frames.get(next)), (int) Math.min(left, BUFFER_BYTES));
-      ByteBuf buffer = to.alloc().ioBuffer(room, room);
+      int capacity = Math.max(sizeOf(frames.get(next)), (int) Math.min(left, BUFFER_BYTES));
+      ByteBuf buffer = to.alloc().ioBuffer(capacity, capacity);
       for (; next < frames.size() && sizeOf(frames.get(next)) <= buffer.writableBytes(); next++) {
         Bytes frame = frames.get(next);
         buffer.writeInt(frame.length()).writeBytes(frame.array(), frame.offset(), frame.length());

@@ -16,12 +16,12 @@ final class TimerWheel {
   private static final long LONGEST_NANOS = Long.MAX_VALUE / 2;
 
   /** A page covers two to this power of nanoseconds, which is about two milliseconds. */
-  private static final int PAGE_BITS = 21;
+  private static final int TICK_BITS = 21;
 
   /** They are used in rotation. The few timers beyond these 17 s are left to the loop. */
-  private static final int PAGES = 1 << 13;
+  private static final int SLOTS = 1 << 13;
 
-  private static final long NO_PAGE = Long.MAX_VALUE;
+  private static final long NO_TICK = Long.MAX_VALUE;
 
   /** A link in a page's ring. */
   private final class Entry implements Timer {
@@ -57,10 +57,10 @@ final class TimerWheel {
   }
 
   private final RealLoop loop;
-  private final @Nullable Entry[] firsts = new Entry[PAGES];
-  private final BitSet used = new BitSet(PAGES);
-  private long nextPage = NO_PAGE;
-  private Timer turning = () -> {};
+  private final @Nullable Entry[] firsts = new Entry[SLOTS];
+  private final BitSet used = new BitSet(SLOTS);
+  private long nextTick = NO_TICK;
+  private Timer tickTimer = () -> {};
 
   TimerWheel(RealLoop loop) {
     this.loop = loop;
@@ -69,36 +69,36 @@ final class TimerWheel {
   Timer schedule(long delayNanos, Runnable task) {
     long now = loop.nanoTime();
     long nanos = Math.min(delayNanos, LONGEST_NANOS);
-    long page = ((now + nanos) >> PAGE_BITS) + 1;
-    if (page - Math.min(nextPage, now >> PAGE_BITS) >= PAGES) {
+    long tick = ((now + nanos) >> TICK_BITS) + 1;
+    if (tick - Math.min(nextTick, now >> TICK_BITS) >= SLOTS) {
       return loop.scheduleExactly(nanos, task);
     }
-    if (page < nextPage) {
-      turning.cancel();
-      nextPage = page;
-      awaitNextPage();
+    if (tick < nextTick) {
+      tickTimer.cancel();
+      nextTick = tick;
+      awaitNextTick();
     }
-    return new Entry(slotOf(page), task);
+    return new Entry(slotOf(tick), task);
   }
 
-  private void turn() {
-    for (long today = loop.nanoTime() >> PAGE_BITS; nextPage <= today; ) {
-      int slot = slotOf(nextPage);
+  private void advance() {
+    for (long currentTick = loop.nanoTime() >> TICK_BITS; nextTick <= currentTick; ) {
+      int slot = slotOf(nextTick);
       for (Entry first = firsts[slot]; first != null; first = firsts[slot]) {
         first.cancel();
         loop.run(first.task);
       }
       int later = used.nextSetBit(slot);
       int next = later >= 0 ? later : used.nextSetBit(0);
-      nextPage = next < 0 ? NO_PAGE : nextPage + slotOf(next - slot);
+      nextTick = next < 0 ? NO_TICK : nextTick + slotOf(next - slot);
     }
-    if (nextPage != NO_PAGE) {
-      awaitNextPage();
+    if (nextTick != NO_TICK) {
+      awaitNextTick();
     }
   }
 
-  private void awaitNextPage() {
-    turning = loop.scheduleExactly((nextPage << PAGE_BITS) - loop.nanoTime(), this::turn);
+  private void awaitNextTick() {
+    tickTimer = loop.scheduleExactly((nextTick << TICK_BITS) - loop.nanoTime(), this::advance);
   }
 
   private void setFirst(int slot, @Nullable Entry first) {
@@ -106,7 +106,7 @@ final class TimerWheel {
     used.set(slot, first != null);
   }
 
-  private static int slotOf(long page) {
-    return (int) page & (PAGES - 1);
+  private static int slotOf(long tick) {
+    return (int) tick & (SLOTS - 1);
   }
 }

@@ -21,10 +21,10 @@ final class TurnLinger {
 
   private static final int TURN_FOR_LATENESS = 10;
   private static final int WORTHY_TURN_FOR_LATENESS = 3;
-  private static final int RESTS_AVERAGED = 64;
+  private static final int PARKS_AVERAGED = 64;
 
   private static final long WINDOW_NANOS = Duration.ofMillis(20).toNanos();
-  private static final int BUSY_FRAMES_A_WINDOW = 100;
+  private static final int BUSY_FRAMES_PER_WINDOW = 100;
 
   private long turnBeganNanos = System.nanoTime();
   private long windowBeganNanos = turnBeganNanos;
@@ -39,7 +39,7 @@ final class TurnLinger {
   void endTurn() {
     long now = System.nanoTime();
     if (now - windowBeganNanos >= WINDOW_NANOS) {
-      busy = frames * WINDOW_NANOS / (now - windowBeganNanos) >= BUSY_FRAMES_A_WINDOW;
+      busy = frames * WINDOW_NANOS / (now - windowBeganNanos) >= BUSY_FRAMES_PER_WINDOW;
       frames = 0;
       windowBeganNanos = now;
     }
@@ -48,7 +48,7 @@ final class TurnLinger {
       LockSupport.parkNanos(endNanos - now);
       now = System.nanoTime();
       latenessNanos +=
-          (Math.clamp(now - endNanos, 0, SHORTEST_TURN_NANOS) - latenessNanos) / RESTS_AVERAGED;
+          (Math.clamp(now - endNanos, 0, SHORTEST_TURN_NANOS) - latenessNanos) / PARKS_AVERAGED;
     }
     turnBeganNanos = now;
   }

@@ -214,7 +214,7 @@ public final class ConnectionPool {
       ticker =
           shared.self() == null
               ? shared.loop().every(tick, this::tick)
-              : shared.loop().inStep(tick, this::tick);
+              : shared.loop().everyAligned(tick, this::tick);
     }
     return connection;
   }

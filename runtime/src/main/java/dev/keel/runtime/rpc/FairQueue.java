@@ -25,23 +25,23 @@ public final class FairQueue {
   private record Waiting(long sinceNanos, int weight, Callback<?> done, Runnable work) {}
 
   private final Loop loop;
-  private final long weightATurn;
-  private final long patienceNanos;
+  private final long weightPerTurn;
+  private final long maxWaitNanos;
   private final SequencedMap<ServerConnection, Deque<Waiting>> waiting = new LinkedHashMap<>();
-  private long passed;
-  private int bars;
-  private boolean standingStill;
+  private long admittedWeight;
+  private int pauses;
+  private boolean stalled;
 
-  public FairQueue(Loop loop, long weightATurn, Duration patience) {
+  public FairQueue(Loop loop, long weightPerTurn, Duration maxWait) {
     this.loop = loop;
-    this.weightATurn = weightATurn;
-    this.patienceNanos = patience.toNanos();
+    this.weightPerTurn = weightPerTurn;
+    this.maxWaitNanos = maxWait.toNanos();
   }
 
   /** Runs {@code work}, now or in a later turn; or else refuses {@code done}. */
-  public void pass(ServerConnection caller, int weight, Callback<?> done, Runnable work) {
-    if (waiting.isEmpty() && passed < weightATurn && bars == 0) {
-      passed += weight;
+  public void submit(ServerConnection caller, int weight, Callback<?> done, Runnable work) {
+    if (waiting.isEmpty() && admittedWeight < weightPerTurn && pauses == 0) {
+      admittedWeight += weight;
       work.run();
       return;
     }
@@ -53,37 +53,37 @@ public final class FairQueue {
         .add(new Waiting(loop.nanoTime(), weight, done, work));
   }
 
-  /** Lets nothing pass until {@link #unbar} has been called as often. */
-  public void bar() {
-    bars++;
+  /** Lets nothing pass until {@link #resume} has been called as often. */
+  public void pause() {
+    pauses++;
   }
 
-  public void unbar() {
-    if (--bars == 0 && standingStill) {
-      standingStill = false;
+  public void resume() {
+    if (--pauses == 0 && stalled) {
+      stalled = false;
       loop.execute(this::nextTurn);
     }
   }
 
   private void nextTurn() {
-    if (bars > 0) {
-      standingStill = true;
+    if (pauses > 0) {
+      stalled = true;
       return;
     }
     long now = loop.nanoTime();
-    passed = 0;
-    while (!waiting.isEmpty() && passed < weightATurn) {
+    admittedWeight = 0;
+    while (!waiting.isEmpty() && admittedWeight < weightPerTurn) {
       Map.Entry<ServerConnection, Deque<Waiting>> first = waiting.pollFirstEntry();
-      Deque<Waiting> its = first.getValue();
-      Waiting next = its.remove();
+      Deque<Waiting> queue = first.getValue();
+      Waiting next = queue.remove();
       // A caller is never refused its oldest, so that each gets something done in every rotation.
-      passed += next.weight();
+      admittedWeight += next.weight();
       next.work().run();
-      while (!its.isEmpty() && now - its.element().sinceNanos() > patienceNanos) {
-        its.remove().done().fail(BUSY);
+      while (!queue.isEmpty() && now - queue.element().sinceNanos() > maxWaitNanos) {
+        queue.remove().done().fail(BUSY);
       }
-      if (!its.isEmpty()) {
-        waiting.putLast(first.getKey(), its);
+      if (!queue.isEmpty()) {
+        waiting.putLast(first.getKey(), queue);
       }
     }
     if (!waiting.isEmpty()) {

@@ -267,7 +267,7 @@ final class PeerConnection implements Connection.Handler {
       case Frame.Answer answer -> calls.answer(answer);
       case Frame.Refusal refusal -> calls.fail(refusal);
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
-      case Frame.Flushed flushed -> shared.watermarks().hear(flushed.watermark());
+      case Frame.Flushed flushed -> shared.watermarks().onPeerWatermark(flushed.watermark());
       case Frame.Ping echo -> {}
       case Frame.Alive sign -> {}
       case Frame.Vigil vigil -> fail();
@@ -396,7 +396,7 @@ final class PeerConnection implements Connection.Handler {
       // Sending it would cost every other call on this link its connection.
       shared.loop().execute(() -> calls.fail(new Frame.Refusal(call.id(), REQUEST_TOO_LARGE)));
     } else if (connection != null) {
-      told = state == State.UP ? shared.watermarks().tellIfMoved(connection, told) : null;
+      told = state == State.UP ? shared.watermarks().sendIfChanged(connection, told) : null;
       connection.send(bytes);
       lastSent = now;
       expecting = true;

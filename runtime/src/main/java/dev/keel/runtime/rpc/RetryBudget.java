@@ -8,8 +8,8 @@ import java.time.Duration;
  * that however many fail at once, they come back at a bounded rate.
  */
 public final class RetryBudget {
-  private static final long FIRST_NANOS = Duration.ofMillis(4).toNanos();
-  private static final long LONGEST_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long INITIAL_BACKOFF_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(400).toNanos();
   private static final long BUDGET_PER_SECOND = 20_000;
   private static final long COST_NANOS = Duration.ofSeconds(1).toNanos() / BUDGET_PER_SECOND;
   private static final long BURST_NANOS = Duration.ofMillis(250).toNanos();
@@ -47,7 +47,7 @@ public final class RetryBudget {
   }
 
   private long backoffNanos(int failures) {
-    long ceiling = Math.min(LONGEST_NANOS, FIRST_NANOS << Math.min(failures - 2, 16));
+    long ceiling = Math.min(MAX_BACKOFF_NANOS, INITIAL_BACKOFF_NANOS << Math.min(failures - 2, 16));
     return loop.random().nextLong(ceiling / 2, ceiling);
   }
 }

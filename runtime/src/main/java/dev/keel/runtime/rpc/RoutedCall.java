@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request on its way to a vnode's leader, through as many attempts as its time allows. */
-final class RoutedCall<R> implements VnodeRoute.Rider {
+final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
   private final Supplier<? extends Request<R>> request;
   private final VnodeRoute route;
   private final RetryBudget retries;
@@ -31,13 +31,13 @@ final class RoutedCall<R> implements VnodeRoute.Rider {
       Supplier<? extends Request<R>> request,
       VnodeRoute route,
       RetryBudget retries,
-      Duration limit,
+      Duration timeout,
       Callback<R> done) {
     this.request = request;
     this.route = route;
     this.retries = retries;
     this.done = done;
-    this.deadline = loop.schedule(limit, this::expire);
+    this.deadline = loop.schedule(timeout, this::expire);
   }
 
   void attempt() {
@@ -65,7 +65,7 @@ final class RoutedCall<R> implements VnodeRoute.Rider {
   private void retry(LeaderHint used, Failure failure) {
     maybeApplied |= !failure.isRefusal();
     if (failure.code() == ErrorCode.NOT_LEADER) {
-      route.doubt(used);
+      route.invalidate(used);
       if (failure.redirect() != null) {
         route.learn(failure.redirect());
       }
@@ -73,7 +73,7 @@ final class RoutedCall<R> implements VnodeRoute.Rider {
       lastFailure = failure;
     }
     if (failure.code() == ErrorCode.MINORITY) {
-      route.doubt(used); // The other side may have a leader by now.
+      route.invalidate(used); // The other side may have a leader by now.
     }
     // Only a route that has since changed, or must be looked up anyway, is tried without a pause.
     failures = used.equals(route.leader()) ? Math.max(2, failures + 1) : 1;

@@ -9,8 +9,8 @@ public interface RpcHandler {
   /** Must complete {@code done} in the end, on this loop. */
   <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done);
 
-  default void hear(ServerConnection caller, Notice notice) {}
+  default void onNotice(ServerConnection caller, Notice notice) {}
 
   /** The caller's connection is gone. */
-  default void closed(ServerConnection caller) {}
+  default void onClosed(ServerConnection caller) {}
 }

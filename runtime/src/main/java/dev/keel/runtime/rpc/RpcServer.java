@@ -8,34 +8,34 @@ import java.time.Duration;
 
 /** Takes one plane's incoming connections, and closes those whose other end has vanished. */
 public final class RpcServer {
-  private static final Duration SWEEP = Duration.ofSeconds(60);
+  private static final Duration IDLE_SWEEP_PERIOD = Duration.ofSeconds(60);
 
   private final Loop loop;
   private final DiskId self;
   private final WatermarkExchange watermarks;
   private final RpcHandler handler;
-  private final ServerConnections callers;
+  private final ServerConnections connections;
   private final Vigils vigils;
 
   /** Call this on {@code loop}, and give {@link #accept} to the network. */
   public RpcServer(Loop loop, DiskId self, WatermarkExchange watermarks, RpcHandler handler) {
     this.loop = loop;
     this.watermarks = watermarks;
-    this.callers = new ServerConnections(loop);
+    this.connections = new ServerConnections(loop);
     this.vigils = new Vigils(loop);
     this.self = self;
     this.handler = handler;
-    loop.every(SWEEP, callers::closeTheSilent);
+    loop.every(IDLE_SWEEP_PERIOD, connections::closeIdle);
   }
 
   public void tellClients(Notice notice) {
-    callers.tellClients(notice);
+    connections.tellClients(notice);
   }
 
   public Connection.Handler accept(Connection connection) {
-    ServerConnection caller =
-        new ServerConnection(loop, connection, self, watermarks, handler, callers, vigils);
-    callers.add(caller);
-    return caller;
+    ServerConnection accepted =
+        new ServerConnection(loop, connection, self, watermarks, handler, connections, vigils);
+    connections.add(accepted);
+    return accepted;
   }
 }

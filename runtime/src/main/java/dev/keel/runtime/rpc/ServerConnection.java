@@ -40,17 +40,17 @@ public final class ServerConnection implements Connection.Handler {
   private final DiskId self;
   private final WatermarkExchange watermarks;
   private final RpcHandler handler;
-  private final ServerConnections callers;
+  private final ServerConnections connections;
   private final Vigils.Vigil vigil;
   private Frame.@Nullable Hello hello;
-  private @Nullable FlushWatermark told;
+  private @Nullable FlushWatermark sentWatermark;
   private long openBytes;
   private int partBytes;
 
   /** When part of a frame first came with nothing sent since. */
   private OptionalLong quietSinceNanos = OptionalLong.empty();
 
-  private boolean heard = true;
+  private boolean receivedSinceSweep = true;
   private boolean closed;
 
   ServerConnection(
@@ -59,14 +59,14 @@ public final class ServerConnection implements Connection.Handler {
       DiskId self,
       WatermarkExchange watermarks,
       RpcHandler handler,
-      ServerConnections callers,
+      ServerConnections connections,
       Vigils vigils) {
     this.loop = loop;
     this.connection = connection;
     this.self = self;
     this.watermarks = watermarks;
     this.handler = handler;
-    this.callers = callers;
+    this.connections = connections;
     this.vigil = vigils.of(() -> send(ALIVE));
   }
 
@@ -89,7 +89,7 @@ public final class ServerConnection implements Connection.Handler {
 
   @Override
   public void onFrame(Bytes bytes) {
-    heard = true;
+    receivedSinceSweep = true;
     partBytes = 0;
     Frame frame;
     try {
@@ -103,21 +103,22 @@ public final class ServerConnection implements Connection.Handler {
       return;
     }
     switch (frame) {
-      case Frame.Hello first when hello == null -> greet(first);
+      case Frame.Hello first when hello == null -> onHello(first);
       case Frame.Ping ping when hello != null -> send(bytes);
       case Frame.Vigil asked when hello != null -> vigil.want(asked.pace());
-      case Frame.Call call when mayAsk(call.request()) ->
+      case Frame.Call call when isAllowed(call.request()) ->
           serve(call.id(), call.request(), bytes.length() + CALL_OVERHEAD_BYTES);
-      case Frame.Flushed flushed when mayAsk(flushed) -> watermarks.hear(flushed.watermark());
-      case Notice notice when mayAsk(notice) -> handler.hear(this, notice);
+      case Frame.Flushed flushed when isAllowed(flushed) ->
+          watermarks.onPeerWatermark(flushed.watermark());
+      case Notice notice when isAllowed(notice) -> handler.onNotice(this, notice);
       default -> reject("a frame that it had no business to send");
     }
   }
 
   @Override
   public void onPartOfFrame(int soFarBytes) {
-    heard = true;
-    callers.buffered(soFarBytes - partBytes);
+    receivedSinceSweep = true;
+    connections.buffered(soFarBytes - partBytes);
     partBytes = soFarBytes;
     if (quietSinceNanos.isEmpty()) {
       quietSinceNanos = OptionalLong.of(loop.nanoTime());
@@ -133,8 +134,8 @@ public final class ServerConnection implements Connection.Handler {
       closed = true;
       connection.close();
       vigil.want(Frame.Vigil.Pace.NEVER);
-      callers.remove(this);
-      handler.closed(this);
+      connections.remove(this);
+      handler.onClosed(this);
     }
   }
 
@@ -144,15 +145,15 @@ public final class ServerConnection implements Connection.Handler {
   }
 
   /** A link that is in use says something every few seconds, and one that is not closes itself. */
-  void closeIfSilent() {
-    if (!heard) {
+  void closeIfIdle() {
+    if (!receivedSinceSweep) {
       onClosed();
     }
-    heard = false;
+    receivedSinceSweep = false;
   }
 
-  private void greet(Frame.Hello first) {
-    if (first.from() == null && callers.areTooMany()) {
+  private void onHello(Frame.Hello first) {
+    if (first.from() == null && connections.areTooMany()) {
       onClosed();
     } else if (first.to() == null || first.to().equals(self)) {
       hello = first;
@@ -162,7 +163,7 @@ public final class ServerConnection implements Connection.Handler {
     }
   }
 
-  private boolean mayAsk(Object message) {
+  private boolean isAllowed(Object message) {
     return hello != null && (hello.from() != null || !(message instanceof BetweenBrokers));
   }
 
@@ -170,7 +171,7 @@ public final class ServerConnection implements Connection.Handler {
     Callback<R> done =
         result -> {
           openBytes -= weight;
-          callers.opened(-weight);
+          connections.opened(-weight);
           Frame answer =
               switch (result) {
                 case Result.Ok<R>(var reply) ->
@@ -185,9 +186,9 @@ public final class ServerConnection implements Connection.Handler {
         };
     boolean full =
         openBytes >= MAX_OPEN_BYTES
-            || (broker() == null && !callers.haveRoomFor(openBytes + weight));
+            || (broker() == null && !connections.canAdmit(openBytes + weight));
     openBytes += weight;
-    callers.opened(weight);
+    connections.opened(weight);
     if (full) {
       done.refuse(ErrorCode.OVERLOADED, "The broker has too many requests in progress: slow down.");
     } else {
@@ -197,12 +198,12 @@ public final class ServerConnection implements Connection.Handler {
 
   private void send(Bytes frame) {
     if (broker() != null) {
-      told = watermarks.tellIfMoved(connection, told);
+      sentWatermark = watermarks.sendIfChanged(connection, sentWatermark);
     }
     quietSinceNanos = OptionalLong.empty();
     vigil.noteSent();
     connection.send(frame);
-    callers.buffered(frame.length());
+    connections.buffered(frame.length());
   }
 
   private void reject(String what) {

@@ -17,13 +17,13 @@ final class ServerConnections {
   private static final long MAX_OPEN_BYTES = 256 << 20;
 
   /** A client may always have this much in progress, so that greedy ones cannot shut it out. */
-  private static final long OWN_OPEN_BYTES = 16 << 10;
+  private static final long GUARANTEED_OPEN_BYTES = 16 << 10;
 
   private static final long MAX_BUFFERED_BYTES = 256 << 20;
   private static final long REVIEW_EVERY_BYTES = 16 << 20;
 
   /** A connection as it was at one moment: its bytes may be leaving on another thread. */
-  private record Stuck(ServerConnection caller, int reviews, long bytes) {}
+  private record Stuck(ServerConnection connection, int reviews, long bytes) {}
 
   /** For each connection, how many reviews in a row have found bytes waiting on it. */
   private final Map<ServerConnection, Integer> all = new LinkedHashMap<>();
@@ -37,12 +37,12 @@ final class ServerConnections {
     this.loop = loop;
   }
 
-  void add(ServerConnection caller) {
-    all.put(caller, 0);
+  void add(ServerConnection connection) {
+    all.put(connection, 0);
   }
 
-  void remove(ServerConnection caller) {
-    all.remove(caller);
+  void remove(ServerConnection connection) {
+    all.remove(connection);
   }
 
   boolean areTooMany() {
@@ -56,13 +56,13 @@ final class ServerConnections {
         .forEach(client -> client.tell(notice));
   }
 
-  void closeTheSilent() {
-    List.copyOf(all.keySet()).forEach(ServerConnection::closeIfSilent);
+  void closeIdle() {
+    List.copyOf(all.keySet()).forEach(ServerConnection::closeIfIdle);
   }
 
   /** Whether one client may have this much in calls that are not answered yet. */
-  boolean haveRoomFor(long itsOpenBytes) {
-    return openBytes < MAX_OPEN_BYTES || itsOpenBytes <= OWN_OPEN_BYTES;
+  boolean canAdmit(long clientOpenBytes) {
+    return openBytes < MAX_OPEN_BYTES || clientOpenBytes <= GUARANTEED_OPEN_BYTES;
   }
 
   void opened(long bytes) {
@@ -88,13 +88,13 @@ final class ServerConnections {
     reviewDue = false;
     sinceReviewBytes = 0;
     all.replaceAll(
-        (caller, reviews) ->
-            caller.broker() == null && caller.bufferedBytes() > 0 ? reviews + 1 : 0);
+        (connection, reviews) ->
+            connection.broker() == null && connection.bufferedBytes() > 0 ? reviews + 1 : 0);
     List<Stuck> stuck = new ArrayList<>();
     all.forEach(
-        (caller, reviews) -> {
+        (connection, reviews) -> {
           if (reviews > 0) {
-            stuck.add(new Stuck(caller, reviews, caller.bufferedBytes()));
+            stuck.add(new Stuck(connection, reviews, connection.bufferedBytes()));
           }
         });
     long bufferedBytes = stuck.stream().mapToLong(Stuck::bytes).sum();
@@ -102,7 +102,7 @@ final class ServerConnections {
     int closed = 0;
     for (; bufferedBytes > MAX_BUFFERED_BYTES; closed++) {
       bufferedBytes -= stuck.getLast().bytes();
-      stuck.removeLast().caller().onClosed();
+      stuck.removeLast().connection().onClosed();
     }
     if (closed > 0) {
       LOG.info(

@@ -96,7 +96,7 @@ final class Vigils {
   private void keepTicking() {
     if (ticker == null) {
       nowNanos = loop.nanoTime();
-      ticker = loop.inStep(TICK, this::tick);
+      ticker = loop.everyAligned(TICK, this::tick);
     }
   }
 

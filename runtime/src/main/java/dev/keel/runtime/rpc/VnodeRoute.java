@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VnodeRoute {
   /** What waits for a leader. */
-  interface Rider {
+  interface LeaderWaiter {
     void sendTo(LeaderHint leader);
   }
 
@@ -27,7 +27,7 @@ final class VnodeRoute {
   private final ConnectionPool connections;
   private final RetryBudget retries;
   private final VnodeRouter router;
-  private final Set<Rider> waiting = new LinkedHashSet<>();
+  private final Set<LeaderWaiter> waiting = new LinkedHashSet<>();
   private List<DiskId> replicas = List.of();
   private @Nullable LeaderHint hint;
 
@@ -60,7 +60,7 @@ final class VnodeRoute {
   }
 
   /** Sends {@code call} to the leader, as soon as one is known. */
-  void dispatch(Rider call) {
+  void dispatch(LeaderWaiter call) {
     LeaderHint leader = leader();
     if (leader != null) {
       call.sendTo(leader);
@@ -91,23 +91,23 @@ final class VnodeRoute {
         });
   }
 
-  void abandon(Rider call) {
+  void abandon(LeaderWaiter call) {
     waiting.remove(call);
   }
 
   /** Takes a hint, if it is newer than what is known. */
-  void learn(LeaderHint news) {
-    if (hint == null || news.term().isAfter(hint.term())) {
-      trust(news, null);
+  void learn(LeaderHint newHint) {
+    if (hint == null || newHint.term().isAfter(hint.term())) {
+      trust(newHint, null);
     }
   }
 
-  void doubtIfLedBy(DiskId broker) {
+  void invalidateIfLedBy(DiskId broker) {
     trusted &= hint == null || !hint.leader().equals(broker);
   }
 
   /** Notes that {@code used} turned out not to lead. */
-  void doubt(LeaderHint used) {
+  void invalidate(LeaderHint used) {
     if (used.equals(hint)) {
       trusted = false;
     }
@@ -116,23 +116,23 @@ final class VnodeRoute {
   /**
    * Sends what waits, if there is a leader to send it to. A look-up may be stuck at a dead replica.
    */
-  void release() {
+  void sendWaiting() {
     LeaderHint leader = waiting.isEmpty() ? null : leader();
     if (leader != null) {
-      List<Rider> released = List.copyOf(waiting);
+      List<LeaderWaiter> released = List.copyOf(waiting);
       waiting.clear();
       released.forEach(call -> call.sendTo(leader));
     }
   }
 
-  private void trust(LeaderHint news, @Nullable DiskId through) {
-    if (hint != null && news.term().isAfter(hint.term())) {
+  private void trust(LeaderHint newHint, @Nullable DiskId through) {
+    if (hint != null && newHint.term().isAfter(hint.term())) {
       router.reportNewTerm();
     }
-    hint = news;
+    hint = newHint;
     relay = through;
     trusted = true;
-    release();
+    sendWaiting();
   }
 
   private void search(int failures) {
@@ -143,14 +143,15 @@ final class VnodeRoute {
     if (failures >= replicas.size()) {
       router.reportLost();
     }
-    Term doubted = hint == null ? Term.NONE : hint.term();
+    Term suspectedTerm = hint == null ? Term.NONE : hint.term();
     DiskId asked = nextReplica();
     connections.call(
         asked,
-        new Request.FindLeader(vnode, doubted, hint == null ? List.of() : router.ledAlike(hint)),
+        new Request.FindLeader(
+            vnode, suspectedTerm, hint == null ? List.of() : router.vnodesWithSameLeader(hint)),
         result -> {
           if (result instanceof Result.Ok<Request.FindLeader.Found>(var found)) {
-            take(found.leader(), asked);
+            onLeaderFound(found.leader(), asked);
             found.others().forEach(router::learn);
           }
           if (waiting.isEmpty()) {
@@ -161,7 +162,7 @@ final class VnodeRoute {
         });
   }
 
-  private void take(LeaderHint found, DiskId asked) {
+  private void onLeaderFound(LeaderHint found, DiskId asked) {
     if (hint == null || !hint.term().isAfter(found.term())) {
       boolean cutOff = connections.isDown(found.leader());
       trust(found, cutOff && connections.mayRelayThrough(asked) ? asked : null);

@@ -41,14 +41,14 @@ public final class VnodeRouter {
           public void up(DiskId peer) {
             // One that went silent may be overloaded, and is spared all that waits for it at once.
             if (!connections.wentSilent(peer)) {
-              routes.values().forEach(VnodeRoute::release);
+              routes.values().forEach(VnodeRoute::sendWaiting);
             }
           }
 
           @Override
           public void hear(DiskId peer, Notice notice) {
             if (notice instanceof Notice.Missing(var broker)) {
-              doubt(broker);
+              suspect(broker);
             }
           }
         });
@@ -75,9 +75,9 @@ public final class VnodeRouter {
   }
 
   /** Others have missed a broker. Its link checks that, or if it has none, its routes do. */
-  public void doubt(DiskId broker) {
+  public void suspect(DiskId broker) {
     if (!connections.accuse(broker)) {
-      routes.values().forEach(route -> route.doubtIfLedBy(broker));
+      routes.values().forEach(route -> route.invalidateIfLedBy(broker));
     }
   }
 
@@ -107,32 +107,34 @@ public final class VnodeRouter {
     return hint == null ? null : hint.leader();
   }
 
-  /** Tries until there is an answer that is not transient, or {@code limit} has passed. */
-  public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
-    call(request.vnodeIn(ring()), request, limit, done);
+  /** Tries until there is an answer that is not transient, or {@code timeout} has passed. */
+  public <R> void call(VnodeRequest<R> request, Duration timeout, Callback<R> done) {
+    call(request.vnodeIn(ring()), request, timeout, done);
   }
 
   /** The same, for any request and any Raft group, the root included. */
-  public <R> void call(VnodeId vnode, Request<R> request, Duration limit, Callback<R> done) {
-    callAfresh(vnode, () -> request, limit, done);
+  public <R> void call(VnodeId vnode, Request<R> request, Duration timeout, Callback<R> done) {
+    callRebuilding(vnode, () -> request, timeout, done);
   }
 
   /** The same, for a request that is made anew for each attempt, once its leader is known. */
-  public <R> void callAfresh(
-      VnodeId vnode, Supplier<? extends Request<R>> request, Duration limit, Callback<R> done) {
-    new RoutedCall<>(loop, request, route(vnode), retries, limit, done).attempt();
+  public <R> void callRebuilding(
+      VnodeId vnode, Supplier<? extends Request<R>> request, Duration timeout, Callback<R> done) {
+    new RoutedCall<>(loop, request, route(vnode), retries, timeout, done).attempt();
   }
 
-  /** Runs {@code found} as soon as a vnode's leader is known, unless {@code limit} passes first. */
-  public void find(VnodeId vnode, Duration limit, Runnable found) {
+  /**
+   * Runs {@code found} as soon as a vnode's leader is known, unless {@code timeout} passes first.
+   */
+  public void find(VnodeId vnode, Duration timeout, Runnable found) {
     VnodeRoute route = route(vnode);
-    VnodeRoute.Rider rider = leader -> found.run();
-    loop.schedule(limit, () -> route.abandon(rider));
-    route.dispatch(rider);
+    VnodeRoute.LeaderWaiter waiter = leader -> found.run();
+    loop.schedule(timeout, () -> route.abandon(waiter));
+    route.dispatch(waiter);
   }
 
   /** The other vnodes whose last known leader is the same broker. */
-  List<VnodeId> ledAlike(LeaderHint hint) {
+  List<VnodeId> vnodesWithSameLeader(LeaderHint hint) {
     return routes.values().stream()
         .map(VnodeRoute::lastKnown)
         .filter(

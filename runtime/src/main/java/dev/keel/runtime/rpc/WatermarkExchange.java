@@ -20,19 +20,19 @@ public interface WatermarkExchange {
         }
 
         @Override
-        public void hear(FlushWatermark watermark) {}
+        public void onPeerWatermark(FlushWatermark watermark) {}
       };
 
   /** This broker's mark, unless it has none to tell. */
   @Nullable FlushWatermark own();
 
-  void hear(FlushWatermark watermark);
+  void onPeerWatermark(FlushWatermark watermark);
 
-  /** Sends this broker's mark if it is not the one last {@code told}, and returns it. */
-  default @Nullable FlushWatermark tellIfMoved(
-      Connection connection, @Nullable FlushWatermark told) {
+  /** Sends this broker's mark if it is not the one last {@code lastSent}, and returns it. */
+  default @Nullable FlushWatermark sendIfChanged(
+      Connection connection, @Nullable FlushWatermark lastSent) {
     FlushWatermark own = own();
-    if (own != null && !own.equals(told)) {
+    if (own != null && !own.equals(lastSent)) {
       connection.send(Frame.CODEC.encode(new Frame.Flushed(own)));
     }
     return own;

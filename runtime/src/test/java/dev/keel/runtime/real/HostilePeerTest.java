@@ -43,16 +43,16 @@ class HostilePeerTest {
       })
   void nonsenseClosesOnlyItsOwnConnection(String hex) throws Exception {
     net.serveEchoes();
-    Inbox inbox = new Inbox();
-    Connection bystander = net.connect(net.address, Plane.DATA, inbox, List.of(HELLO));
-    inbox.nextFrame();
+    RecordingHandler recordingHandler = new RecordingHandler();
+    Connection bystander = net.connect(net.address, Plane.DATA, recordingHandler, List.of(HELLO));
+    recordingHandler.nextFrame();
 
     try (Socket socket = net.raw(hex)) {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 
     net.client.execute(() -> bystander.send(HELLO));
-    assertThat(inbox.nextFrame()).isEqualTo(HELLO);
+    assertThat(recordingHandler.nextFrame()).isEqualTo(HELLO);
   }
 
   @Test
@@ -81,7 +81,7 @@ class HostilePeerTest {
 
   @Test
   void aPeerThatSpeaksAndLeavesAtOnceIsHeard() throws Exception {
-    Inbox server = new Inbox();
+    RecordingHandler server = new RecordingHandler();
     net.serve(connection -> server);
     for (int i = 0; i < 300; i++) {
       net.raw(PREAMBLE + "000000026869").close();

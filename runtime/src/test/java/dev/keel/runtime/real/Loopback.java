@@ -33,7 +33,7 @@ final class Loopback implements AutoCloseable {
   }
 
   Loopback() {
-    this(ListeningSocket.PREAMBLE_PATIENCE);
+    this(ListeningSocket.PREAMBLE_TIMEOUT);
   }
 
   void serve(Function<Connection, Connection.Handler> accept) {
@@ -54,19 +54,20 @@ final class Loopback implements AutoCloseable {
   }
 
   /** Connects, and sends {@code frames} in the same turn. */
-  Connection connect(Address to, Plane plane, Inbox inbox, List<Bytes> frames) throws Exception {
+  Connection connect(Address to, Plane plane, RecordingHandler recordingHandler, List<Bytes> frames)
+      throws Exception {
     return onClient(
         () -> {
-          Connection connection = host.network().connect(client, to, plane, inbox);
+          Connection connection = host.network().connect(client, to, plane, recordingHandler);
           frames.forEach(connection::send);
           return connection;
         });
   }
 
-  Inbox send(Bytes... frames) throws Exception {
-    Inbox inbox = new Inbox();
-    connect(address, Plane.CLIENTS, inbox, List.of(frames));
-    return inbox;
+  RecordingHandler send(Bytes... frames) throws Exception {
+    RecordingHandler recordingHandler = new RecordingHandler();
+    connect(address, Plane.CLIENTS, recordingHandler, List.of(frames));
+    return recordingHandler;
   }
 
   /** A plain socket that has sent these bytes. */

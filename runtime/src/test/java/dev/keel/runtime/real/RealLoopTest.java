@@ -157,7 +157,7 @@ class RealLoopTest {
         () ->
             net.host
                 .network()
-                .connect(loop, net.address, Plane.DATA, new Inbox())
+                .connect(loop, net.address, Plane.DATA, new RecordingHandler())
                 .send(Bytes.EMPTY));
 
     assertThat(net.fatal.get()).isSameAs(bug);

@@ -44,12 +44,12 @@ class RealNetworkTest {
       frames.add(Bytes.wrap(frame, 1, size));
     }
     IntStream.range(0, 50_000).forEach(i -> frames.add(Bytes.utf8("frame " + i)));
-    Inbox inbox = new Inbox();
+    RecordingHandler recordingHandler = new RecordingHandler();
 
-    Connection connection = net.connect(net.address, Plane.DATA, inbox, frames);
+    Connection connection = net.connect(net.address, Plane.DATA, recordingHandler, frames);
 
     for (Bytes frame : frames) {
-      assertThat(inbox.nextFrame()).isEqualTo(frame);
+      assertThat(recordingHandler.nextFrame()).isEqualTo(frame);
     }
     assertThat(net.onClient(connection::backlogBytes)).isZero();
   }
@@ -59,12 +59,12 @@ class RealNetworkTest {
     net.serve(c -> Loopback.onFrame(f -> c.send(Bytes.utf8(Thread.currentThread().getName()))));
     for (int i = 0; i < 100; i++) {
       for (Plane plane : Plane.values()) {
-        Inbox inbox = new Inbox();
-        Connection connection = net.connect(net.address, plane, inbox, List.of(HELLO));
-        String beforeTheMove = inbox.nextFrame().toUtf8();
+        RecordingHandler recordingHandler = new RecordingHandler();
+        Connection connection = net.connect(net.address, plane, recordingHandler, List.of(HELLO));
+        String beforeTheMove = recordingHandler.nextFrame().toUtf8();
         net.client.execute(() -> connection.send(HELLO));
 
-        assertThat(List.of(beforeTheMove, inbox.nextFrame().toUtf8()))
+        assertThat(List.of(beforeTheMove, recordingHandler.nextFrame().toUtf8()))
             .containsOnly("test-" + plane.name().toLowerCase(Locale.ROOT));
         net.client.execute(connection::close);
       }
@@ -75,9 +75,9 @@ class RealNetworkTest {
   void aTurnsFramesWaitForItsDeferredTasks() throws Exception {
     var backlog = new CompletableFuture<Long>();
     net.serveEchoes();
-    Inbox inbox = new Inbox();
-    Connection connection = net.connect(net.address, Plane.DATA, inbox, List.of(HELLO));
-    inbox.nextFrame();
+    RecordingHandler recordingHandler = new RecordingHandler();
+    Connection connection = net.connect(net.address, Plane.DATA, recordingHandler, List.of(HELLO));
+    recordingHandler.nextFrame();
 
     net.client.execute(
         () -> {
@@ -87,12 +87,12 @@ class RealNetworkTest {
         });
 
     assertThat(backlog.get()).isEqualTo(Integer.BYTES + HELLO.length());
-    assertThat(inbox.nextFrame()).isEqualTo(HELLO);
+    assertThat(recordingHandler.nextFrame()).isEqualTo(HELLO);
   }
 
   @Test
   void whatIsSentBeforeACloseArrivesAndTheCloserHearsNoMore() throws Exception {
-    Inbox closer = new Inbox();
+    RecordingHandler closer = new RecordingHandler();
     net.serve(
         connection ->
             new Connection.Handler() {
@@ -109,10 +109,10 @@ class RealNetworkTest {
               }
             });
 
-    Inbox inbox = net.send(HELLO, HELLO);
+    RecordingHandler recordingHandler = net.send(HELLO, HELLO);
 
-    assertThat(inbox.nextFrame()).isEqualTo(HELLO);
-    inbox.expectClose();
+    assertThat(recordingHandler.nextFrame()).isEqualTo(HELLO);
+    recordingHandler.expectClose();
     net.close();
     assertThat(closer.nextFrame()).isEqualTo(HELLO);
     assertThat(closer.isEmpty()).isTrue();
@@ -121,16 +121,17 @@ class RealNetworkTest {
   @Test
   void aNameIsResolved() throws Exception {
     net.serveEchoes();
-    Inbox inbox = new Inbox();
+    RecordingHandler recordingHandler = new RecordingHandler();
 
-    net.connect(new Address("localhost", net.address.port()), Plane.DATA, inbox, List.of(HELLO));
+    net.connect(
+        new Address("localhost", net.address.port()), Plane.DATA, recordingHandler, List.of(HELLO));
 
-    assertThat(inbox.nextFrame()).isEqualTo(HELLO);
+    assertThat(recordingHandler.nextFrame()).isEqualTo(HELLO);
   }
 
   @Test
   void aFailureToConnectIsAClose() throws Exception {
-    Inbox unknown = new Inbox();
+    RecordingHandler unknown = new RecordingHandler();
     net.connect(new Address("not:an:address", 1), Plane.DATA, unknown, List.of(HELLO));
 
     unknown.expectClose();
@@ -166,10 +167,10 @@ class RealNetworkTest {
 
       var acceptor = new Network.Acceptor(successor.client, c -> Loopback.onFrame(c::send));
       successor.host.network().listen(net.address, Map.of(Plane.DATA, acceptor));
-      Inbox inbox = new Inbox();
-      successor.connect(net.address, Plane.DATA, inbox, List.of(HELLO));
+      RecordingHandler recordingHandler = new RecordingHandler();
+      successor.connect(net.address, Plane.DATA, recordingHandler, List.of(HELLO));
 
-      assertThat(inbox.nextFrame()).isEqualTo(HELLO);
+      assertThat(recordingHandler.nextFrame()).isEqualTo(HELLO);
     }
   }
 }

@@ -79,7 +79,7 @@ public final class ClusterInitializer {
       connections.call(
           lowest.address(),
           new ClusterRequest.DecideInit(init),
-          done.after(view -> adopt(view.map(), done)));
+          done.delegateFailure(view -> adopt(view.map(), done)));
     }
   }
 
@@ -187,7 +187,7 @@ public final class ClusterInitializer {
 
   private List<MemberState> voters() {
     return members.all().stream()
-        .filter(memberState -> memberState.isUp() || memberState.founding())
+        .filter(memberState -> memberState.isUp() || memberState.initializing())
         .toList();
   }
 

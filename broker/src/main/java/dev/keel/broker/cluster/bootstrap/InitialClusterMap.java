@@ -33,12 +33,12 @@ public final class InitialClusterMap {
                     new Vnode(
                         new VnodeId(i + 1),
                         Long.MIN_VALUE + i * arc,
-                        ReplicaSet.founding(deal(i, disks))))
+                        ReplicaSet.initial(deal(i, disks))))
             .toList();
     int rootSize = ClusterMap.rootReplicasAmong(disks.size());
     List<DiskId> root = disks.reversed().stream().limit(rootSize).toList();
     return new ClusterMap(
-        id, 1, maxRecordBytes, roster, ReplicaSet.founding(root), new Ring(ring), List.of());
+        id, 1, maxRecordBytes, roster, ReplicaSet.initial(root), new Ring(ring), List.of());
   }
 
   /**

@@ -115,23 +115,23 @@ public final class StartupRollbackCheck {
         PATIENCE,
         result -> {
           asking.remove(peer.id());
-          if (result instanceof Result.Ok<GetWatermarks.Seen>(var seen)) {
+          if (result instanceof Result.Ok<GetWatermarks.PeerView>(var seen)) {
             hear(seen);
           }
           consider();
         });
   }
 
-  private void hear(GetWatermarks.Seen seen) {
-    dueAgain.remove(seen.witness());
-    if (answered.add(seen.witness())) {
-      loop.schedule(SECOND_THOUGHTS, () -> dueAgain.add(seen.witness()));
+  private void hear(GetWatermarks.PeerView seen) {
+    dueAgain.remove(seen.peer());
+    if (answered.add(seen.peer())) {
+      loop.schedule(SECOND_THOUGHTS, () -> dueAgain.add(seen.peer()));
     }
     if (state != State.REFUTED && seen.watermarks().stream().anyMatch(identity::isBehind)) {
       state = State.REFUTED;
       onOldDisk.accept(
           "This data directory is an old copy, or its journal has lost its end: broker %s saw disk %s flush more."
-              .formatted(seen.witness(), identity.disk()));
+              .formatted(seen.peer(), identity.disk()));
     }
   }
 

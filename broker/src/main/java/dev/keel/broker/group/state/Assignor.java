@@ -52,7 +52,7 @@ final class Assignor {
     this.members = members;
     this.load = new int[members.size()];
     for (int i = 0; i < members.size(); i++) {
-      for (OwnedKeys holding : members.get(i).holdings()) {
+      for (OwnedKeys holding : members.get(i).ownedKeys()) {
         byTopic.computeIfAbsent(holding.topic(), unused -> new LinkedHashMap<>()).put(i, holding);
       }
     }
@@ -133,7 +133,7 @@ final class Assignor {
     List<Member> assigned = new ArrayList<>();
     for (int i = 0; i < members.size(); i++) {
       List<OwnedKeys> holdings = new ArrayList<>();
-      for (OwnedKeys old : members.get(i).holdings()) {
+      for (OwnedKeys old : members.get(i).ownedKeys()) {
         KeySet target =
             new KeySet(
                 targets.get(i).getOrDefault(old.topic(), new StepFunction.Builder()).build());

@@ -52,12 +52,13 @@ record CommitEffect(MemberId member, List<Rise> rises, boolean releases) {
     List<Rise> rises = new ArrayList<>(positions.size());
     for (Map.Entry<TopicId, StepFunction> topic : positions.entrySet()) {
       SubscribedTopic subscribedTopic = group.subscribedTopic(topic.getKey());
-      OwnedKeys holding = subscribedTopic == null ? null : member.holding(subscribedTopic.topic());
+      OwnedKeys holding =
+          subscribedTopic == null ? null : member.ownedKeysIn(subscribedTopic.topic());
       if (subscribedTopic == null || holding == null) {
         return Result.failed(
-            group.coverageOf(positions, issued).explain(ErrorCode.INVALID_CURSOR, NOT_READ));
+            group.coverageOf(positions, issued).toFailure(ErrorCode.INVALID_CURSOR, NOT_READ));
       }
-      StepFunction lost = holding.lostOf(topic.getValue(), issued);
+      StepFunction lost = holding.lostPositions(topic.getValue(), issued);
       Coverage coverage =
           lost.isEmpty()
               ? Coverage.COMMITTED

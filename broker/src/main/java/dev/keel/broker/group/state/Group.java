@@ -66,7 +66,7 @@ public record Group(
 
   /** The member, if {@code token} is the group's current one under a leader of {@code term}. */
   public Result<Member> member(MemberId id, FencingToken token, Term term) {
-    Failure stale = token.refusalAgainst(new FencingToken(term, generation));
+    Failure stale = token.refusalIfStale(new FencingToken(term, generation));
     Result<Member> member = member(id);
     return stale != null && member instanceof Result.Ok ? Result.failed(stale) : member;
   }
@@ -91,15 +91,15 @@ public record Group(
   }
 
   public int subscribersOf(TopicName topic) {
-    return (int) members.stream().filter(member -> member.holding(topic) != null).count();
+    return (int) members.stream().filter(member -> member.ownedKeysIn(topic) != null).count();
   }
 
   public Assignment assignment(Member member, Term term) {
-    List<Assignment.Share> shares = new ArrayList<>();
-    for (OwnedKeys holding : member.holdings()) {
+    List<Assignment.TopicAssignment> shares = new ArrayList<>();
+    for (OwnedKeys holding : member.ownedKeys()) {
       SubscribedTopic subscribedTopic = subscribedTopic(holding.topic()).orElseThrow();
       shares.add(
-          new Assignment.Share(
+          new Assignment.TopicAssignment(
               subscribedTopic.layout().id(),
               holding,
               holding.keys().select(subscribedTopic.committed())));
@@ -133,7 +133,7 @@ public record Group(
       return Result.refused(
           ErrorCode.CONFLICT, "A group may have at most " + MAX_MEMBERS + " members.");
     }
-    if (members.stream().mapToInt(member -> member.holdings().size()).sum() + admit.topics().size()
+    if (members.stream().mapToInt(member -> member.ownedKeys().size()).sum() + admit.topics().size()
         > MAX_HOLDINGS) {
       return Result.refused(
           ErrorCode.CONFLICT,
@@ -247,7 +247,7 @@ public record Group(
                 member ->
                     new Member(
                         member.id(),
-                        member.holdings().stream()
+                        member.ownedKeys().stream()
                             .map(holding -> holding.without(which.apply(member, holding)))
                             .toList()))
             .toList());

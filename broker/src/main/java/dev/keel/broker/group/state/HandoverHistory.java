@@ -101,7 +101,7 @@ public record HandoverHistory(List<HandoverHistory.Handover> kept, Generation co
   private static Map<TopicName, KeySet> heldSince(Generation generation, List<Member> members) {
     Map<TopicName, KeySet> held = new HashMap<>();
     for (Member member : members) {
-      for (OwnedKeys holding : member.holdings()) {
+      for (OwnedKeys holding : member.ownedKeys()) {
         held.merge(holding.topic(), holding.heldSince(generation), KeySet::plus);
       }
     }

@@ -148,7 +148,7 @@ public final class MemberList {
     }
     MemberState known = others.get(memberState.disk());
     if (known == null) {
-      if (memberState.isUp() || memberState.founding()) {
+      if (memberState.isUp() || memberState.initializing()) {
         believe(memberState);
       }
       return;
@@ -156,19 +156,19 @@ public final class MemberList {
     // Nobody is dead on hearsay: each side of a partition has declared the other side so.
     MemberState credible =
         known.isUp() && !memberState.isUp() ? memberState.with(Health.SUSPECT) : memberState;
-    if (credible.overrules(known)) {
+    if (credible.supersedes(known)) {
       believe(credible);
     }
   }
 
   /** Speaks up afresh, which also carries the epoch of this broker's map to others. */
   public void announce(boolean founding) {
-    become(self.reborn(self.incarnation() + 1, founding));
+    become(self.withIncarnation(self.incarnation() + 1, founding));
   }
 
   public void declare(BrokerCondition condition) {
     if (!condition.equals(self.condition())) {
-      become(self.in(condition));
+      become(self.withCondition(condition));
     }
   }
 
@@ -193,9 +193,9 @@ public final class MemberList {
 
   /** Besides suspicions, this answers what others recall of a boot that a restored disk forgot. */
   private void refute(MemberState memberState) {
-    if (memberState.overrules(self)) {
+    if (memberState.supersedes(self)) {
       doubt.raise();
-      become(self.reborn(memberState.incarnation() + 1, self.founding()));
+      become(self.withIncarnation(memberState.incarnation() + 1, self.initializing()));
     }
   }
 

@@ -31,7 +31,7 @@ public final class HealthMonitor {
 
   private final StallDetector limp =
       new StallDetector(Duration.ofMillis(100), Duration.ofMillis(1500));
-  private BrokerCondition condition = BrokerCondition.FINE;
+  private BrokerCondition condition = BrokerCondition.HEALTHY;
   private DataLoopStatus data = DataLoopStatus.NONE;
   private @Nullable HandoverProgress handoverProgress;
   private @Nullable GracefulShutdown shutdown;
@@ -83,10 +83,10 @@ public final class HealthMonitor {
   private void review() {
     BrokerCondition now =
         new BrokerCondition(shutdown != null, strain.isLimping(), limp.isLimping(), data.full());
-    if (now.limping() && !condition.limping()) {
+    if (now.degraded() && !condition.degraded()) {
       LOG.warn(
           "This broker keeps stalling, or its disk is slow, so it asks others to take its work.");
-    } else if (condition.limping() && !now.limping()) {
+    } else if (condition.degraded() && !now.degraded()) {
       LOG.info("This broker has stopped stalling, and takes work again.");
     }
     if (!now.equals(condition)) {

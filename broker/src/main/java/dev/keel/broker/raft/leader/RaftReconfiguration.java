@@ -70,7 +70,7 @@ final class RaftReconfiguration {
     RaftConfiguration configuration = node.configuration();
     ReplicaIncarnation leaver = nextToLeave(move, configuration);
     if (leaver == null) {
-      admit(requireNonNull(move.newcomer()), configuration);
+      admit(requireNonNull(move.addedReplica()), configuration);
     } else if (!leaver.equals(self)) {
       node.change(leaver, MembershipChangeMode.REMOVE_MEMBER);
     }
@@ -109,21 +109,21 @@ final class RaftReconfiguration {
     if (hasJoined(move, configuration) && configuration.on(move.out()).isEmpty()) {
       return ReplicaMove.Stage.MADE;
     }
-    return move.calledOff() && configuration.on(move.in()).isEmpty()
+    return move.cancelled() && configuration.on(move.in()).isEmpty()
         ? ReplicaMove.Stage.UNDONE
         : ReplicaMove.Stage.UNDER_WAY;
   }
 
   private static @Nullable ReplicaIncarnation nextToLeave(
       ReplicaMove move, RaftConfiguration configuration) {
-    if (move.calledOff()) {
-      return move.newcomer();
+    if (move.cancelled()) {
+      return move.addedReplica();
     }
     return hasJoined(move, configuration) ? configuration.on(move.out()).orElseThrow() : null;
   }
 
   private static boolean hasJoined(ReplicaMove move, RaftConfiguration configuration) {
-    ReplicaIncarnation newcomer = move.newcomer();
+    ReplicaIncarnation newcomer = move.addedReplica();
     return newcomer == null || configuration.voters().contains(newcomer);
   }
 }

@@ -35,7 +35,7 @@ final class VoterLivenessCheck {
   Callback<Term> begin(Callback<Boolean> done) {
     long round = node.lastRound();
     long index = node.commitIndex();
-    return done.after(
+    return done.delegateFailure(
         confirmed ->
             calls.add(new Call(round, index, clock.millis() + RaftTimings.SILENCE_MILLIS, done)));
   }

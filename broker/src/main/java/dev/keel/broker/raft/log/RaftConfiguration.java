@@ -34,7 +34,7 @@ public record RaftConfiguration(
 
   static RaftConfiguration founding(List<DiskId> founders) {
     return new RaftConfiguration(
-        0, founders.stream().map(ReplicaIncarnation::founding).toList(), List.of());
+        0, founders.stream().map(ReplicaIncarnation::initial).toList(), List.of());
   }
 
   public static RaftConfiguration of(RaftGroupMembers members) {

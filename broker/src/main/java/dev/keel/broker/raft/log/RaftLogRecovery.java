@@ -48,7 +48,8 @@ public final class RaftLogRecovery {
 
   public RestoredRaftState state() {
     ReplicaIncarnation votedFor = ballot.votedFor();
-    RaftConfiguration founders = RaftConfiguration.founding(replicaSetView.replicaSet().founders());
+    RaftConfiguration founders =
+        RaftConfiguration.founding(replicaSetView.replicaSet().initialVoters());
     RaftConfiguration beforeLog = pieces.isEmpty() ? founders : pieces.getFirst().configuration();
     return new RestoredRaftState(
         MicroRaftModels.FACTORY

@@ -44,14 +44,14 @@ final class PermitRevoker {
   }
 
   /** A topic that is stuck holds up no other: the answer goes without it. */
-  void revoke(List<RevokePermits.Readers> all, Callback<RevokePermits.Ended> done) {
+  void revoke(List<RevokePermits.GroupTopic> all, Callback<RevokePermits.Revoked> done) {
     Answer answer = new Answer(done);
     Gather.<Integer, Done>all(
         IntStream.range(0, all.size()).boxed().toList(),
         (index, settled) ->
             revoke(
                 all.get(index),
-                settled.after(
+                settled.delegateFailure(
                     ended -> {
                       answer.add(index);
                       settled.ok(ended);
@@ -59,7 +59,7 @@ final class PermitRevoker {
         answer::close);
   }
 
-  private void revoke(RevokePermits.Readers readers, Callback<Done> done) {
+  private void revoke(RevokePermits.GroupTopic readers, Callback<Done> done) {
     Topic topic = context.topics().find(readers.topic());
     if (topic == null) {
       done.ok(Done.DONE);
@@ -68,7 +68,7 @@ final class PermitRevoker {
     Gather.<ActiveRange, Done>all(
         List.copyOf(topic.ranges()),
         (range, ended) -> revoke(readers.group(), topic, range, ended),
-        done.after(all -> done.ok(Done.DONE)));
+        done.delegateFailure(all -> done.ok(Done.DONE)));
   }
 
   private void revoke(GroupName group, Topic topic, ActiveRange range, Callback<Done> done) {
@@ -114,12 +114,12 @@ final class PermitRevoker {
 
   /** Given once: soon after the first has ended, or when all have ended or failed. */
   private final class Answer {
-    private final Callback<RevokePermits.Ended> done;
+    private final Callback<RevokePermits.Revoked> done;
     private final List<Integer> ended = new ArrayList<>();
     private @Nullable Timer due;
     private boolean given;
 
-    Answer(Callback<RevokePermits.Ended> done) {
+    Answer(Callback<RevokePermits.Revoked> done) {
       this.done = done;
     }
 
@@ -132,7 +132,7 @@ final class PermitRevoker {
 
     void close(Result<List<Done>> outcome) {
       if (due == null) {
-        done.complete(outcome.map(none -> new RevokePermits.Ended(List.of())));
+        done.complete(outcome.map(none -> new RevokePermits.Revoked(List.of())));
       } else if (!given) {
         due.cancel();
         give();
@@ -141,7 +141,7 @@ final class PermitRevoker {
 
     private void give() {
       given = true;
-      done.ok(new RevokePermits.Ended(List.copyOf(ended)));
+      done.ok(new RevokePermits.Revoked(List.copyOf(ended)));
     }
   }
 }

@@ -155,17 +155,21 @@ public final class TopicLeader {
           .suspects()
           .forEach(writerFailover::hearComplaint); // It only proposes, so it need not wait.
     }
-    context.leadership().confirm(done.after(term -> serve(request, done)));
+    context.leadership().confirm(done.delegateFailure(term -> serve(request, done)));
   }
 
-  public void reportDamage(ReportDamage report, Callback<ReportDamage.Wanted> done) {
+  public void reportDamage(ReportDamage report, Callback<ReportDamage.Accepted> done) {
     context
         .leadership()
-        .confirm(done.after(term -> damageRepair.mend(report.replica(), report.segments(), done)));
+        .confirm(
+            done.delegateFailure(
+                term -> damageRepair.mend(report.replica(), report.segments(), done)));
   }
 
-  public void revoke(RevokePermits request, Callback<RevokePermits.Ended> done) {
-    context.leadership().confirm(done.after(term -> revoker.revoke(request.readers(), done)));
+  public void revoke(RevokePermits request, Callback<RevokePermits.Revoked> done) {
+    context
+        .leadership()
+        .confirm(done.delegateFailure(term -> revoker.revoke(request.readers(), done)));
   }
 
   public void reportLoad(List<SegmentLoad> loads) {
@@ -222,7 +226,7 @@ public final class TopicLeader {
               lag.id(),
               done,
               topic ->
-                  done.<StepFunction>after(
+                  done.<StepFunction>delegateFailure(
                           from -> positionResolver.lag(topic, from, lag.replyTo(done)))
                       .complete(Cursor.bounded(lag.from())));
       case CheckAcknowledged check ->
@@ -252,7 +256,7 @@ public final class TopicLeader {
         .propose(
             new TopicCommand.Create(
                 request.topic(), id, request.settings(), placements, request.deletions()),
-            done.after(made -> describe(request.topic(), done)));
+            done.delegateFailure(made -> describe(request.topic(), done)));
   }
 
   private void alter(AlterTopic request, Callback<TopicDescription> done) {
@@ -261,7 +265,7 @@ public final class TopicLeader {
         .propose(
             new TopicCommand.Alter(
                 request.topic(), request.id(), request.settingsVersion(), request.settings()),
-            done.after(
+            done.delegateFailure(
                 altered ->
                     with(
                         request.topic(),
@@ -286,10 +290,11 @@ public final class TopicLeader {
                 Callback<Done> rest =
                     Callback.of(
                         done::ok, failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
-                revival.reviveForDeletion(topic, done.after(revived -> delete(request, rest)));
+                revival.reviveForDeletion(
+                    topic, done.delegateFailure(revived -> delete(request, rest)));
               } else {
                 sealer.replace(
-                    topic, SealPlan.DELETE, done.after(changed -> delete(request, done)));
+                    topic, SealPlan.DELETE, done.delegateFailure(changed -> delete(request, done)));
               }
             },
             gone -> done.ok(Done.DONE))
@@ -317,7 +322,9 @@ public final class TopicLeader {
                 ErrorCode.CONFLICT, "That range has a single key hash, so it cannot be split.");
           } else {
             sealer.replace(
-                topic, SealPlan.split(present), done.after(changed -> split(request, done)));
+                topic,
+                SealPlan.split(present),
+                done.delegateFailure(changed -> split(request, done)));
           }
         });
   }
@@ -342,7 +349,7 @@ public final class TopicLeader {
             sealer.replace(
                 topic,
                 SealPlan.merge(request.range()),
-                done.after(changed -> merge(request, done)));
+                done.delegateFailure(changed -> merge(request, done)));
           }
         });
   }
@@ -360,11 +367,11 @@ public final class TopicLeader {
   }
 
   private void with(TopicName name, Callback<?> done, Consumer<Topic> action) {
-    done.after(action).complete(context.topics().find(name));
+    done.delegateFailure(action).complete(context.topics().find(name));
   }
 
   private void with(TopicName name, TopicId id, Callback<?> done, Consumer<Topic> action) {
-    done.after(action).complete(context.topics().find(name, id));
+    done.delegateFailure(action).complete(context.topics().find(name, id));
   }
 
   private void runRound() {

@@ -47,7 +47,7 @@ public final class PositionResolver {
   public void resolve(Topic topic, Start start, Callback<ResolvedStart> done) {
     TopicLayout layout = topic.layout();
     Callback<StepFunction> found =
-        done.after(positions -> done.ok(new ResolvedStart(layout, positions)));
+        done.delegateFailure(positions -> done.ok(new ResolvedStart(layout, positions)));
     switch (start) {
       case Start.Earliest earliest -> found.ok(topic.floor());
       case Start.Latest latest -> acknowledged(topic, found);
@@ -72,7 +72,7 @@ public final class PositionResolver {
             opener.progress(
                 topic,
                 range,
-                checked.after(
+                checked.delegateFailure(
                     progress ->
                         checked.complete(
                             highest <= progress.end()
@@ -80,7 +80,7 @@ public final class PositionResolver {
                                 : Result.failed(FROM_THE_FUTURE))));
           }
         },
-        done.after(ranges -> done.ok(Done.DONE)));
+        done.delegateFailure(ranges -> done.ok(Done.DONE)));
   }
 
   /** An offline range's active segment cannot be measured, and counts as empty. */
@@ -88,7 +88,7 @@ public final class PositionResolver {
     acknowledged(
         topic,
         range -> range.isOffline(context.map()),
-        done.after(
+        done.delegateFailure(
             tail -> {
               StepFunction from = cursor.raisedTo(topic.floor());
               double records = 0;
@@ -110,7 +110,7 @@ public final class PositionResolver {
                           location.isActive() ? tail.at(location.range().from()) : location.end(),
                           now,
                           stamped),
-                  done.<List<Long>>after(
+                  done.<List<Long>>delegateFailure(
                       stamps ->
                           done.ok(
                               new Lag(
@@ -144,7 +144,7 @@ public final class PositionResolver {
                         result.map(progress -> StepFunction.over(range.keys(), progress.end()))));
           }
         },
-        done.after(parts -> done.ok(join(parts))));
+        done.delegateFailure(parts -> done.ok(join(parts))));
   }
 
   /**
@@ -154,7 +154,7 @@ public final class PositionResolver {
   private void firstStampedFrom(Topic topic, long time, Callback<StepFunction> done) {
     acknowledged(
         topic,
-        done.after(
+        done.delegateFailure(
             tail -> {
               StepFunction from = topic.floor();
               for (SealedSegment sealed : topic.sealedSegments().all()) {
@@ -172,7 +172,7 @@ public final class PositionResolver {
                           time,
                           location.isActive() ? tail.at(location.range().from()) : location.end(),
                           found),
-                  done.<List<StepFunction>>after(parts -> done.ok(join(parts))));
+                  done.<List<StepFunction>>delegateFailure(parts -> done.ok(join(parts))));
             }));
   }
 
@@ -183,7 +183,7 @@ public final class PositionResolver {
       askReplicas(
           location,
           new Seek(location.segment(), time, end),
-          done.after(found -> done.ok(location.keys().at(found.position()))));
+          done.delegateFailure(found -> done.ok(location.keys().at(found.position()))));
     }
   }
 
@@ -196,7 +196,7 @@ public final class PositionResolver {
       askReplicas(
           location,
           new ReadCopy(location.segment(), position, position + 1, 1, true),
-          done.after(copied -> done.ok(copied.batches().getFirst().timestampMillis())));
+          done.delegateFailure(copied -> done.ok(copied.batches().getFirst().timestampMillis())));
     }
   }
 
@@ -205,7 +205,7 @@ public final class PositionResolver {
       StepFunction from,
       BiConsumer<SegmentLocation, Callback<T>> operation,
       Callback<List<T>> done) {
-    done.<List<SegmentLocation>>after(locations -> Gather.all(locations, operation, done))
+    done.<List<SegmentLocation>>delegateFailure(locations -> Gather.all(locations, operation, done))
         .complete(topic.locations(from));
   }
 

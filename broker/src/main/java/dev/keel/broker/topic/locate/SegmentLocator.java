@@ -39,7 +39,7 @@ public final class SegmentLocator {
 
   public void locate(Locate request, Callback<Locate.Locations> done) {
     request.suspects().forEach(opener::doubt);
-    done.<StepFunction>after(from -> attempt(request, ROUNDS, done))
+    done.<StepFunction>delegateFailure(from -> attempt(request, ROUNDS, done))
         .complete(Cursor.bounded(request.from()));
   }
 
@@ -63,12 +63,12 @@ public final class SegmentLocator {
 
   private void attempt(Locate request, int roundsLeft, Callback<Locate.Locations> done) {
     Callback<Topic> found =
-        done.after(
+        done.delegateFailure(
             topic -> {
               if (request.id() != null && !request.id().equals(topic.id())) {
                 done.fail(Cursor.foreignTo(topic.name()));
               } else {
-                done.<List<SegmentLocation>>after(
+                done.<List<SegmentLocation>>delegateFailure(
                         locations -> answerOrPrepare(request, topic, locations, roundsLeft, done))
                     .complete(topic.locations(request.from()));
               }

@@ -93,7 +93,7 @@ public final class SegmentOpener {
         .call(
             range.writer(),
             request,
-            done.after(
+            done.delegateFailure(
                 progress -> {
                   if (context.topics().isActive(topic, range)) {
                     open.add(range.id());

@@ -30,7 +30,7 @@ public enum BrokerFitness {
     if (condition.stopping()) {
       return STOPPING;
     }
-    return condition.limping() ? LIMPING : FIT;
+    return condition.degraded() ? LIMPING : FIT;
   }
 
   public boolean isWorseThan(BrokerFitness other) {

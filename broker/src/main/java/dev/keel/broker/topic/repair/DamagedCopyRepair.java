@@ -35,10 +35,10 @@ public final class DamagedCopyRepair {
     this.onUnsettled = onUnsettled;
   }
 
-  public void mend(DiskId replica, List<SegmentId> segments, Callback<ReportDamage.Wanted> done) {
+  public void mend(DiskId replica, List<SegmentId> segments, Callback<ReportDamage.Accepted> done) {
     List<SegmentId> active = segments.stream().filter(id -> rangeOf(id).isPresent()).toList();
     List<SegmentId> ended = segments.stream().filter(id -> isKeptBy(replica, id)).toList();
-    done.ok(new ReportDamage.Wanted(Stream.concat(active.stream(), ended.stream()).toList()));
+    done.ok(new ReportDamage.Accepted(Stream.concat(active.stream(), ended.stream()).toList()));
 
     active.stream()
         .flatMap(id -> rangeOf(id).stream())

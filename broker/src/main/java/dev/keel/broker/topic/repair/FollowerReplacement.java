@@ -62,10 +62,10 @@ public final class FollowerReplacement {
     ActiveRange range = topic == null ? null : topic.rangeOf(request.segment()).orElse(null);
     if (topic == null || range == null || range.sealing() != null) {
       done.refuse(ErrorCode.CONFLICT, "The segment has ended.");
-    } else if (range.dismissed().contains(request.dismissed())) {
+    } else if (range.dismissed().contains(request.dropped())) {
       done.ok(range.placement());
     } else {
-      Callback<Done> changed = done.after(applied -> name(request, done));
+      Callback<Done> changed = done.delegateFailure(applied -> name(request, done));
       placer
           .substituteIn(range)
           .ifPresentOrElse(
@@ -73,7 +73,7 @@ public final class FollowerReplacement {
                   context
                       .leadership()
                       .propose(
-                          new TopicCommand.ReplaceFollower(range.id(), request.dismissed(), in),
+                          new TopicCommand.ReplaceFollower(range.id(), request.dropped(), in),
                           changed),
               () -> sealer.roll(topic, range, changed));
     }

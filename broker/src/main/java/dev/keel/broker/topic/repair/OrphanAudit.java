@@ -12,7 +12,7 @@ import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
-import dev.keel.protocol.wire.DataRequest.CheckMarks;
+import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
 import java.util.HashSet;
@@ -81,7 +81,7 @@ public final class OrphanAudit {
       Gather.<DiskId, Done>all(
           replicas.peers(),
           (peer, matched) -> checkMarks(replicas.holder(), peer, matched),
-          finished.after(allMatched -> drop(tails, finished)));
+          finished.delegateFailure(allMatched -> drop(tails, finished)));
     }
   }
 
@@ -91,7 +91,8 @@ public final class OrphanAudit {
         .call(
             holder,
             new GetWatermarks(context.view().get().map().id(), peer),
-            done.after(
-                seen -> context.replicas().call(peer, new CheckMarks(seen.watermarks()), done)));
+            done.delegateFailure(
+                seen ->
+                    context.replicas().call(peer, new CheckWatermarks(seen.watermarks()), done)));
   }
 }

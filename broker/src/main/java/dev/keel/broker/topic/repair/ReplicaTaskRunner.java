@@ -103,7 +103,7 @@ public final class ReplicaTaskRunner {
         .call(
             replica,
             task,
-            finished.after(
+            finished.delegateFailure(
                 end ->
                     context
                         .leadership()

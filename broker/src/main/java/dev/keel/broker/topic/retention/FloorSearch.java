@@ -74,7 +74,7 @@ final class FloorSearch {
             .sorted(Comparator.comparing(disk -> !context.isUsable(disk)))
             .toList(),
         (replica, answered) -> context.replicas().call(replica, request, answered),
-        done.after(
+        done.delegateFailure(
             found -> {
               floor = floor.max(found.ends());
               if (from == segment.start() || isFoundFor(segment.keys())) {

@@ -44,7 +44,7 @@ public final class OfflineRangeRevival {
         range.replicas().stream().filter(context.map()::isServing).toList(),
         (disk, fenced) ->
             context.replicas().call(disk, new DataRequest.Fence(range.segment()), fenced),
-        done.after(
+        done.delegateFailure(
             copies ->
                 done.ok(
                     copies.stream()
@@ -71,7 +71,7 @@ public final class OfflineRangeRevival {
               .filter(range -> range.survivors().isEmpty())
               .map(OfflineRange::segment)
               .toList();
-      endAll(topic, active, givenUp, done.after(ended -> done.ok(keptOf(named))));
+      endAll(topic, active, givenUp, done.delegateFailure(ended -> done.ok(keptOf(named))));
     }
   }
 
@@ -108,7 +108,7 @@ public final class OfflineRangeRevival {
 
   private void end(Topic topic, ActiveRange ending, boolean givenUp, Callback<Done> done) {
     ActiveRange range = topic.rangeAt(ending.keys().from());
-    Callback<Done> again = done.after(changed -> end(topic, ending, givenUp, done));
+    Callback<Done> again = done.delegateFailure(changed -> end(topic, ending, givenUp, done));
     if (!context.topics().isActive(topic, ending)) {
       done.ok(Done.DONE);
     } else if (range.sealing() != null

@@ -159,7 +159,7 @@ public final class SegmentSealer {
     Gather.all(
         job.ranges,
         (range, found) -> findEnd(job.topic, range, found),
-        finished.<List<CopySummary>>after(ends -> commit(job, ends, finished)));
+        finished.<List<CopySummary>>delegateFailure(ends -> commit(job, ends, finished)));
   }
 
   /** An offline range must not hold up the buddy that it was being merged with. */

@@ -230,6 +230,6 @@ class GroupStateTest {
   }
 
   private static KeySet keysOf(Member member) {
-    return member.holdings().getFirst().keys();
+    return member.ownedKeys().getFirst().keys();
   }
 }

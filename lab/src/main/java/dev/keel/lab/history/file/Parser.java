@@ -143,7 +143,8 @@ final class Parser {
   }
 
   private static OwnedKeys holding(String topic, Line held) {
-    return new OwnedKeys(new TopicName(topic), keys(held, "keys").marks(), keys(held, "revoking"));
+    return new OwnedKeys(
+        new TopicName(topic), keys(held, "keys").membership(), keys(held, "revoking"));
   }
 
   private static KeySet keys(Line held, String field) {

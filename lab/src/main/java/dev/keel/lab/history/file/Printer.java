@@ -168,7 +168,7 @@ final class Printer {
     ObjectNode members = line.putObject("members");
     for (Member member : answer.members()) {
       ObjectNode holdings = members.putObject(member.id().toString());
-      for (OwnedKeys holding : member.holdings()) {
+      for (OwnedKeys holding : member.ownedKeys()) {
         ObjectNode ofTopic = holdings.putObject(holding.topic().value());
         add(holding.keys(), ofTopic.putArray("keys"));
         add(holding.revoking(), ofTopic.putArray("revoking"));
@@ -181,7 +181,7 @@ final class Printer {
   }
 
   private static void add(KeySet keys, ArrayNode spans) {
-    keys.marks().present().forEach(span -> spans.addArray().add(span.from()).add(span.to()));
+    keys.membership().present().forEach(span -> spans.addArray().add(span.from()).add(span.to()));
   }
 
   private static String word(String name) {

@@ -26,7 +26,7 @@ public enum Moment {
               || seen.concerns(TopicRequest.ReplaceFollower.class)),
   SETTLING(seen -> seen.concerns(DataRequest.ReplicaTask.class)),
   DELIVERING(seen -> seen.subject() instanceof Notice.Deliver sent && !sent.runs().isEmpty()),
-  CONFIRMING(seen -> seen.concerns(VnodeRequest.Confirm.class)),
+  CONFIRMING(seen -> seen.concerns(VnodeRequest.ConfirmFetches.class)),
   COMMITTING(seen -> seen.concerns(GroupRequest.Commit.class)),
   CHANGING_MEMBERS(
       seen -> seen.concerns(GroupRequest.Join.class) || seen.concerns(GroupRequest.Leave.class)),

@@ -118,7 +118,10 @@ final class NetworkFaults {
                   world.losePackets(other, victim, lost);
                 });
     lingering(
-        victim, "loses " + share + " of packets", World.LONGEST_RESENDING, () -> lose.accept(0.0));
+        victim,
+        "loses " + share + " of packets",
+        World.MAX_RETRANSMISSION_DELAY,
+        () -> lose.accept(0.0));
     lose.accept(share);
   }
 
@@ -239,7 +242,7 @@ final class NetworkFaults {
   private void mend(List<Route> routes) {
     for (Route route : routes) {
       if (cuts.merge(route, -1, Integer::sum) == 0) {
-        world.mend(route.from(), route.to());
+        world.restorePath(route.from(), route.to());
       }
     }
   }

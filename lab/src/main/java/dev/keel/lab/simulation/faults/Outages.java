@@ -77,7 +77,7 @@ final class Outages {
     Drive drive = broker.machine().drive();
     episodes
         .begin(Harm.HINDERED, broker.machine(), "next flush fails")
-        .undoneBy(drive::mendFlushes)
+        .undoneBy(drive::cancelFlushFailure)
         .lingering(FLUSH_TRAP)
         .endAfter(FLUSH_TRAP);
     broker.machine().onCrash(cause -> crashed(broker, cause));

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A handler that notes what it hears. */
-final class Ear implements Connection.Handler {
+final class RecordingHandler implements Connection.Handler {
   static final String CLOSED = "(closed)";
 
   final List<String> heard = new ArrayList<>();

@@ -14,7 +14,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 
-class StepsTest {
+class StepFunctionTest {
   private static final int CELLS = 16;
   private static final long CELL = KeyRange.SPACE / CELLS;
 

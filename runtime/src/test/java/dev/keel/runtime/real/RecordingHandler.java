@@ -9,7 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** A handler that lets a test's thread wait for what a connection hears. */
-final class Inbox implements Connection.Handler {
+final class RecordingHandler implements Connection.Handler {
   private final BlockingQueue<Optional<Bytes>> heard = new LinkedBlockingQueue<>();
 
   @Override

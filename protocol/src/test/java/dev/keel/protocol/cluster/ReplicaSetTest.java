@@ -5,20 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LineupTest {
+class ReplicaSetTest {
   private static final DiskId RESIDENT = new DiskId(3);
   private static final DiskId VISITOR = new DiskId(4);
 
   @Test
   void aTenureThatIsOverStaysOverWhenItsDiskJoinsAgain() {
-    ReplicaSet founded = ReplicaSet.founding(List.of(new DiskId(1), new DiskId(2), RESIDENT));
+    ReplicaSet founded = ReplicaSet.initial(List.of(new DiskId(1), new DiskId(2), RESIDENT));
     ReplicaSet joined = founded.with(new ReplicaMove(1, VISITOR, RESIDENT, false)).moved();
     ReplicaSet left = joined.with(new ReplicaMove(2, RESIDENT, VISITOR, false)).moved();
 
     ReplicaSet again = left.with(new ReplicaMove(3, VISITOR, RESIDENT, false));
 
-    assertThat(again.isOver(founded.tenureOf(RESIDENT).orElseThrow())).isTrue();
-    assertThat(again.isOver(joined.tenureOf(VISITOR).orElseThrow())).isTrue();
-    assertThat(again.isOver(again.tenureOf(VISITOR).orElseThrow())).isFalse();
+    assertThat(again.hasEnded(founded.incarnationOf(RESIDENT).orElseThrow())).isTrue();
+    assertThat(again.hasEnded(joined.incarnationOf(VISITOR).orElseThrow())).isTrue();
+    assertThat(again.hasEnded(again.incarnationOf(VISITOR).orElseThrow())).isFalse();
   }
 }
