@@ -29,22 +29,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts a broker together, on a real host or a simulated one. */
 public final class BrokerNode {
-  public static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
+  public static final Duration DISK_FULL_RETRY_DELAY = Duration.ofSeconds(1);
 
   /** Something that belongs to one loop, and is made there when it is first needed. */
-  private static final class OnLoop<T> {
-    private final Supplier<T> maker;
-    private @Nullable T made;
+  private static final class LoopLocal<T> {
+    private final Supplier<T> factory;
+    private @Nullable T instance;
 
-    OnLoop(Supplier<T> maker) {
-      this.maker = maker;
+    LoopLocal(Supplier<T> factory) {
+      this.factory = factory;
     }
 
     T get() {
-      if (made == null) {
-        made = maker.get();
+      if (instance == null) {
+        instance = factory.get();
       }
-      return made;
+      return instance;
     }
   }
 
@@ -52,8 +52,8 @@ public final class BrokerNode {
   private final DataDirectory directory;
   private final Loop controlLoop;
   private final Loop dataLoop;
-  private final OnLoop<ControlPlane> control;
-  private final OnLoop<DataPlane> data;
+  private final LoopLocal<ControlPlane> control;
+  private final LoopLocal<DataPlane> data;
   private final HealthMonitor healthMonitor;
   private volatile boolean inMinority;
 
@@ -67,7 +67,8 @@ public final class BrokerNode {
     Storage storage = recover(host, disk, settings, diskLoop.random());
     disk.reserveFor(storage.metadataHeadroom());
     DiskIdentity identity = directory.identity();
-    healthMonitor = new HealthMonitor(host.newLoop("vitals"), identity.disk(), this::declare);
+    healthMonitor =
+        new HealthMonitor(host.newLoop("vitals"), identity.disk(), this::announceCondition);
     var watermarkTracker =
         new WatermarkTracker(
             identity,
@@ -79,7 +80,7 @@ public final class BrokerNode {
         new Membership.Addresses(settings.advertised(), settings.http(), settings.seeds());
     var proof = new MajorityProof();
     control =
-        new OnLoop<>(
+        new LoopLocal<>(
             () -> {
               var membership =
                   new Membership(
@@ -89,9 +90,9 @@ public final class BrokerNode {
                       addresses,
                       proof,
                       wrong -> supervisor.stop(wrong.message()),
-                      this::disown);
-              membership.onChange(this::showDataPlane);
-              membership.onChange(healthMonitor::note);
+                      this::quarantine);
+              membership.onChange(this::publishViewToDataPlane);
+              membership.onChange(healthMonitor::update);
               return new ControlPlane(
                   controlLoop,
                   host.network(),
@@ -103,7 +104,7 @@ public final class BrokerNode {
                   settings.lostAfter());
             });
     data =
-        new OnLoop<>(
+        new LoopLocal<>(
             () ->
                 new DataPlane(
                     dataLoop,
@@ -112,7 +113,7 @@ public final class BrokerNode {
                     watermarkTracker.dataWatermarks(),
                     storage.segments(),
                     proof,
-                    new ControlRequestForwarder(dataLoop, controlLoop, control::get)::pass));
+                    new ControlRequestForwarder(dataLoop, controlLoop, control::get)::forward));
   }
 
   /**
@@ -121,7 +122,7 @@ public final class BrokerNode {
    * @throws DiskQuarantinedException if the disk is damaged; end the host, and start again on
    *     another
    * @throws DiskFullException if there is no room to start; do the same after {@link
-   *     #WAIT_FOR_ROOM}
+   *     #DISK_FULL_RETRY_DELAY}
    */
   public static BrokerNode start(
       Host host, Disk disk, BrokerSettings settings, ProcessSupervisor supervisor) {
@@ -138,7 +139,7 @@ public final class BrokerNode {
             Map.of(Plane.CONTROL, control, Plane.DATA, data, Plane.CLIENTS, data));
     node.controlLoop.execute(node.control::get);
     node.dataLoop.execute(
-        () -> node.dataLoop.everyAligned(DataLoopStatus.PERIOD, node::reportOnData));
+        () -> node.dataLoop.everyAligned(DataLoopStatus.PERIOD, node::reportDataLoopStatus));
     return node;
   }
 
@@ -152,12 +153,12 @@ public final class BrokerNode {
     healthMonitor.handOver(mayStop);
   }
 
-  private void declare(BrokerCondition condition) {
-    controlLoop.execute(() -> control.get().declare(condition));
+  private void announceCondition(BrokerCondition condition) {
+    controlLoop.execute(() -> control.get().announceCondition(condition));
   }
 
-  private void reportOnData() {
-    healthMonitor.note(data.get().report());
+  private void reportDataLoopStatus() {
+    healthMonitor.update(data.get().status());
   }
 
   /** Whether this broker can reach fewer than half of its cluster. Any thread may ask. */
@@ -184,12 +185,12 @@ public final class BrokerNode {
   }
 
   /** It blocks the control loop, which has nothing more that it may rightly do. */
-  private void disown(String reason) {
+  private void quarantine(String reason) {
     directory.disown(reason);
     controlLoop.execute(supervisor::restart);
   }
 
-  private void showDataPlane(ClusterView view) {
+  private void publishViewToDataPlane(ClusterView view) {
     inMinority = view.inMinority();
     dataLoop.execute(() -> data.get().update(view));
   }

@@ -48,8 +48,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The control loop: gossip, Raft, and the vnodes that this broker leads. */
 final class ControlPlane implements RpcHandler {
-  private static final int REQUESTS_A_TURN = 256;
-  private static final Duration LONGEST_QUEUEING = Duration.ofSeconds(2);
+  private static final int MAX_REQUESTS_PER_TURN = 256;
+  private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(2);
 
   private final Loop loop;
   private final Membership membership;
@@ -58,8 +58,8 @@ final class ControlPlane implements RpcHandler {
   private final VnodeRouter router;
   private final RootReplica root;
   private final VnodeHost vnodes;
-  private final FairQueue forTopics;
-  private final FairQueue forGroups;
+  private final FairQueue topicRequests;
+  private final FairQueue groupRequests;
   private final RpcServer server;
   private @Nullable ClusterView view;
 
@@ -104,8 +104,8 @@ final class ControlPlane implements RpcHandler {
             raft,
             membership,
             root);
-    this.forTopics = new FairQueue(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
-    this.forGroups = new FairQueue(loop, REQUESTS_A_TURN, LONGEST_QUEUEING);
+    this.topicRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, MAX_QUEUE_TIME);
+    this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, MAX_QUEUE_TIME);
     this.server = new RpcServer(loop, self, watermarks, this);
     membership.onChange(this::update);
     peers.listen(
@@ -118,8 +118,8 @@ final class ControlPlane implements RpcHandler {
           @Override
           public void down(DiskId peer) {
             // The crowd that is coming would make turns so long that elections time out.
-            forTopics.pause();
-            vnodes.afterElections(peer, forTopics::resume);
+            topicRequests.pause();
+            vnodes.afterElections(peer, topicRequests::resume);
             raft.suspect(peer);
             if (view != null && peers.wentSilent(peer)) {
               grapevine.report(peer, view.map());
@@ -128,7 +128,7 @@ final class ControlPlane implements RpcHandler {
         });
   }
 
-  void declare(BrokerCondition condition) {
+  void announceCondition(BrokerCondition condition) {
     membership.declare(condition);
   }
 
@@ -151,7 +151,7 @@ final class ControlPlane implements RpcHandler {
   void admit(
       ServerConnection caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {
     if (request instanceof VnodeRequest && !(request instanceof BetweenBrokers)) {
-      FairQueue fairQueue = request instanceof GroupRequest ? forGroups : forTopics;
+      FairQueue fairQueue = request instanceof GroupRequest ? groupRequests : topicRequests;
       fairQueue.submit(caller, 1, done, () -> handle(request, reply, done));
     } else {
       handle(request, reply, done);
@@ -162,10 +162,10 @@ final class ControlPlane implements RpcHandler {
     switch (request) {
       case ClusterRequest<?> aboutCluster -> handle(aboutCluster, done);
       case Request<?> early when view == null -> done.fail(Failure.notLeader(null));
-      case VnodeRequest<?> barred when view().inMinority() && !barred.isServedInMinority() ->
+      case VnodeRequest<?> unserved when view().inMinority() && !unserved.isServedInMinority() ->
           done.fail(Failure.MINORITY);
-      case VnodeRequest<?> barred
-          when !barred.isServedInMinority()
+      case VnodeRequest<?> unserved
+          when !unserved.isServedInMinority()
               && membership.majorityProof().hasExpired(loop.nanoTime()) ->
           done.fail(MajorityProof.EXPIRED);
       case VnodeRequest<?> forLeader -> vnodes.handle(forLeader, reply, done);
@@ -177,7 +177,7 @@ final class ControlPlane implements RpcHandler {
                   raft.order(moveReplica.group(), moveReplica.move()).map(ReplicaMove.Report::new));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
-      case Heartbeat heartbeat -> vnodes.hear(heartbeat, reply, heartbeat.replyTo(done));
+      case Heartbeat heartbeat -> vnodes.onHeartbeat(heartbeat, reply, heartbeat.replyTo(done));
       case Request.Renew renew -> renew.replyTo(done).ok(vnodes.renew(renew));
       case DataRequest<?> misdirected ->
           done.refuse(ErrorCode.BAD_REQUEST, "Records do not travel on a control connection.");

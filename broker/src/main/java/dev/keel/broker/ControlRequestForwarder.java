@@ -32,7 +32,7 @@ final class ControlRequestForwarder {
     this.control = control;
   }
 
-  <R> void pass(ServerConnection caller, Request<R> request, Callback<R> done) {
+  <R> void forward(ServerConnection caller, Request<R> request, Callback<R> done) {
     Consumer<Notice> reply = new NoticeSender(dataLoop, caller);
     Callback<R> answer = result -> dataLoop.execute(() -> done.complete(result));
     controlLoop.execute(() -> control.get().admit(caller, request, reply, answer));

@@ -58,7 +58,7 @@ final class DataPlane implements RpcHandler {
   private static final int TURN_BYTES = 4 << 20;
 
   private static final int BATCH_OVERHEAD_BYTES = 4 << 10;
-  private static final Duration LONGEST_QUEUEING = Duration.ofMillis(500);
+  private static final Duration MAX_QUEUE_TIME = Duration.ofMillis(500);
 
   private final Loop loop;
   private final MajorityProof proof;
@@ -102,7 +102,7 @@ final class DataPlane implements RpcHandler {
     this.replicaHandler = new ReplicaRequestHandler(context, writers);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
-    this.produces = new FairQueue(loop, TURN_BYTES, LONGEST_QUEUEING);
+    this.produces = new FairQueue(loop, TURN_BYTES, MAX_QUEUE_TIME);
     this.server = new RpcServer(loop, identity.disk(), watermarks, this);
     this.crier = new Crier(loop, peers, server);
     this.lookout = new Lookout(loop, peers, disk -> addressOf(disk).isPresent());
@@ -112,7 +112,7 @@ final class DataPlane implements RpcHandler {
     return server.accept(connection);
   }
 
-  DataLoopStatus report() {
+  DataLoopStatus status() {
     return new DataLoopStatus(!writers.isEmpty(), store.isFull(), store.flushDelay());
   }
 
@@ -122,9 +122,9 @@ final class DataPlane implements RpcHandler {
     }
     view = next;
     router.update(next);
-    damage.ringIsKnown();
+    damage.onRingKnown();
     if (next.inMinority()) {
-      writers.abandonThoseMissingAFollower();
+      writers.abandonUnderReplicated();
     }
   }
 
@@ -178,16 +178,17 @@ final class DataPlane implements RpcHandler {
       case DataRequest.Pulse pulse -> lookout.take(caller, pulse, pulse.replyTo(done));
       case Replicate replicate -> replicaHandler.replicate(replicate, replicate.replyTo(done));
       case Open open -> writers.open(open, map.maxRecordBytes(), open.replyTo(done));
-      case DropFollower dropFollower -> writers.dismiss(dropFollower, dropFollower.replyTo(done));
+      case DropFollower dropFollower ->
+          writers.dropFollower(dropFollower, dropFollower.replyTo(done));
       case Stop stop -> writers.stop(stop.segment(), stop.replyTo(done));
       case Fence fence -> replicaHandler.fence(fence.segment(), fence.replyTo(done));
-      case FillCopy fill -> replicaHandler.fill(fill, fill.replyTo(done));
+      case FillCopy fill -> replicaHandler.fillCopy(fill, fill.replyTo(done));
       case CompleteCopy completeCopy ->
-          replicaHandler.settle(completeCopy, completeCopy.replyTo(done));
-      case DeleteCopy deleteCopy -> replicaHandler.discard(deleteCopy, deleteCopy.replyTo(done));
-      case ReadCopy readCopy -> replicaHandler.copy(readCopy, readCopy.replyTo(done));
+          replicaHandler.completeCopy(completeCopy, completeCopy.replyTo(done));
+      case DeleteCopy deleteCopy -> replicaHandler.deleteCopy(deleteCopy, deleteCopy.replyTo(done));
+      case ReadCopy readCopy -> replicaHandler.readCopy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
-      case DataRequest.CheckWatermarks check -> checkMarks(check, check.replyTo(done));
+      case DataRequest.CheckWatermarks check -> checkWatermarks(check, check.replyTo(done));
       case Seek seek -> replicaHandler.seek(seek, seek.replyTo(done));
       case DataRequest.FindLastRecords find -> LastRecordScan.run(store, find, find.replyTo(done));
       case DataRequest.ReadClock read ->
@@ -195,7 +196,7 @@ final class DataPlane implements RpcHandler {
     }
   }
 
-  private void checkMarks(DataRequest.CheckWatermarks request, Callback<Done> done) {
+  private void checkWatermarks(DataRequest.CheckWatermarks request, Callback<Done> done) {
     if (request.watermarks().stream().anyMatch(identity::isBehind)) {
       done.refuse(ErrorCode.CONFLICT, "This disk has lost writes that it had flushed.");
     } else {

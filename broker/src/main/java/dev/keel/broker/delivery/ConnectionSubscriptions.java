@@ -21,33 +21,33 @@ final class ConnectionSubscriptions {
   private static final int MAX_STEPS = 1 << 20;
 
   /** It may have this many however full the broker is, so that greedy ones cannot shut it out. */
-  private static final int OWN_STEPS = 64;
+  private static final int GUARANTEED_STEPS = 64;
 
   private static final long MAX_TAIL_BYTES = 4 << 20;
-  private static final int SMALLEST_READ_BYTES = 32 << 10;
-  private static final int LONGEST_NAP_MILLIS = 128;
+  private static final int MIN_READ_BYTES = 32 << 10;
+  private static final int MAX_BACKOFF_MILLIS = 128;
 
   private final Loop loop;
   private final ServerConnection caller;
   private final DeliveryBudget budget;
   private final Map<Long, Subscription> streams = new LinkedHashMap<>();
-  private final SequencedSet<Subscription> behind = new LinkedHashSet<>();
+  private final SequencedSet<Subscription> lagging = new LinkedHashSet<>();
   private int steps;
   private long tailBytes;
   private long catchingUpBytes;
-  private int napMillis;
-  private boolean napping;
+  private int backoffMillis;
+  private boolean backingOff;
 
   ConnectionSubscriptions(Loop loop, ServerConnection caller, DeliveryBudget budget) {
     this.loop = loop;
     this.caller = caller;
     this.budget = budget;
-    budget.addSubscribers(1);
+    budget.addConnections(1);
   }
 
   boolean isFull() {
     return streams.size() >= MAX_STREAMS
-        || steps >= (budget.hasTooManyStreams() ? OWN_STEPS : MAX_STEPS);
+        || steps >= (budget.hasTooManyStreams() ? GUARANTEED_STEPS : MAX_STEPS);
   }
 
   @Nullable Subscription get(long stream) {
@@ -65,47 +65,47 @@ final class ConnectionSubscriptions {
     streams.remove(subscription.stream());
     steps -= subscription.steps();
     budget.addStreams(-1, subscription.steps());
-    behind.remove(subscription);
+    lagging.remove(subscription);
   }
 
   void close() {
     List.copyOf(streams.values()).forEach(Subscription::cancel);
-    budget.addSubscribers(-1);
+    budget.addConnections(-1);
   }
 
-  void tell(Notice notice) {
+  void send(Notice notice) {
     caller.tell(notice);
   }
 
   /** Counts bytes that are being read or confirmed. */
-  void hold(int bytes, boolean atTail) {
+  void addInFlightBytes(int bytes, boolean atTail) {
     if (atTail) {
       tailBytes += bytes;
     } else {
       catchingUpBytes += bytes;
-      budget.hold(bytes);
-      queueUp();
+      budget.addInFlightBytes(bytes);
+      requestBudget();
     }
   }
 
-  boolean hasRoomAtTail() {
+  boolean hasTailCapacity() {
     return tailBytes < MAX_TAIL_BYTES && caller.backlogBytes() < budget.shareBytes();
   }
 
-  void awaitTurn(Subscription subscription) {
-    behind.add(subscription);
-    queueUp();
+  void queueCatchUpRead(Subscription subscription) {
+    lagging.add(subscription);
+    requestBudget();
   }
 
   /** The same for a stream's first read, when that is likely to be the only one it needs. */
-  void awaitEarlyTurn(Subscription subscription) {
-    behind.addFirst(subscription);
-    budget.hurry(this);
+  void queuePriorityRead(Subscription subscription) {
+    lagging.addFirst(subscription);
+    budget.enqueuePriority(this);
   }
 
   /** Counts bytes that have been read, for a stream that is behind. */
-  void spend(int bytes) {
-    budget.spend(bytes);
+  void chargeRead(int bytes) {
+    budget.chargeRead(bytes);
   }
 
   /** Lets other work in between two batches of one stream. */
@@ -114,32 +114,32 @@ final class ConnectionSubscriptions {
   }
 
   /** Serves the stream that has waited longest, if the client is taking what it is sent. */
-  void takeTurn() {
-    long roomBytes = budget.shareBytes() - catchingUpBytes - caller.backlogBytes();
-    if (roomBytes > 0 && !behind.isEmpty()) {
-      napMillis = 0;
-      behind.removeFirst().takeTurn((int) Math.max(roomBytes, SMALLEST_READ_BYTES));
-      queueUp();
-    } else if (catchingUpBytes == 0 && !behind.isEmpty() && !napping) {
-      nap();
+  void serveNextRead() {
+    long availableBytes = budget.shareBytes() - catchingUpBytes - caller.backlogBytes();
+    if (availableBytes > 0 && !lagging.isEmpty()) {
+      backoffMillis = 0;
+      lagging.removeFirst().catchUpRead((int) Math.max(availableBytes, MIN_READ_BYTES));
+      requestBudget();
+    } else if (catchingUpBytes == 0 && !lagging.isEmpty() && !backingOff) {
+      backOff();
     }
   }
 
-  private void queueUp() {
-    if (!behind.isEmpty() && !napping) {
-      budget.await(this);
+  private void requestBudget() {
+    if (!lagging.isEmpty() && !backingOff) {
+      budget.enqueue(this);
     }
   }
 
   /** Nothing says when a connection has drained, so it is looked at, ever less often. */
-  private void nap() {
-    napping = true;
-    napMillis = Math.clamp(2L * napMillis, 1, LONGEST_NAP_MILLIS);
+  private void backOff() {
+    backingOff = true;
+    backoffMillis = Math.clamp(2L * backoffMillis, 1, MAX_BACKOFF_MILLIS);
     loop.schedule(
-        Duration.ofMillis(napMillis),
+        Duration.ofMillis(backoffMillis),
         () -> {
-          napping = false;
-          queueUp();
+          backingOff = false;
+          requestBudget();
         });
   }
 }

@@ -16,40 +16,39 @@ final class DeliveryBudget {
   private static final long TURN_BYTES = 4 << 20;
   private static final int READ_OVERHEAD_BYTES = 4 << 10;
   private static final long SHARED_BYTES = 128 << 20;
-  private static final int SMALLEST_SHARE_BYTES = 64 << 10;
-  private static final int LARGEST_SHARE_BYTES = 4 << 20;
+  private static final int MIN_SHARE_BYTES = 64 << 10;
+  private static final int MAX_SHARE_BYTES = 4 << 20;
 
   /** For the positions of all streams. A stream itself counts as some steps. */
   private static final long MAX_STEPS = 12 << 20;
 
-  private static final int STEPS_A_STREAM = 24;
+  private static final int STREAM_OVERHEAD_STEPS = 24;
 
   private final Loop loop;
   private final SequencedSet<ConnectionSubscriptions> waiting = new LinkedHashSet<>();
-  private final SequencedSet<ConnectionSubscriptions> hurried = new LinkedHashSet<>();
-  private boolean hurriedWentLast;
-  private int subscribers;
+  private final SequencedSet<ConnectionSubscriptions> priority = new LinkedHashSet<>();
+  private boolean priorityWentLast;
+  private int connections;
   private long steps;
   private long catchingUpBytes;
   private long turnBytes;
-  private boolean turnDue;
+  private boolean readsScheduled;
 
   DeliveryBudget(Loop loop) {
     this.loop = loop;
   }
 
-  void addSubscribers(int change) {
-    subscribers += change;
+  void addConnections(int change) {
+    connections += change;
   }
 
   /** How much may be on its way to one connection: the less, the more there are. */
   int shareBytes() {
-    return Math.clamp(
-        SHARED_BYTES / Math.max(1, subscribers), SMALLEST_SHARE_BYTES, LARGEST_SHARE_BYTES);
+    return Math.clamp(SHARED_BYTES / Math.max(1, connections), MIN_SHARE_BYTES, MAX_SHARE_BYTES);
   }
 
   void addStreams(int change, int stepsEach) {
-    steps += (long) change * (STEPS_A_STREAM + stepsEach);
+    steps += (long) change * (STREAM_OVERHEAD_STEPS + stepsEach);
   }
 
   boolean hasTooManyStreams() {
@@ -57,44 +56,44 @@ final class DeliveryBudget {
   }
 
   /** Counts bytes that streams which are behind are reading, or having confirmed. */
-  void hold(int bytes) {
+  void addInFlightBytes(int bytes) {
     catchingUpBytes += bytes;
-    turnSoon();
+    scheduleReads();
   }
 
   /** Counts against this turn what has been read for a stream that is behind. */
-  void spend(int bytes) {
+  void chargeRead(int bytes) {
     turnBytes += bytes + READ_OVERHEAD_BYTES;
   }
 
-  void await(ConnectionSubscriptions subscriber) {
-    waiting.add(subscriber);
-    turnSoon();
+  void enqueue(ConnectionSubscriptions connection) {
+    waiting.add(connection);
+    scheduleReads();
   }
 
-  void hurry(ConnectionSubscriptions subscriber) {
-    hurried.add(subscriber);
-    turnSoon();
+  void enqueuePriority(ConnectionSubscriptions connection) {
+    priority.add(connection);
+    scheduleReads();
   }
 
-  private boolean mayGiveTurn() {
-    return !(waiting.isEmpty() && hurried.isEmpty()) && catchingUpBytes < MAX_CATCHING_UP_BYTES;
+  private boolean canServe() {
+    return !(waiting.isEmpty() && priority.isEmpty()) && catchingUpBytes < MAX_CATCHING_UP_BYTES;
   }
 
-  private void turnSoon() {
-    if (!turnDue && mayGiveTurn()) {
-      turnDue = true;
-      loop.execute(this::giveTurns);
+  private void scheduleReads() {
+    if (!readsScheduled && canServe()) {
+      readsScheduled = true;
+      loop.execute(this::serveReads);
     }
   }
 
-  private void giveTurns() {
+  private void serveReads() {
     turnBytes = 0;
-    while (mayGiveTurn() && turnBytes < TURN_BYTES) {
-      hurriedWentLast = waiting.isEmpty() || (!hurried.isEmpty() && !hurriedWentLast);
-      (hurriedWentLast ? hurried : waiting).removeFirst().takeTurn();
+    while (canServe() && turnBytes < TURN_BYTES) {
+      priorityWentLast = waiting.isEmpty() || (!priority.isEmpty() && !priorityWentLast);
+      (priorityWentLast ? priority : waiting).removeFirst().serveNextRead();
     }
-    turnDue = false;
-    turnSoon();
+    readsScheduled = false;
+    scheduleReads();
   }
 }

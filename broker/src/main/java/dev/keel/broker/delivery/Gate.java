@@ -29,110 +29,111 @@ import java.util.SequencedSet;
  */
 final class Gate {
   /** Long enough for an election. After it, the member had better try another broker. */
-  private static final Duration LIMIT = Duration.ofSeconds(1);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   /**
    * A question takes no more claims once their keys have this many steps, so that it fits in a
    * frame.
    */
-  private static final int FULL_STEPS = 3000;
+  private static final int MAX_STEPS_PER_REQUEST = 3000;
 
-  private static final Duration PAUSE = Duration.ofMillis(25);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(25);
 
   /** For each vnode. So a coordinator that is slow gets larger questions, and not more of them. */
-  private static final int MAX_UNANSWERED = 2;
+  private static final int MAX_IN_FLIGHT = 2;
 
-  private record Asker(FetchClaim claim, long sinceNanos, Callback<Boolean> done) {}
+  private record PendingClaim(FetchClaim claim, long sinceNanos, Callback<Boolean> done) {}
 
   /** A stream has one claim at most, which bounds these. */
-  private static final class Line {
-    final Deque<Asker> waiting = new ArrayDeque<>();
-    int unanswered;
+  private static final class ClaimQueue {
+    final Deque<PendingClaim> waiting = new ArrayDeque<>();
+    int inFlight;
   }
 
   private final Loop loop;
   private final VnodeRouter router;
-  private final Deferred asking;
-  private final Map<VnodeId, Line> lines = new HashMap<>();
+  private final Deferred sending;
+  private final Map<VnodeId, ClaimQueue> queues = new HashMap<>();
   private final SequencedSet<VnodeId> due = new LinkedHashSet<>();
-  private final List<Runnable> pausing = new ArrayList<>();
+  private final List<Runnable> retries = new ArrayList<>();
 
   Gate(Loop loop, VnodeRouter router) {
     this.loop = loop;
     this.router = router;
-    this.asking = new Deferred(loop, this::askAll);
+    this.sending = new Deferred(loop, this::sendAll);
   }
 
   /** If the batch may go, {@code done} hears whether a permit comes with it. */
   void confirm(FetchClaim claim, Callback<Boolean> done) {
     VnodeId vnode = router.ring().ownerOf(claim.memberRef().group().value());
-    lines
-        .computeIfAbsent(vnode, unused -> new Line())
+    queues
+        .computeIfAbsent(vnode, unused -> new ClaimQueue())
         .waiting
-        .add(new Asker(claim, loop.nanoTime(), done));
-    askSoon(vnode);
+        .add(new PendingClaim(claim, loop.nanoTime(), done));
+    scheduleSend(vnode);
   }
 
   /** Those who must ask again do so together, and so share their questions. */
-  void afterPause(Runnable again) {
-    pausing.add(again);
-    if (pausing.size() == 1) {
+  void retryLater(Runnable again) {
+    retries.add(again);
+    if (retries.size() == 1) {
       loop.schedule(
-          PAUSE,
+          RETRY_DELAY,
           () -> {
-            List<Runnable> rested = List.copyOf(pausing);
-            pausing.clear();
-            rested.forEach(Runnable::run);
+            List<Runnable> ready = List.copyOf(retries);
+            retries.clear();
+            ready.forEach(Runnable::run);
           });
     }
   }
 
-  private void askSoon(VnodeId vnode) {
+  private void scheduleSend(VnodeId vnode) {
     due.add(vnode);
-    asking.request();
+    sending.request();
   }
 
-  private void askAll() {
+  private void sendAll() {
     while (!due.isEmpty()) {
       VnodeId vnode = due.removeFirst();
-      Line line = requireNonNull(lines.get(vnode));
-      while (!line.waiting.isEmpty() && line.unanswered < MAX_UNANSWERED) {
-        ask(vnode, line);
+      ClaimQueue claimQueue = requireNonNull(queues.get(vnode));
+      while (!claimQueue.waiting.isEmpty() && claimQueue.inFlight < MAX_IN_FLIGHT) {
+        send(vnode, claimQueue);
       }
     }
   }
 
-  private void ask(VnodeId vnode, Line line) {
-    List<Asker> askers = new ArrayList<>();
+  private void send(VnodeId vnode, ClaimQueue claimQueue) {
+    List<PendingClaim> pending = new ArrayList<>();
     List<FetchClaim> claims = new ArrayList<>();
-    for (int steps = 0; steps < FULL_STEPS && !line.waiting.isEmpty(); ) {
-      askers.add(line.waiting.remove());
-      claims.add(askers.getLast().claim());
+    for (int steps = 0; steps < MAX_STEPS_PER_REQUEST && !claimQueue.waiting.isEmpty(); ) {
+      pending.add(claimQueue.waiting.remove());
+      claims.add(pending.getLast().claim());
       steps += claims.getLast().keys().membership().size();
     }
-    line.unanswered++;
+    claimQueue.inFlight++;
     router.call(
         new ConfirmFetches(vnode, claims),
-        LIMIT,
+        REQUEST_TIMEOUT,
         result -> {
-          line.unanswered--;
-          for (int i = 0; i < askers.size(); i++) {
-            askers.get(i).done().complete(verdictOn(i, result));
+          claimQueue.inFlight--;
+          for (int i = 0; i < pending.size(); i++) {
+            pending.get(i).done().complete(verdictOn(i, result));
           }
           if (result instanceof Result.Failed<ConfirmFetches.Decisions>) {
-            turnAway(line, verdictOn(0, result));
+            failOldClaims(claimQueue, verdictOn(0, result));
           }
-          if (!line.waiting.isEmpty()) {
-            askSoon(vnode);
+          if (!claimQueue.waiting.isEmpty()) {
+            scheduleSend(vnode);
           }
         });
   }
 
   /** Those who have waited long behind a question that failed are not made to wait out another. */
-  private void turnAway(Line line, Result<Boolean> refusal) {
-    long longAgo = loop.nanoTime() - LIMIT.toNanos() / 2;
-    while (!line.waiting.isEmpty() && line.waiting.element().sinceNanos() - longAgo < 0) {
-      line.waiting.remove().done().complete(refusal);
+  private void failOldClaims(ClaimQueue claimQueue, Result<Boolean> refusal) {
+    long longAgo = loop.nanoTime() - REQUEST_TIMEOUT.toNanos() / 2;
+    while (!claimQueue.waiting.isEmpty()
+        && claimQueue.waiting.element().sinceNanos() - longAgo < 0) {
+      claimQueue.waiting.remove().done().complete(refusal);
     }
   }
 

@@ -23,7 +23,7 @@ final class KeyFilter {
         new KeySet(from).containsAll(KeySet.of(range)) ? from.highest() : Long.MAX_VALUE;
   }
 
-  List<RecordRun> sift(List<Batch> batches) {
+  List<RecordRun> filter(List<Batch> batches) {
     List<RecordRun> runs = new ArrayList<>(batches.size());
     for (Batch batch : batches) {
       if (batch.position() >= wantsAllFrom) {
@@ -31,13 +31,13 @@ final class KeyFilter {
             new RecordRun(
                 batch.position(), batch.count(), batch.timestampMillis(), batch.records()));
       } else {
-        sift(batch, runs);
+        filter(batch, runs);
       }
     }
     return runs;
   }
 
-  private void sift(Batch batch, List<RecordRun> runs) {
+  private void filter(Batch batch, List<RecordRun> runs) {
     RecordScanner scanner = new RecordScanner(batch.records());
     int count = 0;
     int start = 0;

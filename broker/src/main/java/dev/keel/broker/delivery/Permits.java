@@ -14,7 +14,7 @@ import java.util.Map;
  */
 final class Permits {
   /** What the streams of one group share. */
-  private static final class Slate {
+  private static final class GroupPermits {
     int streams;
     long revocations;
   }
@@ -22,37 +22,37 @@ final class Permits {
   /** One stream's. It is not valid until it has been granted. */
   final class Permit {
     private final GroupName group;
-    private final Slate slate;
-    private long askedAt;
+    private final GroupPermits groupPermits;
+    private long requestedAt;
     private long grantedAt = -1;
 
     private Permit(GroupName group) {
       this.group = group;
-      this.slate = slates.computeIfAbsent(group, unused -> new Slate());
-      slate.streams++;
+      this.groupPermits = byGroup.computeIfAbsent(group, unused -> new GroupPermits());
+      groupPermits.streams++;
     }
 
     boolean isValid() {
-      return grantedAt == slate.revocations;
+      return grantedAt == groupPermits.revocations;
     }
 
-    void ask() {
-      askedAt = slate.revocations;
+    void request() {
+      requestedAt = groupPermits.revocations;
     }
 
     /** An answer that a revocation has overtaken grants nothing. */
     void grant() {
-      grantedAt = askedAt;
+      grantedAt = requestedAt;
     }
 
     void close() {
-      if (--slate.streams == 0) {
-        slates.remove(group);
+      if (--groupPermits.streams == 0) {
+        byGroup.remove(group);
       }
     }
   }
 
-  private final Map<GroupName, Slate> slates = new HashMap<>();
+  private final Map<GroupName, GroupPermits> byGroup = new HashMap<>();
 
   Permit open(GroupName group) {
     return new Permit(group);
@@ -60,9 +60,9 @@ final class Permits {
 
   /** The group's streams must ask again. That is harmless however late it comes, or how often. */
   void drop(GroupName group) {
-    Slate slate = slates.get(group);
-    if (slate != null) {
-      slate.revocations++;
+    GroupPermits groupPermits = byGroup.get(group);
+    if (groupPermits != null) {
+      groupPermits.revocations++;
     }
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Sees one member's stream past the {@link Gate}, or round it while it has a permit. */
 final class StreamPermit {
   /** A second's worth, or more. Then the member had better try again by itself. */
-  private static final int MOST_QUESTIONS = 40;
+  private static final int MAX_ATTEMPTS = 40;
 
   private final Gate gate;
   private final Permits.Permit permit;
@@ -45,10 +45,10 @@ final class StreamPermit {
    *
    * @param active the segment's range, while it is being written
    */
-  void ask(@Nullable KeyRange active, Callback<Done> done) {
-    ask(
+  void confirm(@Nullable KeyRange active, Callback<Done> done) {
+    confirm(
         new FetchClaim(memberToken.memberRef(), memberToken.token(), topic, keys, active),
-        MOST_QUESTIONS,
+        MAX_ATTEMPTS,
         done);
   }
 
@@ -58,8 +58,8 @@ final class StreamPermit {
   }
 
   /** A group that is changing hands will soon have done so, and its member need not be troubled. */
-  private void ask(FetchClaim claim, int questionsLeft, Callback<Done> done) {
-    permit.ask();
+  private void confirm(FetchClaim claim, int attemptsLeft, Callback<Done> done) {
+    permit.request();
     gate.confirm(
         claim,
         Callback.of(
@@ -70,15 +70,15 @@ final class StreamPermit {
               done.ok(Done.DONE);
             },
             refusal -> {
-              if (isChangingHands(refusal) && questionsLeft > 1 && !closed) {
-                gate.afterPause(() -> ask(claim, questionsLeft - 1, done));
+              if (isRevocationInProgress(refusal) && attemptsLeft > 1 && !closed) {
+                gate.retryLater(() -> confirm(claim, attemptsLeft - 1, done));
               } else {
                 done.fail(refusal);
               }
             }));
   }
 
-  private static boolean isChangingHands(Failure refusal) {
+  private static boolean isRevocationInProgress(Failure refusal) {
     return refusal.code() == ErrorCode.UNAVAILABLE && refusal.redirect() != null;
   }
 }

@@ -28,7 +28,7 @@ final class Subscription implements SegmentTail.Listener {
 
   private final SegmentStore store;
   private final @Nullable StreamPermit streamPermit;
-  private final ConnectionSubscriptions subscriber;
+  private final ConnectionSubscriptions connection;
   private final Notice.Subscribe request;
   private final @Nullable SegmentTail tail;
   private final KeyFilter keyFilter;
@@ -46,12 +46,12 @@ final class Subscription implements SegmentTail.Listener {
   Subscription(
       SegmentStore store,
       @Nullable StreamPermit streamPermit,
-      ConnectionSubscriptions subscriber,
+      ConnectionSubscriptions connection,
       Notice.Subscribe request,
       @Nullable SegmentTail tail) {
     this.store = store;
     this.streamPermit = streamPermit;
-    this.subscriber = subscriber;
+    this.connection = connection;
     this.request = request;
     this.tail = tail;
     this.keyFilter = new KeyFilter(request.from(), tail == null ? KeyRange.ALL : tail.keys());
@@ -69,7 +69,7 @@ final class Subscription implements SegmentTail.Listener {
 
   void start() {
     if (tail != null) {
-      tail.listen(this);
+      tail.addListener(this);
     }
     proceed();
   }
@@ -81,9 +81,9 @@ final class Subscription implements SegmentTail.Listener {
 
   void cancel() {
     ended = true;
-    subscriber.remove(this);
+    connection.remove(this);
     if (tail != null) {
-      tail.forget(this);
+      tail.removeListener(this);
     }
     if (streamPermit != null) {
       streamPermit.close();
@@ -92,15 +92,15 @@ final class Subscription implements SegmentTail.Listener {
 
   @Override
   public void advanced(List<Batch> fresh) {
-    if (keepingUp && !busy && !ended && followsOn(fresh) && subscriber.hasRoomAtTail()) {
-      release(keyFilter.sift(fresh), fresh.getLast().end());
+    if (keepingUp && !busy && !ended && matchesNextRead(fresh) && connection.hasTailCapacity()) {
+      deliver(keyFilter.filter(fresh), fresh.getLast().end());
     } else {
       proceed();
     }
   }
 
   /** Whether these are just what a read would give. */
-  private boolean followsOn(List<Batch> batches) {
+  private boolean matchesNextRead(List<Batch> batches) {
     long bytes = 0;
     for (Batch batch : batches) {
       bytes += batch.records().length();
@@ -115,18 +115,18 @@ final class Subscription implements SegmentTail.Listener {
       return;
     }
     if (next < limit()) {
-      keepingUp = keepingUp && credit > 0 && subscriber.hasRoomAtTail();
+      keepingUp = keepingUp && credit > 0 && connection.hasTailCapacity();
       if (keepingUp) {
         read(MAX_READ_BYTES);
       } else if (credit > 0 && next == request.from().lowest() && limit() - next <= NEAR_RECORDS) {
-        subscriber.awaitEarlyTurn(this);
+        connection.queuePriorityRead(this);
       } else if (credit > 0) {
-        subscriber.awaitTurn(this);
+        connection.queueCatchUpRead(this);
       }
     } else if (!isGrowing()) {
       end(null);
     } else if (!toldCaughtUp) {
-      release(List.of(), next);
+      deliver(List.of(), next);
     }
   }
 
@@ -136,9 +136,9 @@ final class Subscription implements SegmentTail.Listener {
   }
 
   /** Reads what the stream has fallen behind by, now that there is room for it. */
-  void takeTurn(int roomBytes) {
+  void catchUpRead(int availableBytes) {
     if (!busy && !ended && next < limit() && credit > 0) {
-      read(Math.min(roomBytes, MAX_READ_BYTES));
+      read(Math.min(availableBytes, MAX_READ_BYTES));
     }
   }
 
@@ -154,29 +154,29 @@ final class Subscription implements SegmentTail.Listener {
     return tail != null && !tail.isClosed();
   }
 
-  private void read(int roomBytes) {
-    int maxBytes = (int) Math.min(credit, roomBytes);
+  private void read(int availableBytes) {
+    int maxBytes = (int) Math.min(credit, availableBytes);
     busy = true;
-    subscriber.hold(maxBytes, keepingUp);
+    connection.addInFlightBytes(maxBytes, keepingUp);
     store.read(
         request.segment(),
         next,
         limit(),
         maxBytes,
         result -> {
-          subscriber.hold(-maxBytes, keepingUp);
+          connection.addInFlightBytes(-maxBytes, keepingUp);
           Callback.<List<Batch>>of(
-                  batches -> release(keyFilter.sift(batches), batches.getLast().end()), this::end)
+                  batches -> deliver(keyFilter.filter(batches), batches.getLast().end()), this::end)
               .complete(result);
         });
   }
 
-  private void release(List<RecordRun> runs, long reached) {
+  private void deliver(List<RecordRun> runs, long reached) {
     Notice.Deliver delivery =
         new Notice.Deliver(request.stream(), runs, reached, isGrowing() && reached >= limit());
     int weight = delivery.weight();
     if (!keepingUp) {
-      subscriber.spend(weight);
+      connection.chargeRead(weight);
     }
     KeyRange active = tail != null && isGrowing() ? tail.keys() : null;
     if (streamPermit == null || (streamPermit.hasPermit() && isCoveredByPermit(reached))) {
@@ -184,11 +184,11 @@ final class Subscription implements SegmentTail.Listener {
       return;
     }
     busy = true;
-    subscriber.hold(weight, keepingUp);
-    streamPermit.ask(
+    connection.addInFlightBytes(weight, keepingUp);
+    streamPermit.confirm(
         active,
         result -> {
-          subscriber.hold(-weight, keepingUp);
+          connection.addInFlightBytes(-weight, keepingUp);
           Callback.<Done>of(allowed -> send(delivery, weight), this::end).complete(result);
         });
   }
@@ -200,14 +200,14 @@ final class Subscription implements SegmentTail.Listener {
 
   private void send(Notice.Deliver delivery, int weight) {
     if (!ended) {
-      subscriber.tell(delivery);
+      connection.send(delivery);
       next = delivery.next();
       credit -= weight;
       toldCaughtUp |= delivery.caughtUp();
       keepingUp = delivery.caughtUp();
       busy = false;
       if (next < limit() || !isGrowing() || !toldCaughtUp) {
-        subscriber.resumeSoon(this);
+        connection.resumeSoon(this);
       }
     }
   }
@@ -215,7 +215,7 @@ final class Subscription implements SegmentTail.Listener {
   private void end(@Nullable Failure failure) {
     if (!ended) {
       cancel();
-      subscriber.tell(new Notice.End(request.stream(), failure));
+      connection.send(new Notice.End(request.stream(), failure));
     }
   }
 }

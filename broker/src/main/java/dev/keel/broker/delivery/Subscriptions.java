@@ -29,7 +29,7 @@ public final class Subscriptions {
   private final Gate gate;
   private final Permits permits = new Permits();
   private final DeliveryBudget budget;
-  private final Map<ServerConnection, ConnectionSubscriptions> subscribers = new HashMap<>();
+  private final Map<ServerConnection, ConnectionSubscriptions> byConnection = new HashMap<>();
 
   public Subscriptions(DataContext context, SegmentWriters writers) {
     this.context = context;
@@ -39,12 +39,12 @@ public final class Subscriptions {
   }
 
   public void subscribe(ServerConnection caller, Notice.Subscribe request) {
-    ConnectionSubscriptions subscriber =
-        subscribers.computeIfAbsent(
+    ConnectionSubscriptions streams =
+        byConnection.computeIfAbsent(
             caller, unused -> new ConnectionSubscriptions(context.loop(), caller, budget));
     boolean active = request.until() == SegmentLocation.OPEN;
     SegmentTail tail = active ? writers.tail(request.segment()) : null;
-    if (request.from().isEmpty() || subscriber.get(request.stream()) != null) {
+    if (request.from().isEmpty() || streams.get(request.stream()) != null) {
       refuse(
           caller,
           request,
@@ -52,7 +52,7 @@ public final class Subscriptions {
           "A stream needs some keys, and a number of its own.");
     } else if (Cursor.bounded(request.from()) instanceof Result.Failed<StepFunction>(var failure)) {
       caller.tell(new Notice.End(request.stream(), failure));
-    } else if (subscriber.isFull()) {
+    } else if (streams.isFull()) {
       refuse(
           caller,
           request,
@@ -61,8 +61,8 @@ public final class Subscriptions {
     } else if (active && tail == null) {
       refuse(caller, request, ErrorCode.MOVED, "This broker is not writing that segment.");
     } else {
-      subscriber.add(
-          new Subscription(context.store(), escortOf(request), subscriber, request, tail));
+      streams.add(
+          new Subscription(context.store(), streamPermitOf(request), streams, request, tail));
     }
   }
 
@@ -80,13 +80,13 @@ public final class Subscriptions {
   }
 
   public void closed(ServerConnection caller) {
-    ConnectionSubscriptions subscriber = subscribers.remove(caller);
-    if (subscriber != null) {
-      subscriber.close();
+    ConnectionSubscriptions streams = byConnection.remove(caller);
+    if (streams != null) {
+      streams.close();
     }
   }
 
-  private @Nullable StreamPermit escortOf(Notice.Subscribe request) {
+  private @Nullable StreamPermit streamPermitOf(Notice.Subscribe request) {
     Notice.Subscribe.MemberToken memberToken = request.memberToken();
     return memberToken == null
         ? null
@@ -95,7 +95,7 @@ public final class Subscriptions {
   }
 
   private Optional<Subscription> find(ServerConnection caller, long stream) {
-    return Optional.ofNullable(subscribers.get(caller)).map(subscriber -> subscriber.get(stream));
+    return Optional.ofNullable(byConnection.get(caller)).map(streams -> streams.get(stream));
   }
 
   private static void refuse(

@@ -16,9 +16,9 @@ import java.util.TreeMap;
  * two, so the shorter end together with the longer.
  */
 public final class CommitLinger {
-  private static final long SHORTEST_NANOS = 1 << 20;
-  private static final long LONGEST_NANOS = 1 << 25;
-  private static final int SHARE = 32;
+  private static final long MIN_LINGER_NANOS = 1 << 20;
+  private static final long MAX_LINGER_NANOS = 1 << 25;
+  private static final int INTERVAL_DIVISOR = 32;
 
   /** More than this would make for long turns, and gain next to nothing. */
   private static final int MAX_HELD = 512;
@@ -29,16 +29,17 @@ public final class CommitLinger {
 
   public CommitLinger(Loop loop) {
     this.loop = loop;
-    this.lastArrivalNanos = loop.nanoTime() - LONGEST_NANOS;
+    this.lastArrivalNanos = loop.nanoTime() - MAX_LINGER_NANOS;
   }
 
   /** Runs {@code commit} now or soon. */
   void admit(long nanosSinceMembersLast, Runnable commit) {
     long now = loop.nanoTime();
-    long period = Long.highestOneBit(Math.min(nanosSinceMembersLast / SHARE, LONGEST_NANOS));
+    long period =
+        Long.highestOneBit(Math.min(nanosSinceMembersLast / INTERVAL_DIVISOR, MAX_LINGER_NANOS));
     boolean quiet = now - lastArrivalNanos >= period;
     lastArrivalNanos = now;
-    if (quiet || period < SHORTEST_NANOS) {
+    if (quiet || period < MIN_LINGER_NANOS) {
       commit.run();
       return;
     }
@@ -53,7 +54,7 @@ public final class CommitLinger {
 
   /** Lets go now of all that are held. */
   void release() {
-    release(LONGEST_NANOS);
+    release(MAX_LINGER_NANOS);
   }
 
   private void release(long longestPeriod) {

@@ -22,40 +22,40 @@ import java.time.Duration;
  */
 final class CommitProposer {
   /** Less than the silence after which followers would look for another leader. */
-  private static final long FRESH_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long RECENT_QUORUM_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Loop loop;
   private final Term term;
   private final GroupStateMachine groups;
-  private final GroupCommandProposer writer;
+  private final GroupCommandProposer proposer;
   private final PermitRevocations revocations;
   private final RebalanceBatcher rebalances;
 
   /** When the last commit that reached a majority was proposed. */
-  private long provedNanos;
+  private long lastQuorumNanos;
 
   CommitProposer(
       Loop loop,
       Term term,
       GroupStateMachine groups,
-      GroupCommandProposer writer,
+      GroupCommandProposer proposer,
       PermitRevocations revocations,
       RebalanceBatcher rebalances) {
     this.loop = loop;
     this.term = term;
     this.groups = groups;
-    this.writer = writer;
+    this.proposer = proposer;
     this.revocations = revocations;
     this.rebalances = rebalances;
-    this.provedNanos = loop.nanoTime() - FRESH_NANOS;
+    this.lastQuorumNanos = loop.nanoTime() - RECENT_QUORUM_NANOS;
   }
 
   /** Proposes it at once if it needs no round, and says whether it has. */
-  boolean takeUnconfirmed(Commit request, Callback<Done> done) {
-    GroupCommand.Advance command = commandOf(request);
-    if (loop.nanoTime() - provedNanos < FRESH_NANOS
+  boolean tryProposeWithoutReadIndex(Commit request, Callback<Done> done) {
+    GroupCommand.CommitCursor command = commandOf(request);
+    if (loop.nanoTime() - lastQuorumNanos < RECENT_QUORUM_NANOS
         && groups.find(request.group()) instanceof Result.Ok<Group>(var group)
-        && revocations.isClear(group)
+        && revocations.hasNoStalePermits(group)
         && groups.isChangedBy(command, term) instanceof Result.Ok<Boolean>(var changes)
         && changes) {
       propose(command, done);
@@ -68,8 +68,8 @@ final class CommitProposer {
    * For one that has had its round, and whose group is clear. A trial run here spares the log what
    * would be refused or change nothing. It decides nothing else.
    */
-  void take(Commit request, Callback<Done> done) {
-    GroupCommand.Advance command = commandOf(request);
+  void proposeAfterReadIndex(Commit request, Callback<Done> done) {
+    GroupCommand.CommitCursor command = commandOf(request);
     switch (groups.isChangedBy(command, term)) {
       case Result.Failed<Boolean>(var refusal) -> done.fail(refusal);
       case Result.Ok<Boolean>(var changes) when changes -> propose(command, done);
@@ -77,25 +77,25 @@ final class CommitProposer {
     }
   }
 
-  private void propose(GroupCommand.Advance command, Callback<Done> done) {
+  private void propose(GroupCommand.CommitCursor command, Callback<Done> done) {
     long proposedNanos = loop.nanoTime();
-    writer.write(
+    proposer.propose(
         command,
         result -> {
           if (result instanceof Result.Ok) {
-            provedNanos = proposedNanos;
+            lastQuorumNanos = proposedNanos;
           }
           if (result instanceof Result.Ok && command.release()) {
             // The release stands even if the rebalance fails, which is then made again.
-            rebalances.passOnReleased(command.group(), rebalanced -> done.complete(result));
+            rebalances.reassignReleased(command.group(), rebalanced -> done.complete(result));
           } else {
             done.complete(result);
           }
         });
   }
 
-  private static GroupCommand.Advance commandOf(Commit request) {
-    return new GroupCommand.Advance(
+  private static GroupCommand.CommitCursor commandOf(Commit request) {
+    return new GroupCommand.CommitCursor(
         request.group(), request.member(), request.token(), request.cursor(), request.release());
   }
 }

@@ -63,7 +63,7 @@ public final class Coordinator {
   private final SessionTimeouts sessionTimeouts;
   private final CommitLinger commitLinger;
   private final ReplicatedSessionTimeouts replicatedTimeouts;
-  private final GroupCommandProposer writer;
+  private final GroupCommandProposer proposer;
   private final RebalanceBatcher rebalances;
   private final TopicLayoutTracker layoutTracker;
   private final PermitRevocations revocations;
@@ -86,14 +86,14 @@ public final class Coordinator {
     this.groups = groups;
     this.sessionTimeouts = new SessionTimeouts(loop, groups);
     this.commitLinger = commitLinger;
-    this.writer = new GroupCommandProposer(leadership, groups, sessionTimeouts, inMinority);
+    this.proposer = new GroupCommandProposer(leadership, groups, sessionTimeouts, inMinority);
     this.replicatedTimeouts =
-        new ReplicatedSessionTimeouts(groups.silences(), sessionTimeouts, writer);
-    this.rebalances = new RebalanceBatcher(loop, groups, writer);
+        new ReplicatedSessionTimeouts(groups.missedHeartbeats(), sessionTimeouts, proposer);
+    this.rebalances = new RebalanceBatcher(loop, groups, proposer);
     this.layoutTracker = new TopicLayoutTracker(router, groups, rebalances);
     this.revocations =
         new PermitRevocations(leadership, new RevocationBatcher(loop, router), groups);
-    this.commitProposer = new CommitProposer(loop, term, groups, writer, revocations, rebalances);
+    this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
     MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances);
     this.timers =
         List.of(
@@ -104,7 +104,7 @@ public final class Coordinator {
                   // side.
                   if (!inMinority.getAsBoolean()) {
                     expirer.tick();
-                    replicatedTimeouts.review();
+                    replicatedTimeouts.replicateChanges();
                     rebalances.resume();
                   }
                 }),
@@ -117,7 +117,7 @@ public final class Coordinator {
   }
 
   public void revokeEarlierTerms() {
-    revocations.sweep();
+    revocations.revokeEarlierTerms();
   }
 
   /** A member that reads by permit would not find out until its next commit or heartbeat. */
@@ -140,40 +140,44 @@ public final class Coordinator {
     switch (request) {
       case Commit commit -> {
         MemberRef memberRef = new MemberRef(commit.group(), commit.member());
-        long since = sessionTimeouts.hearCommit(memberRef, reply);
+        long since = sessionTimeouts.onCommit(memberRef, reply);
         // Another member is waiting for the keys that this one must commit and release.
         commitLinger.admit(
             sessionTimeouts.isAskedToRelease(memberRef) ? 0 : since,
-            () -> replicatedTimeouts.strikeOff(memberRef, done, () -> commit(commit, reply, done)));
+            () ->
+                replicatedTimeouts.clearMissedHeartbeats(
+                    memberRef, done, () -> commit(commit, reply, done)));
       }
       case Sync sync -> {
         MemberRef memberRef = new MemberRef(sync.group(), sync.member());
-        sessionTimeouts.hear(memberRef, reply);
-        replicatedTimeouts.strikeOff(memberRef, done, () -> serveWhenClear(sync, reply, done));
+        sessionTimeouts.keepAlive(memberRef, reply);
+        replicatedTimeouts.clearMissedHeartbeats(
+            memberRef, done, () -> serveAfterRevocation(sync, reply, done));
       }
       // A leave shows no token, and others should not wait on the topics for its keys. But it stays
       // behind a commit that waits for company, or for a silence to be struck off.
       case Leave leave -> {
         commitLinger.release();
-        replicatedTimeouts.strikeOff(
+        replicatedTimeouts.clearMissedHeartbeats(
             new MemberRef(leave.group(), leave.member()),
             done,
-            () -> leadership.confirm(done.delegateFailure(stands -> serve(leave, reply, done))));
+            () -> leadership.confirm(done.delegateFailure(confirmed -> serve(leave, reply, done))));
       }
-      default -> serveWhenClear(request, reply, done);
+      default -> serveAfterRevocation(request, reply, done);
     }
   }
 
-  private void serveWhenClear(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
-    revocations.confirmAndClear(
-        request.group(), done.delegateFailure(clear -> serve(request, reply, done)));
+  private void serveAfterRevocation(
+      GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
+    revocations.confirmAndRevokeStale(
+        request.group(), done.delegateFailure(current -> serve(request, reply, done)));
   }
 
   private void serve(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
       case Join join -> join(join, reply, join.replyTo(done));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
-      case Commit commit -> commitProposer.take(commit, commit.replyTo(done));
+      case Commit commit -> commitProposer.proposeAfterReadIndex(commit, commit.replyTo(done));
       case Leave leave -> leave(leave, leave.replyTo(done));
       case ReportLag lag ->
           lag.replyTo(done)
@@ -192,14 +196,14 @@ public final class Coordinator {
   public void confirm(List<FetchClaim> claims, Callback<ConfirmFetches.Decisions> done) {
     leadership.confirm(
         done.delegateFailure(
-            stands -> {
+            confirmed -> {
               Map<Integer, Failure> refusals = new LinkedHashMap<>();
               List<Integer> withoutPermit = new ArrayList<>();
               for (int i = 0; i < claims.size(); i++) {
                 FetchClaim claim = claims.get(i);
                 switch (groups
                     .findAsMember(claim.memberRef().group())
-                    .then(group -> judge(group, claim))) {
+                    .then(group -> checkClaim(group, claim))) {
                   case Result.Failed<Boolean>(var refusal) ->
                       refusals.put(i, refusal.withCoordinator(self));
                   case Result.Ok<Boolean>(var permitted) when !permitted -> withoutPermit.add(i);
@@ -211,25 +215,25 @@ public final class Coordinator {
   }
 
   /** Takes a heartbeat, and gives null unless the member seems to be up to date. */
-  public @Nullable Renewal hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
-    return sessionTimeouts.hear(beat, reply);
+  public @Nullable Renewal onHeartbeat(Heartbeat.Beat beat, Consumer<Notice> reply) {
+    return sessionTimeouts.keepAlive(beat, reply);
   }
 
   /**
    * Refuses a claim, or says whether it earns a permit. One for a range that the group has not
    * heard of does not, since it is by such claims that a split comes to be noticed.
    */
-  private Result<Boolean> judge(Group group, FetchClaim claim) {
+  private Result<Boolean> checkClaim(Group group, FetchClaim claim) {
     return group
         .member(claim.memberRef().member(), claim.token(), term)
         .then(
             member -> {
-              if (!revocations.isClear(group)) {
+              if (!revocations.hasNoStalePermits(group)) {
                 revocations.begin(group);
                 return Result.refused(ErrorCode.UNAVAILABLE, "The group is changing hands.");
               }
               SubscribedTopic subscribedTopic = group.subscribedTopic(claim.topic());
-              OwnedKeys holding =
+              OwnedKeys owned =
                   subscribedTopic == null ? null : member.ownedKeysIn(subscribedTopic.topic());
               KeyRange active = claim.active();
               boolean known =
@@ -241,9 +245,9 @@ public final class Coordinator {
               }
               // An active range is served only to a member that holds all of it.
               boolean allowed =
-                  holding != null
-                      && holding.holdsAll(claim.keys())
-                      && (active == null || holding.holdsAll(KeySet.of(active)));
+                  owned != null
+                      && owned.holdsAll(claim.keys())
+                      && (active == null || owned.holdsAll(KeySet.of(active)));
               if (allowed && known) {
                 revocations.notePermit(group);
               }
@@ -255,9 +259,9 @@ public final class Coordinator {
   }
 
   private void join(Join request, Consumer<Notice> reply, Callback<Assignment> done) {
-    Callback<Done> cleared =
+    Callback<Done> revoked =
         Callback.of(
-            clear -> {
+            current -> {
               Optional<Member> member =
                   groups.find(request.group()) instanceof Result.Ok<Group>(var group)
                       ? group.memberWithNonce(request.nonce())
@@ -272,7 +276,7 @@ public final class Coordinator {
             },
             failure -> done.fail(failure.withOutcome(Outcome.UNKNOWN)));
     Callback<Done> admitted =
-        done.delegateFailure(applied -> revocations.clear(request.group(), cleared));
+        done.delegateFailure(applied -> revocations.revokeStale(request.group(), revoked));
     layoutTracker.lookUp(
         request,
         done.delegateFailure(
@@ -301,16 +305,16 @@ public final class Coordinator {
           group,
           member,
           () ->
-              revocations.confirmAndClear(
+              revocations.confirmAndRevokeStale(
                   memberRef.group(),
-                  done.delegateFailure(clear -> assignment(memberRef, reply, done))));
+                  done.delegateFailure(current -> assignment(memberRef, reply, done))));
     } else {
       assignment(memberRef, reply, done);
     }
   }
 
   private void assignment(MemberRef memberRef, Consumer<Notice> reply, Callback<Assignment> done) {
-    sessionTimeouts.hear(memberRef, reply);
+    sessionTimeouts.keepAlive(memberRef, reply);
     done.complete(
         groups
             .findAsMember(memberRef.group())
@@ -322,8 +326,8 @@ public final class Coordinator {
   }
 
   private void commit(Commit request, Consumer<Notice> reply, Callback<?> done) {
-    if (!commitProposer.takeUnconfirmed(request, request.replyTo(done))) {
-      serveWhenClear(request, reply, done);
+    if (!commitProposer.tryProposeWithoutReadIndex(request, request.replyTo(done))) {
+      serveAfterRevocation(request, reply, done);
     }
   }
 
@@ -334,8 +338,8 @@ public final class Coordinator {
    */
   private void delete(DeleteGroup request, Callback<Done> done) {
     if (groups.find(request.group()) instanceof Result.Ok<Group>(var group)) {
-      var command = new GroupCommand.Dissolve(request.group(), request.generation());
-      done.<Done>delegateFailure(idle -> writer.write(command, done))
+      var command = new GroupCommand.Delete(request.group(), request.generation());
+      done.<Done>delegateFailure(idle -> proposer.propose(command, done))
           .complete(group.idleSince(request.generation()));
     } else {
       done.ok(Done.DONE);

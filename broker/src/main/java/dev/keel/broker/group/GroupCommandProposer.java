@@ -30,7 +30,7 @@ final class GroupCommandProposer {
     this.inMinority = inMinority;
   }
 
-  void write(GroupCommand command, Callback<Done> done) {
+  void propose(GroupCommand command, Callback<Done> done) {
     if (inMinority.getAsBoolean()) {
       done.fail(Failure.MINORITY);
       return;
@@ -39,13 +39,13 @@ final class GroupCommandProposer {
         command,
         done.delegateFailure(
             applied -> {
-              note(command);
+              updateSessions(command);
               done.ok(applied);
             }));
   }
 
-  private void note(GroupCommand applied) {
-    if (applied instanceof GroupCommand.Advance commit && commit.release()) {
+  private void updateSessions(GroupCommand applied) {
+    if (applied instanceof GroupCommand.CommitCursor commit && commit.release()) {
       sessionTimeouts.released(new MemberRef(commit.group(), commit.member()));
     } else if (applied instanceof GroupCommand.Rebalance(var name, var changes)) {
       for (GroupChange change : changes) {

@@ -23,7 +23,7 @@ final class MemberExpirer {
   /** A tick's expiries share a generation, and wait for no other change. */
   void tick() {
     List<MemberRef> overdue =
-        sessionTimeouts.tick(revocations::isUnderWay).stream().filter(expiring::add).toList();
+        sessionTimeouts.tick(revocations::isInProgress).stream().filter(expiring::add).toList();
     for (MemberRef memberRef : overdue) {
       rebalances.add(
           memberRef.group(),

@@ -37,9 +37,9 @@ final class PermitRevocations {
   /** The generation under which a group's permits were granted; NONE for those of earlier terms. */
   private final Map<GroupName, Generation> outstanding = new HashMap<>();
 
-  private final Map<GroupName, List<Callback<Done>>> underWay = new HashMap<>();
+  private final Map<GroupName, List<Callback<Done>>> inProgress = new HashMap<>();
 
-  private boolean swept;
+  private boolean earlierTermsStarted;
 
   PermitRevocations(
       Leadership<?, ?> leadership, RevocationBatcher revocationBatcher, GroupStateMachine groups) {
@@ -51,18 +51,18 @@ final class PermitRevocations {
 
   /** Those who wait are sent on at once: a leader that is cut off would keep them for seconds. */
   void resign() {
-    List.copyOf(underWay.keySet())
+    List.copyOf(inProgress.keySet())
         .forEach(name -> finish(name, Result.failed(Failure.notLeader(null))));
   }
 
   /** Whether every permit of the group is for its current token. */
-  boolean isClear(Group group) {
+  boolean hasNoStalePermits(Group group) {
     Generation granted = outstanding.get(group.name());
     return granted == null || granted.equals(group.generation());
   }
 
-  boolean isUnderWay(GroupName name) {
-    return underWay.containsKey(name);
+  boolean isInProgress(GroupName name) {
+    return inProgress.containsKey(name);
   }
 
   void notePermit(Group group) {
@@ -70,34 +70,34 @@ final class PermitRevocations {
   }
 
   /** Waits for a quorum round that begins now, and ends at a moment when the group is clear. */
-  void confirmAndClear(GroupName name, Callback<Done> done) {
-    leadership.confirm(done.delegateFailure(stands -> clear(name, done)));
+  void confirmAndRevokeStale(GroupName name, Callback<Done> done) {
+    leadership.confirm(done.delegateFailure(term -> revokeStale(name, done)));
   }
 
   /** The same for a caller that has just had a round. If it must wait, it gets another. */
-  void clear(GroupName name, Callback<Done> done) {
-    if (groups.find(name) instanceof Result.Ok<Group>(var group) && !isClear(group)) {
-      begin(group).add(done.delegateFailure(revoked -> confirmAndClear(name, done)));
+  void revokeStale(GroupName name, Callback<Done> done) {
+    if (groups.find(name) instanceof Result.Ok<Group>(var group) && !hasNoStalePermits(group)) {
+      begin(group).add(done.delegateFailure(revoked -> confirmAndRevokeStale(name, done)));
     } else {
       done.ok(Done.DONE);
     }
   }
 
   /** Sets about making every group clear of earlier terms, once. */
-  void sweep() {
-    if (!swept) {
-      swept = true;
-      groups.all().stream().filter(group -> !isClear(group)).forEach(this::begin);
+  void revokeEarlierTerms() {
+    if (!earlierTermsStarted) {
+      earlierTermsStarted = true;
+      groups.all().stream().filter(group -> !hasNoStalePermits(group)).forEach(this::begin);
     }
   }
 
   /** Sets about making a group clear, and gives those who wait for that. */
   List<Callback<Done>> begin(Group group) {
-    sweep();
-    List<Callback<Done>> waiting = underWay.get(group.name());
+    revokeEarlierTerms();
+    List<Callback<Done>> waiting = inProgress.get(group.name());
     if (waiting == null) {
       waiting = new ArrayList<>();
-      underWay.put(group.name(), waiting);
+      inProgress.put(group.name(), waiting);
       revoke(group);
     }
     return waiting;
@@ -117,7 +117,7 @@ final class PermitRevocations {
   }
 
   private void finish(GroupName name, Result<Done> result) {
-    Optional.ofNullable(underWay.remove(name))
+    Optional.ofNullable(inProgress.remove(name))
         .ifPresent(waiting -> waiting.forEach(done -> done.complete(result)));
   }
 }

@@ -31,7 +31,7 @@ import java.util.Set;
  */
 final class RebalanceBatcher {
   private static final Duration DELAY_PER_MEMBER = Duration.ofMillis(2);
-  private static final Duration LONGEST_DELAY = Duration.ofMillis(500);
+  private static final Duration MAX_DELAY = Duration.ofMillis(500);
 
   /** In topic names, ranges and steps of cursors. It keeps a command far below Raft's limit. */
   private static final int MAX_WEIGHT = 8_192;
@@ -78,16 +78,16 @@ final class RebalanceBatcher {
 
   private final Loop loop;
   private final GroupStateMachine groups;
-  private final GroupCommandProposer writer;
+  private final GroupCommandProposer proposer;
   private final Map<GroupName, Batch> open = new LinkedHashMap<>();
 
   /** Groups with releases that an earlier leader, or a proposal that failed, did not pass on. */
   private final Set<GroupName> unfinished = new LinkedHashSet<>();
 
-  RebalanceBatcher(Loop loop, GroupStateMachine groups, GroupCommandProposer writer) {
+  RebalanceBatcher(Loop loop, GroupStateMachine groups, GroupCommandProposer proposer) {
     this.loop = loop;
     this.groups = groups;
-    this.writer = writer;
+    this.proposer = proposer;
     groups.all().stream()
         .filter(group -> !group.released().isEmpty())
         .forEach(group -> unfinished.add(group.name()));
@@ -104,7 +104,7 @@ final class RebalanceBatcher {
   }
 
   /** Has the keys that members have released passed on. */
-  void passOnReleased(GroupName group, Callback<Done> done) {
+  void reassignReleased(GroupName group, Callback<Done> done) {
     batchOf(group).waiting.add(done);
   }
 
@@ -112,7 +112,7 @@ final class RebalanceBatcher {
   void propose(GroupName group) {
     Batch batch = open.remove(group);
     if (batch != null) {
-      writer.write(
+      proposer.propose(
           new GroupCommand.Rebalance(group, List.copyOf(batch.changes)),
           result -> {
             if (result instanceof Result.Failed) {
@@ -156,6 +156,6 @@ final class RebalanceBatcher {
     int size =
         groups.find(name) instanceof Result.Ok<Group>(var group) ? group.members().size() : 0;
     Duration delay = DELAY_PER_MEMBER.multipliedBy(size);
-    return delay.compareTo(LONGEST_DELAY) < 0 ? delay : LONGEST_DELAY;
+    return delay.compareTo(MAX_DELAY) < 0 ? delay : MAX_DELAY;
   }
 }

@@ -20,27 +20,27 @@ import java.util.Set;
 final class ReplicatedSessionTimeouts {
   private final MissedHeartbeatTable table;
   private final SessionTimeouts sessionTimeouts;
-  private final GroupCommandProposer writer;
+  private final GroupCommandProposer proposer;
   private final Set<MemberRef> recording = new HashSet<>();
 
   ReplicatedSessionTimeouts(
-      MissedHeartbeatTable table, SessionTimeouts sessionTimeouts, GroupCommandProposer writer) {
+      MissedHeartbeatTable table, SessionTimeouts sessionTimeouts, GroupCommandProposer proposer) {
     this.table = table;
     this.sessionTimeouts = sessionTimeouts;
-    this.writer = writer;
+    this.proposer = proposer;
   }
 
   /** Brings the table up to date. Call it at each tick. */
-  void review() {
-    List<MissedHeartbeatRecord.OfMember> notes = new ArrayList<>();
-    sessionTimeouts.forEachChange(notes::add);
+  void replicateChanges() {
+    List<MissedHeartbeatRecord.OfMember> changes = new ArrayList<>();
+    sessionTimeouts.forEachChange(changes::add);
     if (!table.lastHeard().isEmpty()
-        || notes.stream().anyMatch(note -> note instanceof MissedHeartbeatRecord.Silent)) {
-      write(new MissedHeartbeatRecord.Tick(sessionTimeouts.now()), Callback.ignore());
+        || changes.stream().anyMatch(change -> change instanceof MissedHeartbeatRecord.Overdue)) {
+      propose(new MissedHeartbeatRecord.Tick(sessionTimeouts.now()), Callback.ignore());
     }
-    for (MissedHeartbeatRecord.OfMember note : notes) {
-      if (recording.add(note.memberRef())) {
-        write(note, result -> recording.remove(note.memberRef()));
+    for (MissedHeartbeatRecord.OfMember change : changes) {
+      if (recording.add(change.memberRef())) {
+        propose(change, result -> recording.remove(change.memberRef()));
       }
     }
   }
@@ -49,18 +49,19 @@ final class ReplicatedSessionTimeouts {
    * Goes on with a member's request once no silence of its is on record. An answer promises it a
    * whole timeout, under this leader or the next.
    */
-  void strikeOff(MemberRef memberRef, Callback<?> request, Runnable next) {
+  void clearMissedHeartbeats(MemberRef memberRef, Callback<?> request, Runnable next) {
     if (table.lastHeard().containsKey(memberRef) || recording.contains(memberRef)) {
-      write(
+      propose(
           new MissedHeartbeatRecord.Heard(memberRef),
           Callback.of(
-              struck -> next.run(), failure -> request.fail(failure.withOutcome(Outcome.REFUSED))));
+              cleared -> next.run(),
+              failure -> request.fail(failure.withOutcome(Outcome.REFUSED))));
     } else {
       next.run();
     }
   }
 
-  private void write(MissedHeartbeatRecord note, Callback<Done> done) {
-    writer.write(new GroupCommand.NoteSilence(note), done);
+  private void propose(MissedHeartbeatRecord change, Callback<Done> done) {
+    proposer.propose(new GroupCommand.RecordMissedHeartbeat(change), done);
   }
 }

@@ -19,34 +19,35 @@ import java.util.Set;
  * Asks topics' vnodes to end groups' permits, with one request for all that a turn has for each.
  */
 final class RevocationBatcher {
-  private static final Duration LIMIT = Duration.ofSeconds(4);
-  private static final int MOST_IN_ONE = 1_000;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
+  private static final int MAX_BATCH_SIZE = 1_000;
 
-  private record Wanted(RevokePermits.GroupTopic readers, Callback<Done> done) {}
+  private record PendingRevocation(RevokePermits.GroupTopic readers, Callback<Done> done) {}
 
   private final VnodeRouter router;
-  private final TurnBatcher<VnodeId, Wanted> batcher;
+  private final TurnBatcher<VnodeId, PendingRevocation> batcher;
 
   RevocationBatcher(Loop loop, VnodeRouter router) {
     this.router = router;
-    this.batcher = new TurnBatcher<>(loop, MOST_IN_ONE, this::send);
+    this.batcher = new TurnBatcher<>(loop, MAX_BATCH_SIZE, this::send);
   }
 
   void revoke(GroupName group, SubscribedTopic subscribedTopic, Callback<Done> done) {
     batcher.add(
         router.ring().ownerOf(subscribedTopic.topic().value()),
-        new Wanted(new RevokePermits.GroupTopic(group, subscribedTopic.layout().id()), done));
+        new PendingRevocation(
+            new RevokePermits.GroupTopic(group, subscribedTopic.layout().id()), done));
   }
 
   /** Each answer settles at least one, so the asking ends. */
-  private void send(VnodeId vnode, List<Wanted> asked) {
+  private void send(VnodeId vnode, List<PendingRevocation> asked) {
     router.call(
-        new RevokePermits(vnode, asked.stream().map(Wanted::readers).toList()),
-        LIMIT,
+        new RevokePermits(vnode, asked.stream().map(PendingRevocation::readers).toList()),
+        REQUEST_TIMEOUT,
         Callback.of(
             answer -> {
               Set<Integer> ended = new HashSet<>(answer.indexes());
-              List<Wanted> rest = new ArrayList<>();
+              List<PendingRevocation> rest = new ArrayList<>();
               for (int i = 0; i < asked.size(); i++) {
                 if (ended.contains(i)) {
                   asked.get(i).done().ok(Done.DONE);
@@ -58,6 +59,6 @@ final class RevocationBatcher {
                 send(vnode, rest);
               }
             },
-            failure -> asked.forEach(wanted -> wanted.done().fail(failure))));
+            failure -> asked.forEach(pendingRevocation -> pendingRevocation.done().fail(failure))));
   }
 }

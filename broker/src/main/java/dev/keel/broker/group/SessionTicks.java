@@ -14,7 +14,7 @@ final class SessionTicks {
   static final long TIMEOUT = of(Member.SESSION_TIMEOUT);
 
   /** The most silence that a failover may forget. A waiting fetch is heard more often than this. */
-  static final long UNRECORDED = of(Duration.ofSeconds(1));
+  static final long MAX_UNREPLICATED = of(Duration.ofSeconds(1));
 
   /** The silence at which a member of the client library has missed a heartbeat. */
   static final long MISSED_HEARTBEAT = of(Member.HEARTBEAT_PERIOD.plusMillis(500));
@@ -23,7 +23,7 @@ final class SessionTicks {
    * Those heartbeats are not replicated, so a successor takes such a member's last to be this old.
    * That is less than their period, so the member may still stall for as long as under one leader.
    */
-  static final long ASSUMED_SILENCE = MISSED_HEARTBEAT - UNRECORDED;
+  static final long ASSUMED_HEARTBEAT_AGE = MISSED_HEARTBEAT - MAX_UNREPLICATED;
 
   /** A leader that follows a failure expires nobody for this long, while members find it. */
   static final long GRACE_AFTER_FAILURE = of(Duration.ofMillis(875));

@@ -49,13 +49,13 @@ final class SessionTimeouts {
 
   SessionTimeouts(Loop loop, GroupStateMachine groups) {
     this.loop = loop;
-    this.table = groups.silences();
+    this.table = groups.missedHeartbeats();
     this.firstTick = table.tick();
     this.now = firstTick;
     groups.all().forEach(this::update);
     entries.forEach(
         (memberRef, entry) -> {
-          long assumed = table.isPeriodic(memberRef) ? SessionTicks.ASSUMED_SILENCE : 0;
+          long assumed = table.isPeriodic(memberRef) ? SessionTicks.ASSUMED_HEARTBEAT_AGE : 0;
           entry.heardTick = table.lastHeard().getOrDefault(memberRef, now - assumed);
         });
   }
@@ -69,24 +69,24 @@ final class SessionTimeouts {
   }
 
   /** Notes a sign of life, if this is a member. {@code reply} reaches its client. */
-  void hear(MemberRef memberRef, Consumer<Notice> reply) {
-    heard(memberRef, reply);
+  void keepAlive(MemberRef memberRef, Consumer<Notice> reply) {
+    touch(memberRef, reply);
   }
 
   /** The same, and gives null unless it is a member that seems to be up to date. */
-  @Nullable Renewal hear(Heartbeat.Beat beat, Consumer<Notice> reply) {
-    Entry entry = heard(beat.memberRef(), reply);
+  @Nullable Renewal keepAlive(Heartbeat.Beat beat, Consumer<Notice> reply) {
+    Entry entry = touch(beat.memberRef(), reply);
     if (entry == null) {
       return null;
     }
     entry.sentHeartbeat = true;
     long generation = beat.generation().value();
-    return entry.generation == generation ? () -> hearAgain(entry, generation) : null;
+    return entry.generation == generation ? () -> renew(entry, generation) : null;
   }
 
   /** The same, and gives the nanoseconds since its last commit, or since it became known here. */
-  long hearCommit(MemberRef memberRef, Consumer<Notice> reply) {
-    Entry entry = heard(memberRef, reply);
+  long onCommit(MemberRef memberRef, Consumer<Notice> reply) {
+    Entry entry = touch(memberRef, reply);
     if (entry == null) {
       return 0;
     }
@@ -105,7 +105,7 @@ final class SessionTimeouts {
   void update(Group group) {
     for (Member member : group.members()) {
       MemberRef memberRef = new MemberRef(group.name(), member.id());
-      Entry entry = entries.computeIfAbsent(memberRef, unused -> newcomer());
+      Entry entry = entries.computeIfAbsent(memberRef, unused -> newEntry());
       entry.generation = group.generation().value();
       entry.reply.accept(new Notice.AssignmentChanged(memberRef, null));
       if (member.isRevoking() && !group.released().contains(member.id())) {
@@ -174,8 +174,8 @@ final class SessionTimeouts {
               out.accept(new MissedHeartbeatRecord.Heard(memberRef));
             }
           } else if (isLate(entry, periodic)) {
-            out.accept(new MissedHeartbeatRecord.Silent(memberRef, entry.heardTick));
-          } else if (!periodic && entry.sentHeartbeat && hasSettled(entry)) {
+            out.accept(new MissedHeartbeatRecord.Overdue(memberRef, entry.heardTick));
+          } else if (!periodic && entry.sentHeartbeat && isPastJoinGrace(entry)) {
             out.accept(new MissedHeartbeatRecord.Periodic(memberRef));
           }
         });
@@ -185,15 +185,15 @@ final class SessionTimeouts {
   private boolean isLate(Entry entry, boolean periodic) {
     return periodic
         ? now - Math.max(entry.heardTick, firstTick) >= SessionTicks.MISSED_HEARTBEAT
-        : now - entry.heardTick >= SessionTicks.UNRECORDED;
+        : now - entry.heardTick >= SessionTicks.MAX_UNREPLICATED;
   }
 
   /** A join promises a whole timeout, so no silence may be assumed to have begun before it. */
-  private boolean hasSettled(Entry entry) {
-    return now - entry.knownTick > SessionTicks.ASSUMED_SILENCE;
+  private boolean isPastJoinGrace(Entry entry) {
+    return now - entry.knownTick > SessionTicks.ASSUMED_HEARTBEAT_AGE;
   }
 
-  private @Nullable Entry heard(MemberRef memberRef, Consumer<Notice> reply) {
+  private @Nullable Entry touch(MemberRef memberRef, Consumer<Notice> reply) {
     Entry entry = entries.get(memberRef);
     if (entry != null) {
       entry.heardTick = now;
@@ -204,12 +204,12 @@ final class SessionTimeouts {
     return entry;
   }
 
-  private boolean hearAgain(Entry entry, long generation) {
+  private boolean renew(Entry entry, long generation) {
     entry.heardTick = now;
     return entry.generation == generation;
   }
 
-  private Entry newcomer() {
+  private Entry newEntry() {
     Entry entry = new Entry();
     entry.knownTick = now;
     entry.heardTick = now;

@@ -31,14 +31,14 @@ import java.util.Set;
 
 /** A coordinator's dealings with the vnodes of the topics that its groups read. */
 final class TopicLayoutTracker {
-  private static final Duration LIMIT = Duration.ofSeconds(4);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
 
-  private record Question(GroupName group, TopicName topic) {}
+  private record LayoutQuery(GroupName group, TopicName topic) {}
 
   private final VnodeRouter router;
   private final GroupStateMachine groups;
   private final RebalanceBatcher rebalances;
-  private final Set<Question> asking = new HashSet<>();
+  private final Set<LayoutQuery> inFlight = new HashSet<>();
 
   TopicLayoutTracker(VnodeRouter router, GroupStateMachine groups, RebalanceBatcher rebalances) {
     this.router = router;
@@ -56,9 +56,9 @@ final class TopicLayoutTracker {
 
   /** Has the group take up the topic's current layout, unless that is being looked into already. */
   void refresh(Group group, TopicName topic, boolean lagging) {
-    Question question = new Question(group.name(), topic);
-    if (asking.add(question)) {
-      survey(group, topic, lagging, result -> asking.remove(question));
+    LayoutQuery layoutQuery = new LayoutQuery(group.name(), topic);
+    if (inFlight.add(layoutQuery)) {
+      fetchLayout(group, topic, lagging, result -> inFlight.remove(layoutQuery));
     }
   }
 
@@ -66,7 +66,7 @@ final class TopicLayoutTracker {
   void refreshAll(Group group, Member member, Runnable then) {
     Gather.<OwnedKeys, Done>each(
         member.ownedKeys(),
-        (holding, done) -> survey(group, holding.topic(), false, done),
+        (holding, done) -> fetchLayout(group, holding.topic(), false, done),
         results -> then.run());
   }
 
@@ -87,14 +87,14 @@ final class TopicLayoutTracker {
         && group.subscribedTopic(topic).isPresent()) {
       router.call(
           new GetLayout(topic, group.subscribersOf(topic) + 1, false),
-          LIMIT,
+          REQUEST_TIMEOUT,
           done.delegateFailure(
               layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
     } else if (join.start() instanceof Start.From(Cursor cursor)) {
       // It is read here, or every topic would be sent the positions of all the others.
       router.call(
           new GetLayout(topic, 1, false),
-          LIMIT,
+          REQUEST_TIMEOUT,
           done.delegateFailure(
               layout ->
                   done.<StepFunction>delegateFailure(
@@ -103,7 +103,7 @@ final class TopicLayoutTracker {
     } else {
       router.call(
           new Resolve(topic, join.start()),
-          LIMIT,
+          REQUEST_TIMEOUT,
           done.delegateFailure(
               resolvedStart ->
                   done.complete(startAt(resolvedStart.layout(), resolvedStart.positions()))));
@@ -114,7 +114,7 @@ final class TopicLayoutTracker {
       TopicLayout layout, StepFunction positions, Callback<GroupChange.Admit.Subscription> done) {
     router.call(
         new CheckAcknowledged(layout.topic(), layout.id(), positions),
-        LIMIT,
+        REQUEST_TIMEOUT,
         done.delegateFailure(checked -> done.complete(startAt(layout, positions))));
   }
 
@@ -127,11 +127,11 @@ final class TopicLayoutTracker {
             "That cursor covers only one member's keys: start from the group's committed cursor.");
   }
 
-  private void survey(Group group, TopicName topic, boolean lagging, Callback<Done> done) {
+  private void fetchLayout(Group group, TopicName topic, boolean lagging, Callback<Done> done) {
     long known = group.subscribedTopic(topic).orElseThrow().layout().version();
     router.call(
         new GetLayout(topic, group.subscribersOf(topic), lagging),
-        LIMIT,
+        REQUEST_TIMEOUT,
         done.delegateFailure(
             layout -> {
               if (layout.version() > known) {

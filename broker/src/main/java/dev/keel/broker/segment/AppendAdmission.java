@@ -30,7 +30,7 @@ final class AppendAdmission {
   static final long MAX_QUEUED_BYTES_FOR_LARGE = 1 << 20;
 
   static final int LARGE_APPEND_BYTES = 32 << 10;
-  static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+  static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(1);
 
   /** So that the limits in bytes also bound the number of appends. */
   private static final int APPEND_OVERHEAD_BYTES = 1 << 10;
@@ -85,7 +85,7 @@ final class AppendAdmission {
       }
     }
     long now = loop.nanoTime();
-    while (!queue.isEmpty() && now - queue.element().sinceNanos() > LONGEST_WAIT.toNanos()) {
+    while (!queue.isEmpty() && now - queue.element().sinceNanos() > MAX_QUEUE_TIME.toNanos()) {
       removeOldest().done().fail(OVERLOADED);
     }
     checkSoon();

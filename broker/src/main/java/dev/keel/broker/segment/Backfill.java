@@ -19,7 +19,7 @@ final class Backfill {
   private static final int MAX_RUNNING = 4;
   private static final int MAX_JOBS = 4096;
 
-  private record Job(CopyFetcher.Want want, Callback<Done> done) {}
+  private record Job(CopyFetcher.Target target, Callback<Done> done) {}
 
   private final CopyFetcher copyFetcher;
   private final RepairRateLimiter rateLimiter;
@@ -34,29 +34,29 @@ final class Backfill {
   }
 
   /** A long fill outlasts its caller's patience, so a repeated request takes over the earlier. */
-  void fill(CopyFetcher.Want want, Callback<Done> done) {
-    Job earlier = jobs.get(want.segment());
-    if (copyFetcher.isMet(want)) {
+  void fill(CopyFetcher.Target target, Callback<Done> done) {
+    Job earlier = jobs.get(target.segment());
+    if (copyFetcher.isComplete(target)) {
       done.ok(Done.DONE);
     } else if (earlier != null) {
-      jobs.put(want.segment(), new Job(want, done));
+      jobs.put(target.segment(), new Job(target, done));
       earlier.done().refuse(ErrorCode.UNAVAILABLE, "A later request has taken this one's place.");
     } else if (jobs.size() >= MAX_JOBS) {
       done.refuse(ErrorCode.OVERLOADED, "Too many copies are waiting to be filled.");
     } else {
-      jobs.put(want.segment(), new Job(want, done));
-      queued.add(want.segment());
+      jobs.put(target.segment(), new Job(target, done));
+      queued.add(target.segment());
       starting.request();
     }
   }
 
   /** Fills a copy ahead of those that are queued, since a seal may be waiting for it. */
-  void hasten(CopyFetcher.Want want) {
-    if (!jobs.containsKey(want.segment())) {
-      fill(want, Callback.ignore());
+  void prioritize(CopyFetcher.Target target) {
+    if (!jobs.containsKey(target.segment())) {
+      fill(target, Callback.ignore());
     }
-    if (queued.contains(want.segment())) {
-      queued.addFirst(want.segment());
+    if (queued.contains(target.segment())) {
+      queued.addFirst(target.segment());
     }
   }
 
@@ -67,12 +67,12 @@ final class Backfill {
   }
 
   private void proceed(SegmentId segment) {
-    CopyFetcher.Want want = requireNonNull(jobs.get(segment)).want();
-    if (copyFetcher.isMet(want)) {
+    CopyFetcher.Target target = requireNonNull(jobs.get(segment)).target();
+    if (copyFetcher.isComplete(target)) {
       finish(segment, Result.ok(Done.DONE));
     } else {
       copyFetcher.fetchChunk(
-          want,
+          target,
           false,
           Callback.of(
               chunk -> rateLimiter.after(chunk, () -> proceed(segment)),

@@ -22,9 +22,9 @@ import java.util.List;
  */
 final class CopyFetcher {
   /** That a copy should hold its segment from {@code start} to {@code end}, and who else may. */
-  record Want(SegmentId segment, long start, long end, List<DiskId> replicas) {}
+  record Target(SegmentId segment, long start, long end, List<DiskId> replicas) {}
 
-  static final Failure NO_ROOM =
+  static final Failure DISK_FULL =
       Failure.refused(
           ErrorCode.DISK_FULL,
           "The brokers' disks are nearly full: delete a topic, set a shorter retention, or add room.");
@@ -55,38 +55,38 @@ final class CopyFetcher {
     return true;
   }
 
-  boolean isMet(Want want) {
-    return reach(want) >= want.end();
+  boolean isComplete(Target target) {
+    return localEnd(target) >= target.end();
   }
 
   /** Fetches all that the copy lacks as fast as it can, for a seal that is waiting. */
-  void fillNow(Want want, Callback<Done> done) {
-    if (isMet(want)) {
+  void fillNow(Target target, Callback<Done> done) {
+    if (isComplete(target)) {
       done.ok(Done.DONE);
     } else {
       fetchChunk(
-          want,
+          target,
           true,
-          done.delegateFailure(chunk -> context.loop().execute(() -> fillNow(want, done))));
+          done.delegateFailure(chunk -> context.loop().execute(() -> fillNow(target, done))));
     }
   }
 
   /** Lengthens the copy by the next chunk of what it lacks, and gives that chunk. */
-  void fetchChunk(Want want, boolean urgent, Callback<List<Batch>> done) {
+  void fetchChunk(Target target, boolean urgent, Callback<List<Batch>> done) {
     // A full disk helps a seal if it can, for without seals no topic could be deleted.
     if (urgent ? !store.hasHeadroom() : store.isFull()) {
-      done.fail(NO_ROOM);
+      done.fail(DISK_FULL);
       return;
     }
-    long from = reach(want);
-    ReadCopy request = new ReadCopy(want.segment(), from, want.end(), CHUNK_BYTES, urgent);
+    long from = localEnd(target);
+    ReadCopy request = new ReadCopy(target.segment(), from, target.end(), CHUNK_BYTES, urgent);
     Gather.<DiskId, List<Batch>>first(
-        sourcesFor(want),
+        sourcesFor(target),
         (source, fetched) -> fetch(source, request, fetched),
         done.delegateFailure(
             chunk ->
                 admission.admit(
-                    recordBytes(chunk), done, () -> addChunk(want, from, chunk, done))));
+                    recordBytes(chunk), done, () -> addChunk(target, from, chunk, done))));
   }
 
   static long recordBytes(List<Batch> batches) {
@@ -97,9 +97,9 @@ final class CopyFetcher {
     return bytes;
   }
 
-  private void addChunk(Want want, long from, List<Batch> chunk, Callback<List<Batch>> done) {
-    extend(want.segment(), want.start(), chunk);
-    if (reach(want) > from) {
+  private void addChunk(Target target, long from, List<Batch> chunk, Callback<List<Batch>> done) {
+    extend(target.segment(), target.start(), chunk);
+    if (localEnd(target) > from) {
       done.ok(chunk);
     } else {
       done.refuse(ErrorCode.MOVED, "The copy has been deleted or damaged meanwhile.");
@@ -107,8 +107,8 @@ final class CopyFetcher {
   }
 
   /** This broker first, which has something only after damage; then the others, by chance. */
-  private List<DiskId> sourcesFor(Want want) {
-    List<DiskId> sources = new ArrayList<>(want.replicas());
+  private List<DiskId> sourcesFor(Target target) {
+    List<DiskId> sources = new ArrayList<>(target.replicas());
     sources.remove(context.self());
     Collections.shuffle(sources, context.loop().random());
     sources.sort(Comparator.comparing(context.peers()::isDown));
@@ -122,11 +122,11 @@ final class CopyFetcher {
     } else {
       context
           .peers()
-          .call(source, request, lent -> done.complete(lent.map(ReadCopy.Batches::batches)));
+          .call(source, request, reply -> done.complete(reply.map(ReadCopy.Batches::batches)));
     }
   }
 
-  private long reach(Want want) {
-    return Math.max(want.start(), store.end(want.segment()));
+  private long localEnd(Target target) {
+    return Math.max(target.start(), store.end(target.segment()));
   }
 }

@@ -18,7 +18,7 @@ import java.util.Set;
  */
 public final class DamageReporter {
   private static final Duration PERIOD = Duration.ofSeconds(2);
-  private static final Duration LIMIT = Duration.ofSeconds(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_REPORTED = 4096;
 
   private final DataContext context;
@@ -40,7 +40,7 @@ public final class DamageReporter {
   }
 
   /** Nothing can be reported until the router has been told of a cluster. */
-  public void ringIsKnown() {
+  public void onRingKnown() {
     hasRing = true;
     begin();
   }
@@ -65,10 +65,11 @@ public final class DamageReporter {
         (vnode, answered) ->
             context
                 .router()
-                .call(new ReportDamage(vnode.id(), context.self(), some), LIMIT, answered),
+                .call(
+                    new ReportDamage(vnode.id(), context.self(), some), REQUEST_TIMEOUT, answered),
         result -> {
           if (result instanceof Result.Ok<List<ReportDamage.Accepted>>(var answers)) {
-            giveUpUnwanted(some, answers);
+            releaseUnreferenced(some, answers);
           }
           context.loop().schedule(PERIOD, this::report);
         });
@@ -78,7 +79,7 @@ public final class DamageReporter {
    * A disk that was given up for lost may come back with copies that no vnode counts on. They will
    * never be mended, and their segments are sealed or gone, so their remains can go.
    */
-  private void giveUpUnwanted(List<SegmentId> reported, List<ReportDamage.Accepted> answers) {
+  private void releaseUnreferenced(List<SegmentId> reported, List<ReportDamage.Accepted> answers) {
     Set<SegmentId> wanted = new HashSet<>();
     answers.forEach(answer -> wanted.addAll(answer.segments()));
     reported.stream().filter(segment -> !wanted.contains(segment)).forEach(context.store()::settle);

@@ -14,7 +14,7 @@ final class FollowerProgress {
   long flushed;
 
   /** Set once it has been dismissed, or its writer has closed. It is sent nothing more. */
-  boolean forgotten;
+  boolean removed;
 
   FollowerProgress(SegmentWriter writer, Replicator replicator) {
     this.writer = writer;

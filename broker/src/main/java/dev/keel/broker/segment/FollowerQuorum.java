@@ -23,18 +23,18 @@ final class FollowerQuorum {
     this.peers = peers;
     this.size = placement.followers().size();
     this.majority = placement.majority();
-    enlist(placement);
+    addFollowers(placement);
   }
 
   /** Takes on those that are new in a placement, which the vnode must have on record. */
-  void enlist(Placement placement) {
+  void addFollowers(Placement placement) {
     for (DiskId disk : placement.followers()) {
       if (!includes(disk)) {
         FollowerProgress follower = new FollowerProgress(writer, owner.replicatorTo(disk));
         followers.add(follower);
         peers.watch(disk);
         if (follower.sent < writer.end()) {
-          follower.replicator.fallBehind(follower);
+          follower.replicator.markLagging(follower);
         }
       }
     }
@@ -48,19 +48,19 @@ final class FollowerQuorum {
    * Whether the others make a majority with the writer, have flushed up to {@code position}, and
    * can take more.
    */
-  boolean canSpare(DiskId disk, long position) {
+  boolean canDrop(DiskId disk, long position) {
     return followers.size() >= majority
         && followers.stream()
             .filter(other -> !other.isOn(disk))
-            .allMatch(other -> other.flushed >= position && other.replicator.takesRecords());
+            .allMatch(other -> other.flushed >= position && other.replicator.acceptsAppends());
   }
 
-  void dismiss(DiskId disk) {
+  void drop(DiskId disk) {
     followers.stream().filter(follower -> follower.isOn(disk)).forEach(this::release);
     followers.removeIf(follower -> follower.isOn(disk));
   }
 
-  void disband() {
+  void close() {
     followers.forEach(this::release);
   }
 
@@ -87,9 +87,9 @@ final class FollowerQuorum {
   }
 
   /** Whether no follower is missing, down or full. */
-  boolean allTakeRecords() {
+  boolean allAcceptAppends() {
     for (FollowerProgress follower : followers) {
-      if (!follower.replicator.takesRecords()) {
+      if (!follower.replicator.acceptsAppends()) {
         return false;
       }
     }
@@ -97,19 +97,19 @@ final class FollowerQuorum {
   }
 
   /** Whether too few can be reached to commit anything more. */
-  boolean isCutOff() {
+  boolean isMajorityUnreachable() {
     long reachable =
         followers.stream().filter(follower -> !peers.isDown(follower.replicator.disk())).count();
     return 1 + reachable < majority;
   }
 
   /** Whether full disks leave too few to commit anything more. */
-  boolean lacksRoom() {
+  boolean isBlockedByFullDisks() {
     int others = 0;
     boolean anyFull = false;
     for (FollowerProgress follower : followers) {
       anyFull |= follower.replicator.isFull();
-      others += follower.replicator.takesRecords() ? 1 : 0;
+      others += follower.replicator.acceptsAppends() ? 1 : 0;
     }
     return anyFull && 1 + others < majority;
   }
@@ -135,7 +135,7 @@ final class FollowerQuorum {
   }
 
   private void release(FollowerProgress follower) {
-    follower.replicator.forget(follower);
+    follower.replicator.remove(follower);
     peers.unwatch(follower.replicator.disk());
   }
 }

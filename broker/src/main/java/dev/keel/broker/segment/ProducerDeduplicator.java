@@ -18,18 +18,18 @@ import java.util.Map;
 /** Decides which of a producer's records a segment takes: each once, and none out of turn. */
 final class ProducerDeduplicator {
   /** The records of one request that are not stored yet, which may be none. */
-  record Fresh(int count, long lastSequence, Bytes records) {}
+  record NewRecords(int count, long lastSequence, Bytes records) {}
 
-  private static final int CROWDED_PRODUCERS = 10_000;
+  private static final int ROLL_AT_PRODUCERS = 10_000;
 
   /** Keeps the segment's tally small enough to be sealed, however long the roll takes. */
-  private static final int MAX_PRODUCERS = 2 * CROWDED_PRODUCERS;
+  private static final int MAX_PRODUCERS = 2 * ROLL_AT_PRODUCERS;
 
-  private static final Failure FORGOTTEN =
+  private static final Failure PRODUCER_STATE_EVICTED =
       Failure.unknown(
           ErrorCode.CONFLICT,
           "So many producers have written to the range since the record was sent that it cannot tell whether it has it.");
-  private static final Failure NO_ROOM_FOR_NAME =
+  private static final Failure TOO_MANY_NAMED_PRODUCERS =
       Failure.refused(
           ErrorCode.CONFLICT,
           "The range remembers as many named producers as it can: use one of them, or wait until some have been silent for a day.");
@@ -42,7 +42,7 @@ final class ProducerDeduplicator {
   /** Every record of a producer in this range up to this number is stored, here or before. */
   private final Map<ProducerId, Long> accepted = new HashMap<>();
 
-  private int names;
+  private int namedProducers;
 
   ProducerDeduplicator(
       KeyRange keys, ProducerTable inherited, int maxRecordBytes, long openedMillis) {
@@ -50,21 +50,21 @@ final class ProducerDeduplicator {
     this.keys = keys;
     this.inherited = inherited;
     this.maxRecordBytes = maxRecordBytes;
-    this.names = inherited.namedProducers();
+    this.namedProducers = inherited.namedProducers();
   }
 
   /**
    * Whether the segment should be rolled: before new producers have to be turned away, or so that
    * old names age, which they do only at a seal.
    */
-  boolean isCrowded(long nowMillis) {
-    return accepted.size() >= CROWDED_PRODUCERS
-        || (names >= ProducerTable.MAX_PRODUCERS
+  boolean needsRoll(long nowMillis) {
+    return accepted.size() >= ROLL_AT_PRODUCERS
+        || (namedProducers >= ProducerTable.MAX_PRODUCERS
             && nowMillis - openedMillis >= ProducerTable.MAX_AGING_PER_SEGMENT.toMillis());
   }
 
   /** Takes the request or refuses it, whole. The caller must store what is fresh. */
-  Result<Fresh> accept(Produce request, LoadMeter meter) {
+  Result<NewRecords> accept(Produce request, LoadMeter meter) {
     long last = accepted.getOrDefault(request.producer(), 0L);
     if (request.previous() > last) {
       return Result.refused(ErrorCode.OUT_OF_ORDER, "The producer's previous batch was not taken.");
@@ -73,22 +73,22 @@ final class ProducerDeduplicator {
       return Result.refused(ErrorCode.OVERLOADED, "The range has too many new producers at once.");
     }
     if (!inherited.remembersSince(request.triedSince(), request.producer(), keys)) {
-      return Result.failed(FORGOTTEN);
+      return Result.failed(PRODUCER_STATE_EVICTED);
     }
     boolean newName =
         request.producer().isNamed()
             && last == 0
             && inherited.lastSequenceOf(request.producer()).isEmpty();
-    if (newName && names >= ProducerTable.MAX_PRODUCERS) {
-      return Result.failed(NO_ROOM_FOR_NAME);
+    if (newName && namedProducers >= ProducerTable.MAX_PRODUCERS) {
+      return Result.failed(TOO_MANY_NAMED_PRODUCERS);
     }
     try {
       long[] hashes = validate(request);
-      Fresh fresh = dropStored(request, hashes, last);
+      NewRecords newRecords = dropDuplicates(request, hashes, last);
       accepted.put(request.producer(), Math.max(last, request.sequences()[hashes.length - 1]));
-      names += newName ? 1 : 0;
+      namedProducers += newName ? 1 : 0;
       meter.add(hashes, request.records().length());
-      return Result.ok(fresh);
+      return Result.ok(newRecords);
     } catch (KeelException e) {
       return Result.failed(e.failure());
     }
@@ -119,11 +119,11 @@ final class ProducerDeduplicator {
     return hashes;
   }
 
-  private Fresh dropStored(Produce request, long[] hashes, long last) {
+  private NewRecords dropDuplicates(Produce request, long[] hashes, long last) {
     long[] sequences = request.sequences();
     StepFunction before = inherited.lastSequenceOf(request.producer());
     if (sequences[0] > last && (before.isEmpty() || sequences[0] > before.highest())) {
-      return new Fresh(sequences.length, sequences[sequences.length - 1], request.records());
+      return new NewRecords(sequences.length, sequences[sequences.length - 1], request.records());
     }
     RecordPacker packer = new RecordPacker(request.records().length());
     RecordScanner scanner = new RecordScanner(request.records());
@@ -136,7 +136,7 @@ final class ProducerDeduplicator {
         count++;
       }
     }
-    return new Fresh(count, lastFresh, packer.finish());
+    return new NewRecords(count, lastFresh, packer.finish());
   }
 
   private static void require(boolean wellFormed) {

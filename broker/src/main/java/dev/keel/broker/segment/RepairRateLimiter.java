@@ -12,19 +12,19 @@ final class RepairRateLimiter {
   /**
    * Small records cost more than their bytes, and so do small segments, with their scattered reads.
    */
-  private static final long BYTES_A_BATCH = 1 << 10;
+  private static final long BATCH_OVERHEAD_BYTES = 1 << 10;
 
-  private static final long BYTES_A_COPY = 512 << 10;
+  private static final long MIN_BYTES_PER_COPY = 512 << 10;
 
   /** Smaller debts are carried forward, as a timer for each would cost more than it is worth. */
-  private static final Duration SHORTEST_WAIT = Duration.ofMillis(5);
+  private static final Duration MIN_DELAY = Duration.ofMillis(5);
 
   private final Loop loop;
-  private long paidUpNanos;
+  private long nextFreeNanos;
 
   RepairRateLimiter(Loop loop) {
     this.loop = loop;
-    this.paidUpNanos = loop.nanoTime();
+    this.nextFreeNanos = loop.nanoTime();
   }
 
   /** Runs {@code next} once all that has been copied, these batches too, has had its time. */
@@ -33,17 +33,17 @@ final class RepairRateLimiter {
   }
 
   void after(long recordBytes, long batches, Runnable next) {
-    long bytes = Math.max(BYTES_A_COPY, recordBytes + batches * BYTES_A_BATCH);
+    long bytes = Math.max(MIN_BYTES_PER_COPY, recordBytes + batches * BATCH_OVERHEAD_BYTES);
     long now = loop.nanoTime();
-    Duration debt =
+    Duration delay =
         Duration.ofSeconds(bytes)
             .dividedBy(BYTES_PER_SECOND)
-            .plusNanos(Math.max(0, paidUpNanos - now));
-    paidUpNanos = now + debt.toNanos();
-    if (debt.compareTo(SHORTEST_WAIT) < 0) {
+            .plusNanos(Math.max(0, nextFreeNanos - now));
+    nextFreeNanos = now + delay.toNanos();
+    if (delay.compareTo(MIN_DELAY) < 0) {
       loop.execute(next);
     } else {
-      loop.schedule(debt, next);
+      loop.schedule(delay, next);
     }
   }
 }

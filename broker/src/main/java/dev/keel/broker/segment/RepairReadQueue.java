@@ -24,20 +24,20 @@ final class RepairReadQueue {
   private static final int MAX_READ_BYTES = 1 << 20;
 
   /** Well within the 10 s for which a caller waits. */
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
+  private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(4);
 
   /** This only bounds memory: each broker has a few requests out, so 4,000 brokers fit. */
   private static final int MAX_WAITING = 32_768;
 
-  private static final Failure CROWDED =
+  private static final Failure OVERLOADED =
       Failure.refused(ErrorCode.OVERLOADED, "Too many replicas are copying from this one.");
 
-  private record Turn(ReadCopy request, Callback<ReadCopy.Batches> done, long askedNanos) {}
+  private record QueuedRead(ReadCopy request, Callback<ReadCopy.Batches> done, long askedNanos) {}
 
   private final Loop loop;
   private final SegmentStore store;
   private final RepairRateLimiter rateLimiter;
-  private final Deque<Turn> turns = new ArrayDeque<>();
+  private final Deque<QueuedRead> queue = new ArrayDeque<>();
 
   RepairReadQueue(DataContext context) {
     this.loop = context.loop();
@@ -45,38 +45,40 @@ final class RepairReadQueue {
     this.rateLimiter = new RepairRateLimiter(loop);
   }
 
-  void lend(ReadCopy request, Callback<ReadCopy.Batches> done) {
+  void submit(ReadCopy request, Callback<ReadCopy.Batches> done) {
     if (request.urgent()) {
       read(request, done);
-    } else if (turns.size() >= MAX_WAITING) {
-      done.fail(CROWDED);
+    } else if (queue.size() >= MAX_WAITING) {
+      done.fail(OVERLOADED);
     } else {
-      turns.add(new Turn(request, done, loop.nanoTime()));
-      if (turns.size() == 1) {
+      queue.add(new QueuedRead(request, done, loop.nanoTime()));
+      if (queue.size() == 1) {
         serveFirst();
       }
     }
   }
 
   private void serveFirst() {
-    Turn turn = turns.element();
+    QueuedRead queuedRead = queue.element();
     read(
-        turn.request(),
+        queuedRead.request(),
         result -> {
-          turn.done().complete(result);
+          queuedRead.done().complete(result);
           rateLimiter.after(
-              result instanceof Result.Ok<ReadCopy.Batches>(var lent) ? lent.batches() : List.of(),
-              this::endTurn);
+              result instanceof Result.Ok<ReadCopy.Batches>(var reply)
+                  ? reply.batches()
+                  : List.of(),
+              this::serveNext);
         });
   }
 
-  private void endTurn() {
-    turns.remove();
-    long oldestNanos = loop.nanoTime() - LONGEST_WAIT.toNanos();
-    while (!turns.isEmpty() && turns.element().askedNanos() < oldestNanos) {
-      turns.remove().done().fail(CROWDED);
+  private void serveNext() {
+    queue.remove();
+    long oldestNanos = loop.nanoTime() - MAX_QUEUE_TIME.toNanos();
+    while (!queue.isEmpty() && queue.element().askedNanos() < oldestNanos) {
+      queue.remove().done().fail(OVERLOADED);
     }
-    if (!turns.isEmpty()) {
+    if (!queue.isEmpty()) {
       serveFirst();
     }
   }

@@ -50,7 +50,7 @@ public final class ReplicaRequestHandler {
 
   private void replicateAdmitted(Replicate request, Callback<Replicate.Rejections> done) {
     if (store.isFull()) {
-      done.fail(CopyFetcher.NO_ROOM);
+      done.fail(CopyFetcher.DISK_FULL);
       return;
     }
     Map<Integer, Replicate.Rejection> rejections = new LinkedHashMap<>();
@@ -82,7 +82,7 @@ public final class ReplicaRequestHandler {
     fence(segment.id());
     OptionalLong damagedEnd = store.damagedEnd(segment.id());
     if (damagedEnd.isPresent()) {
-      backfill.hasten(want(segment, damagedEnd.getAsLong(), segment.placement().replicas()));
+      backfill.prioritize(target(segment, damagedEnd.getAsLong(), segment.placement().replicas()));
       done.refuse(ErrorCode.UNAVAILABLE, "This broker's copy of the segment is being mended.");
     } else {
       CopySummary summary = store.summary(segment.id());
@@ -90,22 +90,22 @@ public final class ReplicaRequestHandler {
     }
   }
 
-  public void fill(FillCopy request, Callback<Done> done) {
+  public void fillCopy(FillCopy request, Callback<Done> done) {
     fence(request.segment().id());
     copyFetcher.fillNow(
-        want(request.segment(), request.end(), List.of(request.source())),
+        target(request.segment(), request.end(), List.of(request.source())),
         done.delegateFailure(full -> flushThen(done)));
   }
 
   /** Records beyond the sealed end may have been acknowledged, so only the vnode gives them up. */
-  public void settle(CompleteCopy request, Callback<CopyEnd> done) {
+  public void completeCopy(CompleteCopy request, Callback<CopyEnd> done) {
     if (request.end() == request.start() && store.end(request.id()) == 0) {
-      discard(new DeleteCopy(request.id(), 0), done);
+      deleteCopy(new DeleteCopy(request.id(), 0), done);
       return;
     }
     fence(request.id());
     backfill.fill(
-        new CopyFetcher.Want(request.id(), request.start(), request.end(), request.replicas()),
+        new CopyFetcher.Target(request.id(), request.start(), request.end(), request.replicas()),
         done.delegateFailure(
             full -> {
               store.settle(request.id());
@@ -113,7 +113,7 @@ public final class ReplicaRequestHandler {
             }));
   }
 
-  public void discard(DeleteCopy request, Callback<CopyEnd> done) {
+  public void deleteCopy(DeleteCopy request, Callback<CopyEnd> done) {
     writers.abandon(request.id());
     store.delete(request.id());
     // This looks at every segment here, which a failover's thousands of rolls must not each do.
@@ -125,8 +125,8 @@ public final class ReplicaRequestHandler {
     reportEnd(request.id(), done);
   }
 
-  public void copy(ReadCopy request, Callback<ReadCopy.Batches> done) {
-    repairReadQueue.lend(request, done);
+  public void readCopy(ReadCopy request, Callback<ReadCopy.Batches> done) {
+    repairReadQueue.submit(request, done);
   }
 
   public void seek(Seek request, Callback<Seek.Found> done) {
@@ -147,8 +147,8 @@ public final class ReplicaRequestHandler {
     store.fence(segment);
   }
 
-  private static CopyFetcher.Want want(Segment segment, long end, List<DiskId> sources) {
-    return new CopyFetcher.Want(segment.id(), segment.start(), end, sources);
+  private static CopyFetcher.Target target(Segment segment, long end, List<DiskId> sources) {
+    return new CopyFetcher.Target(segment.id(), segment.start(), end, sources);
   }
 
   private void reportEnd(SegmentId segment, Callback<CopyEnd> done) {

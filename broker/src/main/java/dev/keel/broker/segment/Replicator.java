@@ -29,17 +29,17 @@ final class Replicator {
 
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
 
-  private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(500);
+  private static final Duration DISK_FULL_PROBE_PERIOD = Duration.ofMillis(500);
 
   private final DataContext context;
   private final DiskId disk;
   private final Deferred sending;
   private final Deferred catchingUp;
-  private final SequencedSet<FollowerProgress> behind = new LinkedHashSet<>();
+  private final SequencedSet<FollowerProgress> lagging = new LinkedHashSet<>();
   private List<FollowerProgress> senders = new ArrayList<>();
   private List<Replicate.Append> appends = new ArrayList<>();
   private int unsentBytes;
-  private long unansweredBytes;
+  private long inFlightBytes;
   private boolean reading;
   private boolean paused;
   private boolean full;
@@ -53,11 +53,11 @@ final class Replicator {
 
   void offer(FollowerProgress follower, Batch batch) {
     if (follower.sent == batch.position()
-        && unansweredBytes < LIVE_WINDOW_BYTES
-        && takesRecords()) {
+        && inFlightBytes < LIVE_WINDOW_BYTES
+        && acceptsAppends()) {
       enqueue(follower, List.of(batch));
     } else {
-      fallBehind(follower);
+      markLagging(follower);
     }
   }
 
@@ -66,7 +66,7 @@ final class Replicator {
     return full;
   }
 
-  boolean takesRecords() {
+  boolean acceptsAppends() {
     return !full && !context.peers().isDown(disk);
   }
 
@@ -74,18 +74,18 @@ final class Replicator {
     return disk;
   }
 
-  void forget(FollowerProgress follower) {
-    follower.forgotten = true;
-    behind.remove(follower);
+  void remove(FollowerProgress follower) {
+    follower.removed = true;
+    lagging.remove(follower);
   }
 
-  void linkIsUp() {
+  void onConnected() {
     catchingUp.request();
   }
 
-  void fallBehind(FollowerProgress follower) {
-    if (!follower.forgotten) {
-      behind.add(follower);
+  void markLagging(FollowerProgress follower) {
+    if (!follower.removed) {
+      lagging.add(follower);
       catchingUp.request();
     }
   }
@@ -109,42 +109,42 @@ final class Replicator {
     if (appends.isEmpty()) {
       return;
     }
-    List<FollowerProgress> whose = senders;
+    List<FollowerProgress> followers = senders;
     Replicate request = new Replicate(appends);
     int bytes = unsentBytes;
     senders = new ArrayList<>();
     appends = new ArrayList<>();
     unsentBytes = 0;
-    unansweredBytes += bytes;
+    inFlightBytes += bytes;
     context
         .peers()
         .call(
             disk,
             request,
             result -> {
-              unansweredBytes -= bytes;
+              inFlightBytes -= bytes;
               switch (result) {
                 case Result.Ok<Replicate.Rejections>(var rejections) ->
-                    answered(whose, request, rejections);
+                    onReply(followers, request, rejections);
                 case Result.Failed<Replicate.Rejections>(var failure) -> {
-                  lost(whose);
+                  onSendFailed(followers);
                   if (failure.code() == ErrorCode.DISK_FULL) {
-                    awaitRoom();
+                    onDiskFull();
                   }
                 }
               }
-              if (!behind.isEmpty()) {
+              if (!lagging.isEmpty()) {
                 catchingUp.request();
               }
             });
   }
 
-  private void answered(
-      List<FollowerProgress> whose, Replicate request, Replicate.Rejections rejections) {
+  private void onReply(
+      List<FollowerProgress> followers, Replicate request, Replicate.Rejections rejections) {
     // Each advances once, when all the answer is known, so that its readers get one delivery.
-    List<SegmentWriter> moved = new ArrayList<>(whose.size());
-    for (int i = 0; i < whose.size(); i++) {
-      FollowerProgress follower = whose.get(i);
+    List<SegmentWriter> moved = new ArrayList<>(followers.size());
+    for (int i = 0; i < followers.size(); i++) {
+      FollowerProgress follower = followers.get(i);
       Replicate.Rejection rejection = rejections.byIndex().get(i);
       if (rejection == null) {
         follower.flushed =
@@ -154,37 +154,37 @@ final class Replicator {
         follower.writer.abandon();
       } else {
         follower.sent = rejection.end();
-        fallBehind(follower);
+        markLagging(follower);
       }
     }
     moved.forEach(SegmentWriter::advance);
   }
 
-  private void lost(List<FollowerProgress> whose) {
-    for (FollowerProgress follower : whose) {
+  private void onSendFailed(List<FollowerProgress> followers) {
+    for (FollowerProgress follower : followers) {
       follower.sent = follower.flushed;
-      fallBehind(follower);
+      markLagging(follower);
     }
     pause();
   }
 
-  private void awaitRoom() {
+  private void onDiskFull() {
     if (!full) {
       full = true;
-      askForRoomLater();
+      scheduleFreeSpaceProbe();
     }
   }
 
   /** An empty message finds out, and writers whose records it strands give up. */
-  private void askForRoomLater() {
+  private void scheduleFreeSpaceProbe() {
     Callback<Replicate.Rejections> answered =
         result -> {
           full =
               result instanceof Result.Failed<?>(var failure)
                   && failure.code() == ErrorCode.DISK_FULL;
           if (full) {
-            List.copyOf(behind).forEach(follower -> follower.writer.onFollowerFull());
-            askForRoomLater();
+            List.copyOf(lagging).forEach(follower -> follower.writer.onFollowerFull());
+            scheduleFreeSpaceProbe();
           } else {
             catchingUp.request();
           }
@@ -192,7 +192,8 @@ final class Replicator {
     context
         .loop()
         .schedule(
-            WAIT_FOR_ROOM, () -> context.peers().call(disk, new Replicate(List.of()), answered));
+            DISK_FULL_PROBE_PERIOD,
+            () -> context.peers().call(disk, new Replicate(List.of()), answered));
   }
 
   private void pause() {
@@ -211,12 +212,12 @@ final class Replicator {
 
   /** Gives each copy that is behind one read in turn. */
   private void catchUp() {
-    while (!behind.isEmpty()
+    while (!lagging.isEmpty()
         && !reading
         && !paused
-        && unansweredBytes < CATCH_UP_WINDOW_BYTES
-        && takesRecords()) {
-      FollowerProgress follower = behind.removeFirst();
+        && inFlightBytes < CATCH_UP_WINDOW_BYTES
+        && acceptsAppends()) {
+      FollowerProgress follower = lagging.removeFirst();
       if (follower.sent < follower.writer.end()) {
         resend(follower, follower.sent);
       }
@@ -237,7 +238,7 @@ final class Replicator {
               reading = false;
               switch (result) {
                 case Result.Ok<List<Batch>>(var batches) -> {
-                  if (follower.sent == from && !follower.forgotten) {
+                  if (follower.sent == from && !follower.removed) {
                     enqueue(follower, batches);
                   }
                 }
@@ -246,7 +247,7 @@ final class Replicator {
                 case Result.Failed<List<Batch>> damaged -> writer.abandon();
               }
               if (follower.sent < writer.end()) {
-                fallBehind(follower);
+                markLagging(follower);
               }
               catchingUp.request();
             });

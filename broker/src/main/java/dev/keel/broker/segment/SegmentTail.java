@@ -33,7 +33,7 @@ public interface SegmentTail {
   /** Whether {@link #committed} will never rise again. */
   boolean isClosed();
 
-  void listen(Listener listener);
+  void addListener(Listener listener);
 
-  void forget(Listener listener);
+  void removeListener(Listener listener);
 }

@@ -34,16 +34,16 @@ import java.util.List;
  * once it has stopped, every copy is a prefix of one sequence.
  */
 final class SegmentWriter implements SegmentTail {
-  static final Failure GONE =
+  static final Failure NOT_WRITER =
       Failure.refused(ErrorCode.MOVED, "This broker is not writing that segment.");
 
-  private static final Duration ASKING_LIMIT = Duration.ofSeconds(5);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   /** A seal may have to wait until a new follower has its copy, so that must be quick to make. */
-  private static final long MOST_BYTES_TO_HAND_ON = 32 << 20;
+  private static final long MAX_BYTES_TO_REPLACE_FOLLOWER = 32 << 20;
 
   /** Someone to be answered once all records before {@code end} are committed. */
-  private record Waiting(long end, int bytes, Callback<Done> done) {}
+  private record PendingAck(long end, int bytes, Callback<Done> done) {}
 
   private final DataContext context;
   private final SegmentWriters owner;
@@ -52,13 +52,13 @@ final class SegmentWriter implements SegmentTail {
   private final ProducerDeduplicator deduplicator;
   private final LoadMeter meter = new LoadMeter();
   private final FollowerQuorum quorum;
-  private final Deque<Waiting> waiting = new ArrayDeque<>(2);
+  private final Deque<PendingAck> pendingAcks = new ArrayDeque<>(2);
   private final Deque<Batch> unannounced = new ArrayDeque<>(2);
   private final TailListeners tailListeners = new TailListeners();
   private Segment segment;
   private TopicSettings settings;
   private long end;
-  private long flushedHere;
+  private long flushedLocally;
   private long committed;
   private long announced;
   private long bytes;
@@ -80,7 +80,7 @@ final class SegmentWriter implements SegmentTail {
         new ProducerDeduplicator(
             segment.keys(), open.producers(), maxRecordBytes, context.loop().wallMillis());
     this.end = segment.start();
-    this.flushedHere = end;
+    this.flushedLocally = end;
     this.committed = end;
     this.announced = end;
     this.lastTimestampMillis = open.notBeforeMillis();
@@ -97,7 +97,7 @@ final class SegmentWriter implements SegmentTail {
 
   Result<WriterProgress> reopen(TopicSettings current) {
     settings = current;
-    return stopping ? Result.failed(GONE) : Result.ok(new WriterProgress(committed));
+    return stopping ? Result.failed(NOT_WRITER) : Result.ok(new WriterProgress(committed));
   }
 
   void produce(Produce request, Callback<Done> done) {
@@ -107,21 +107,21 @@ final class SegmentWriter implements SegmentTail {
       dropFutureTimestamp(nowMillis);
     }
     if (stopping) {
-      done.fail(GONE);
+      done.fail(NOT_WRITER);
       return;
     }
-    if (context.store().isFull() || quorum.lacksRoom()) {
-      done.fail(CopyFetcher.NO_ROOM);
+    if (context.store().isFull() || quorum.isBlockedByFullDisks()) {
+      done.fail(CopyFetcher.DISK_FULL);
       return;
     }
-    Callback<ProducerDeduplicator.Fresh> taken =
+    Callback<ProducerDeduplicator.NewRecords> taken =
         done.delegateFailure(
-            fresh -> {
-              if (fresh.count() > 0) {
-                append(request.producer(), fresh, nowMillis);
+            newRecords -> {
+              if (newRecords.count() > 0) {
+                append(request.producer(), newRecords, nowMillis);
               }
               // A duplicate waits too, so that it is acknowledged only once its original is.
-              awaitCommit(fresh.records().length(), done);
+              awaitCommit(newRecords.records().length(), done);
             });
     taken.complete(deduplicator.accept(request, meter));
     rollIfDue();
@@ -139,17 +139,17 @@ final class SegmentWriter implements SegmentTail {
    * recorded its substitute, a record then needs replicas that are a majority both before and
    * after.
    */
-  void dismiss(DiskId disk, Callback<Done> done) {
+  void dropFollower(DiskId disk, Callback<Done> done) {
     if (!quorum.includes(disk)) {
       done.ok(Done.DONE);
     } else if (stopping
-        || bytes > MOST_BYTES_TO_HAND_ON
-        || flushedHere < committed
-        || !quorum.canSpare(disk, committed)) {
+        || bytes > MAX_BYTES_TO_REPLACE_FOLLOWER
+        || flushedLocally < committed
+        || !quorum.canDrop(disk, committed)) {
       done.refuse(ErrorCode.CONFLICT, "The segment cannot do without that follower.");
     } else {
-      quorum.dismiss(disk);
-      askForSubstitute(disk);
+      quorum.drop(disk);
+      requestReplacementFollower(disk);
       done.ok(Done.DONE);
     }
   }
@@ -157,8 +157,8 @@ final class SegmentWriter implements SegmentTail {
   /**
    * Runs {@code next} when a copy of the segment has had its time, or at once if it is too large.
    */
-  void awaitTurnToCopy(RepairRateLimiter rateLimiter, Runnable next) {
-    if (bytes > MOST_BYTES_TO_HAND_ON) {
+  void throttleCopy(RepairRateLimiter rateLimiter, Runnable next) {
+    if (bytes > MAX_BYTES_TO_REPLACE_FOLLOWER) {
       next.run();
     } else {
       rateLimiter.after(bytes, batches, next);
@@ -174,26 +174,27 @@ final class SegmentWriter implements SegmentTail {
     }
     context.store().fence(segment.id());
     close();
-    while (!waiting.isEmpty()) {
-      answer(waiting.removeFirst(), Result.failed(GONE.withOutcome(Outcome.UNKNOWN)));
+    while (!pendingAcks.isEmpty()) {
+      completeAck(
+          pendingAcks.removeFirst(), Result.failed(NOT_WRITER.withOutcome(Outcome.UNKNOWN)));
     }
     tailListeners.abandoned();
     if (!quorum.allHave(end)) {
-      insistOnRoll();
+      requestRollWithRetry();
     }
   }
 
-  boolean missesAFollower() {
-    return !quorum.allTakeRecords();
+  boolean hasUnavailableFollower() {
+    return !quorum.allAcceptAppends();
   }
 
-  boolean isCutOff() {
-    return quorum.isCutOff();
+  boolean isMajorityUnreachable() {
+    return quorum.isMajorityUnreachable();
   }
 
   /** Gives up if what it has taken can never be committed, so that its producers are not kept. */
   void onFollowerFull() {
-    if (committed < end && quorum.lacksRoom()) {
+    if (committed < end && quorum.isBlockedByFullDisks()) {
       abandon();
     }
   }
@@ -208,15 +209,15 @@ final class SegmentWriter implements SegmentTail {
       return;
     }
     long before = committed;
-    committed = quorum.flushedOnMajority(flushedHere, committed);
-    while (!waiting.isEmpty() && waiting.getFirst().end() <= committed) {
-      answer(waiting.removeFirst(), Result.ok(Done.DONE));
+    committed = quorum.flushedOnMajority(flushedLocally, committed);
+    while (!pendingAcks.isEmpty() && pendingAcks.getFirst().end() <= committed) {
+      completeAck(pendingAcks.removeFirst(), Result.ok(Done.DONE));
     }
-    if (stopping && waiting.isEmpty()) {
+    if (stopping && pendingAcks.isEmpty()) {
       close();
     }
     // A permit covers only what every follower has, and the last one is quicker than the gate.
-    boolean awaitsAll = !closed && !tailListeners.isEmpty() && quorum.allTakeRecords();
+    boolean awaitsAll = !closed && !tailListeners.isEmpty() && quorum.allAcceptAppends();
     announce(awaitsAll ? Math.min(committed, quorum.flushedOnAll()) : committed);
     if (committed > Math.max(before, announced)) {
       owner.announcementTimer().add(this, committed);
@@ -244,17 +245,18 @@ final class SegmentWriter implements SegmentTail {
     }
   }
 
-  private void append(ProducerId producer, ProducerDeduplicator.Fresh fresh, long nowMillis) {
+  private void append(
+      ProducerId producer, ProducerDeduplicator.NewRecords newRecords, long nowMillis) {
     lastTimestampMillis = Math.max(lastTimestampMillis, nowMillis);
     firstTimestampMillis = end == segment.start() ? lastTimestampMillis : firstTimestampMillis;
     Batch batch =
         new Batch(
             end,
-            fresh.count(),
+            newRecords.count(),
             lastTimestampMillis,
             producer,
-            fresh.lastSequence(),
-            fresh.records());
+            newRecords.lastSequence(),
+            newRecords.records());
     end = batch.end();
     Invariant.check(
         end <= segment.positionLimit(), "a segment is rolled before its position limit");
@@ -266,7 +268,7 @@ final class SegmentWriter implements SegmentTail {
         .store()
         .afterFlush(
             () -> {
-              flushedHere = batch.end();
+              flushedLocally = batch.end();
               advance();
             });
     quorum.offer(batch);
@@ -280,64 +282,64 @@ final class SegmentWriter implements SegmentTail {
         bytes >= settings.rollAtBytes()
             || end - segment.start() >= Segment.MAX_RECORDS / 2
             || (bytes > 0 && lastTimestampMillis - firstTimestampMillis >= settings.rollAtMillis())
-            || deduplicator.isCrowded(context.loop().wallMillis());
+            || deduplicator.needsRoll(context.loop().wallMillis());
     if (due && !rollRequested) {
       rollRequested = true;
       context
           .router()
-          .call(new Roll(topic, segment.id()), ASKING_LIMIT, result -> rollRequested = false);
+          .call(new Roll(topic, segment.id()), REQUEST_TIMEOUT, result -> rollRequested = false);
     }
   }
 
   /** Only a seal can now fill the copies that are behind, and an idle range would get none. */
-  private void insistOnRoll() {
+  private void requestRollWithRetry() {
     context
         .router()
         .call(
             new Roll(topic, segment.id()),
-            ASKING_LIMIT,
+            REQUEST_TIMEOUT,
             result -> {
               if (result instanceof Result.Failed<Done>(var failure) && failure.isTransient()) {
-                insistOnRoll();
+                requestRollWithRetry();
               }
             });
   }
 
   /** The vnode does not know that a follower is missing, so it is asked until it answers. */
-  private void askForSubstitute(DiskId dismissed) {
+  private void requestReplacementFollower(DiskId dropped) {
     if (!stopping) {
       context
           .router()
           .call(
-              new ReplaceFollower(topic, segment.id(), dismissed),
-              ASKING_LIMIT,
+              new ReplaceFollower(topic, segment.id(), dropped),
+              REQUEST_TIMEOUT,
               Callback.of(
-                  this::adopt,
+                  this::applyPlacement,
                   failure -> {
                     if (failure.isTransient()) {
-                      askForSubstitute(dismissed);
+                      requestReplacementFollower(dropped);
                     }
                   }));
     }
   }
 
-  private void adopt(Placement placement) {
+  private void applyPlacement(Placement placement) {
     if (!closed) {
       segment = segment.placedOn(placement);
-      quorum.enlist(placement);
+      quorum.addFollowers(placement);
     }
   }
 
   private void awaitCommit(int heldBytes, Callback<Done> done) {
-    waiting.add(new Waiting(end, heldBytes, done));
-    owner.hold(heldBytes);
+    pendingAcks.add(new PendingAck(end, heldBytes, done));
+    owner.addUncommittedBytes(heldBytes);
     if (committed == end) {
       advance();
     }
   }
 
-  private void answer(Waiting waiter, Result<Done> result) {
-    owner.hold(-waiter.bytes());
+  private void completeAck(PendingAck waiter, Result<Done> result) {
+    owner.addUncommittedBytes(-waiter.bytes());
     waiter.done().complete(result);
   }
 
@@ -345,7 +347,7 @@ final class SegmentWriter implements SegmentTail {
     closed = true;
     stopping = true;
     owner.remove(this);
-    quorum.disband();
+    quorum.close();
   }
 
   @Override
@@ -374,12 +376,12 @@ final class SegmentWriter implements SegmentTail {
   }
 
   @Override
-  public void listen(Listener listener) {
+  public void addListener(Listener listener) {
     tailListeners.add(listener);
   }
 
   @Override
-  public void forget(Listener listener) {
+  public void removeListener(Listener listener) {
     tailListeners.remove(listener);
   }
 }

@@ -29,7 +29,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   private final Map<DiskId, Replicator> replicators = new HashMap<>();
   private final LoadReporter loads;
   private final AppendAdmission admission;
-  private final RepairRateLimiter dismissals;
+  private final RepairRateLimiter followerDropLimiter;
   private final AnnouncementTimer announcementTimer;
   private final TimestampClock clock;
   private long uncommittedBytes;
@@ -38,7 +38,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     this.context = context;
     this.loads = new LoadReporter(context);
     this.admission = new AppendAdmission(context.loop(), context.store()::isOverloaded);
-    this.dismissals = new RepairRateLimiter(context.loop());
+    this.followerDropLimiter = new RepairRateLimiter(context.loop());
     this.announcementTimer = new AnnouncementTimer(context.loop());
     this.clock = new TimestampClock(context.loop(), context.self(), context.peers());
     context.peers().listen(this);
@@ -56,8 +56,8 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     if (writer == null) {
       if (!isMine(segment)
           || context.store().isFenced(segment.id())
-          || isCutOff(segment.placement())) {
-        return Result.failed(SegmentWriter.GONE);
+          || isMajorityUnreachable(segment.placement())) {
+        return Result.failed(SegmentWriter.NOT_WRITER);
       }
       writer = new SegmentWriter(context, this, request, maxRecordBytes);
       writing.put(segment.id(), writer);
@@ -69,14 +69,14 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     if (writing.containsKey(request.segment())) {
       admission.admit(request.records().length(), done, () -> produceAdmitted(request, done));
     } else {
-      done.fail(SegmentWriter.GONE);
+      done.fail(SegmentWriter.NOT_WRITER);
     }
   }
 
   private void produceAdmitted(Produce request, Callback<Done> done) {
     SegmentWriter writer = writing.get(request.segment());
     if (writer == null) {
-      done.fail(SegmentWriter.GONE);
+      done.fail(SegmentWriter.NOT_WRITER);
     } else if (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
       done.fail(AppendAdmission.OVERLOADED);
     } else {
@@ -93,17 +93,17 @@ public final class SegmentWriters implements ConnectionPool.Listener {
       context.store().fence(segment.id()); // It was never opened, and now it never will be.
       done.ok(CopySummary.EMPTY);
     } else {
-      done.fail(SegmentWriter.GONE);
+      done.fail(SegmentWriter.NOT_WRITER);
     }
   }
 
   /** It waits its turn, since all that the segment holds will be copied to the next follower. */
-  public void dismiss(DropFollower request, Callback<Done> done) {
+  public void dropFollower(DropFollower request, Callback<Done> done) {
     SegmentWriter writer = writing.get(request.segment());
     if (writer == null) {
-      done.fail(SegmentWriter.GONE);
+      done.fail(SegmentWriter.NOT_WRITER);
     } else {
-      writer.awaitTurnToCopy(dismissals, () -> writer.dismiss(request.follower(), done));
+      writer.throttleCopy(followerDropLimiter, () -> writer.dropFollower(request.follower(), done));
     }
   }
 
@@ -133,7 +133,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   @Override
   public void up(DiskId peer) {
-    replicatorTo(peer).linkIsUp();
+    replicatorTo(peer).onConnected();
   }
 
   /**
@@ -141,15 +141,15 @@ public final class SegmentWriters implements ConnectionPool.Listener {
    */
   @Override
   public void down(DiskId peer) {
-    abandonAll(SegmentWriter::isCutOff);
+    abandonAll(SegmentWriter::isMajorityUnreachable);
   }
 
   /**
    * For a broker in a minority. The other side may revive such a segment from the missing follower,
    * and whatever was acknowledged here after the heal would then be lost.
    */
-  public void abandonThoseMissingAFollower() {
-    abandonAll(SegmentWriter::missesAFollower);
+  public void abandonUnderReplicated() {
+    abandonAll(SegmentWriter::hasUnavailableFollower);
   }
 
   AnnouncementTimer announcementTimer() {
@@ -168,7 +168,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     return replicators.computeIfAbsent(disk, unused -> new Replicator(context, disk));
   }
 
-  void hold(int bytes) {
+  void addUncommittedBytes(int bytes) {
     uncommittedBytes += bytes;
   }
 
@@ -185,7 +185,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
         && segment.placement().boot().equals(context.boot());
   }
 
-  private boolean isCutOff(Placement placement) {
+  private boolean isMajorityUnreachable(Placement placement) {
     long reachable =
         placement.followers().stream().filter(disk -> !context.peers().isDown(disk)).count();
     return 1 + reachable < placement.majority();

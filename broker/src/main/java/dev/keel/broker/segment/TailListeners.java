@@ -11,11 +11,11 @@ final class TailListeners implements SegmentTail.Listener {
   private final Set<SegmentTail.Listener> listeners = new LinkedHashSet<>(2);
 
   /** A copy, which is made again only after a change. */
-  private @Nullable List<SegmentTail.Listener> present;
+  private @Nullable List<SegmentTail.Listener> snapshot;
 
   void add(SegmentTail.Listener listener) {
     listeners.add(listener);
-    present = null;
+    snapshot = null;
   }
 
   boolean isEmpty() {
@@ -24,25 +24,25 @@ final class TailListeners implements SegmentTail.Listener {
 
   void remove(SegmentTail.Listener listener) {
     listeners.remove(listener);
-    present = null;
+    snapshot = null;
   }
 
   @Override
   public void advanced(List<Batch> fresh) {
-    for (SegmentTail.Listener listener : present()) {
+    for (SegmentTail.Listener listener : snapshot()) {
       listener.advanced(fresh);
     }
   }
 
   @Override
   public void abandoned() {
-    present().forEach(SegmentTail.Listener::abandoned);
+    snapshot().forEach(SegmentTail.Listener::abandoned);
   }
 
-  private List<SegmentTail.Listener> present() {
-    if (present == null) {
-      present = List.copyOf(listeners);
+  private List<SegmentTail.Listener> snapshot() {
+    if (snapshot == null) {
+      snapshot = List.copyOf(listeners);
     }
-    return present;
+    return snapshot;
   }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * questions briefly, which is what keeps callers from bouncing between brokers.
  */
 final class LocalLeaderTable {
-  private static final Duration HOLD = Duration.ofMillis(250);
+  private static final Duration MAX_LEADER_WAIT = Duration.ofMillis(250);
 
   private final Map<VnodeId, LeaderHint> known = new HashMap<>();
   private final Waiters<VnodeId> waiters;
@@ -54,8 +54,8 @@ final class LocalLeaderTable {
   }
 
   /** Runs {@code then} when there is news of a leader, or has been none for a while. */
-  void afterNews(VnodeId vnode, Runnable then) {
-    waiters.await(vnode, HOLD, result -> then.run());
+  void awaitLeader(VnodeId vnode, Runnable then) {
+    waiters.await(vnode, MAX_LEADER_WAIT, result -> then.run());
   }
 
   void find(FindLeader request, Callback<LeaderHint> done) {
@@ -64,7 +64,7 @@ final class LocalLeaderTable {
       done.ok(now);
       return;
     }
-    afterNews(
+    awaitLeader(
         request.vnode(),
         () -> {
           LeaderHint later = of(request.vnode());

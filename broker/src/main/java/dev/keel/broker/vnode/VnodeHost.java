@@ -38,9 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** Starts and stops this broker's replicas, and gives each request to the leader that it is for. */
 public final class VnodeHost {
   /** How often a request is held for news of a leader, before it is sent back. */
-  private static final int HOLDS = 3;
+  private static final int MAX_LEADER_WAITS = 3;
 
-  private static final Duration CHECKING_TIME = Duration.ofSeconds(1);
+  private static final Duration PREDECESSOR_WATCH_TIME = Duration.ofSeconds(1);
 
   private final ControlContext context;
   private final RaftHost raft;
@@ -77,13 +77,13 @@ public final class VnodeHost {
   public void afterElections(DiskId failed, Runnable then) {
     Gather.<VnodeId, Done>each(
         leaders.ledBy(failed),
-        (vnode, over) -> leaders.afterNews(vnode, () -> afterTakingOffice(vnode, over)),
+        (vnode, over) -> leaders.awaitLeader(vnode, () -> awaitLocalLeader(vnode, over)),
         all -> then.run());
   }
 
-  private void afterTakingOffice(VnodeId vnode, Callback<Done> done) {
-    if (!vnode.equals(VnodeId.ROOT) && leaders.of(vnode) != null && mayComeToLead(vnode)) {
-      leaders.afterNews(vnode, () -> done.ok(Done.DONE));
+  private void awaitLocalLeader(VnodeId vnode, Callback<Done> done) {
+    if (!vnode.equals(VnodeId.ROOT) && leaders.of(vnode) != null && mayBecomeLeader(vnode)) {
+      leaders.awaitLeader(vnode, () -> done.ok(Done.DONE));
     } else {
       done.ok(Done.DONE);
     }
@@ -101,23 +101,24 @@ public final class VnodeHost {
   }
 
   public void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
-    handle(request.vnodeIn(context.router().ring()), request, reply, HOLDS, done);
+    handle(request.vnodeIn(context.router().ring()), request, reply, MAX_LEADER_WAITS, done);
   }
 
   /**
    * Members hear of a new leader a moment before it serves, and should not be sent away for that.
    */
-  public void hear(Heartbeat heartbeat, Consumer<Notice> reply, Callback<Heartbeat.Behind> done) {
-    hear(heartbeat, reply, HOLDS, done);
+  public void onHeartbeat(
+      Heartbeat heartbeat, Consumer<Notice> reply, Callback<Heartbeat.Behind> done) {
+    onHeartbeat(heartbeat, reply, MAX_LEADER_WAITS, done);
   }
 
-  private void hear(
-      Heartbeat heartbeat, Consumer<Notice> reply, int holdsLeft, Callback<Heartbeat.Behind> done) {
-    Heartbeat.Behind behind = hear(heartbeat, reply);
+  private void onHeartbeat(
+      Heartbeat heartbeat, Consumer<Notice> reply, int waitsLeft, Callback<Heartbeat.Behind> done) {
+    Heartbeat.Behind behind = onHeartbeat(heartbeat, reply);
     Optional<VnodeId> changing =
-        behind.memberRefs().stream().map(this::vnodeOf).filter(this::mayComeToLead).findFirst();
-    if (changing.isPresent() && holdsLeft > 0) {
-      leaders.afterNews(changing.get(), () -> hear(heartbeat, reply, holdsLeft - 1, done));
+        behind.memberRefs().stream().map(this::vnodeOf).filter(this::mayBecomeLeader).findFirst();
+    if (changing.isPresent() && waitsLeft > 0) {
+      leaders.awaitLeader(changing.get(), () -> onHeartbeat(heartbeat, reply, waitsLeft - 1, done));
     } else {
       done.ok(behind);
     }
@@ -127,19 +128,19 @@ public final class VnodeHost {
     return context.router().ring().ownerOf(memberRef.group().value());
   }
 
-  private boolean mayComeToLead(VnodeId vnode) {
+  private boolean mayBecomeLeader(VnodeId vnode) {
     LeaderHint hint = leaders.of(vnode);
     return raft.hosts(vnode)
         && !led.containsKey(vnode)
         && (hint == null || hint.leader().equals(context.self()));
   }
 
-  private Heartbeat.Behind hear(Heartbeat heartbeat, Consumer<Notice> reply) {
+  private Heartbeat.Behind onHeartbeat(Heartbeat heartbeat, Consumer<Notice> reply) {
     List<MemberRef> behind = new ArrayList<>();
     List<Renewal> renewals = new ArrayList<>();
     for (Heartbeat.Beat beat : heartbeat.beats()) {
       VnodeLeader leader = led.get(vnodeOf(beat.memberRef()));
-      Renewal renewal = leader == null ? null : leader.coordinator().hear(beat, reply);
+      Renewal renewal = leader == null ? null : leader.coordinator().onHeartbeat(beat, reply);
       if (renewal == null) {
         behind.add(beat.memberRef());
       } else {
@@ -161,7 +162,7 @@ public final class VnodeHost {
       VnodeId vnode,
       VnodeRequest<?> request,
       Consumer<Notice> reply,
-      int holdsLeft,
+      int waitsLeft,
       Callback<?> done) {
     VnodeLeader here = led.get(vnode);
     LeaderHint hint = leaders.of(vnode);
@@ -169,8 +170,8 @@ public final class VnodeHost {
       here.handle(request, reply, done);
     } else if (hint != null && !hint.leader().equals(context.self())) {
       done.fail(Failure.notLeader(hint));
-    } else if (raft.hosts(vnode) && holdsLeft > 0) {
-      leaders.afterNews(vnode, () -> handle(vnode, request, reply, holdsLeft - 1, done));
+    } else if (raft.hosts(vnode) && waitsLeft > 0) {
+      leaders.awaitLeader(vnode, () -> handle(vnode, request, reply, waitsLeft - 1, done));
     } else {
       done.fail(Failure.notLeader(null));
     }
@@ -194,13 +195,13 @@ public final class VnodeHost {
           membership.newRootState(),
           leaders.watching(group, root));
     } else {
-      Replica replica = new Replica(group);
+      VnodeRoleListener vnodeRoleListener = new VnodeRoleListener(group);
       raft.start(
           group,
           replicaSet,
           Codec.of(VnodeCommand.class),
-          replica.state,
-          leaders.watching(group, replica));
+          vnodeRoleListener.state,
+          leaders.watching(group, vnodeRoleListener));
     }
   }
 
@@ -208,17 +209,17 @@ public final class VnodeHost {
    * The last leader may have written segments too. Whether it is gone takes a link's whole patience
    * to find out, so that begins before any client asks.
    */
-  private void checkOn(DiskId predecessor) {
+  private void watchPredecessor(DiskId predecessor) {
     context.replicas().watch(predecessor);
-    context.loop().schedule(CHECKING_TIME, () -> context.replicas().unwatch(predecessor));
+    context.loop().schedule(PREDECESSOR_WATCH_TIME, () -> context.replicas().unwatch(predecessor));
   }
 
-  private final class Replica implements RoleListener<VnodeCommand, Done> {
+  private final class VnodeRoleListener implements RoleListener<VnodeCommand, Done> {
     final VnodeId vnode;
     final VnodeState state = new VnodeState();
     @Nullable DiskId predecessor;
 
-    Replica(VnodeId vnode) {
+    VnodeRoleListener(VnodeId vnode) {
       this.vnode = vnode;
     }
 
@@ -230,7 +231,7 @@ public final class VnodeHost {
         leader.takeOverFrom(predecessor);
       } else if (predecessor != null) {
         leader.coordinator().afterHandover();
-        checkOn(predecessor);
+        watchPredecessor(predecessor);
       }
     }
 
@@ -245,7 +246,7 @@ public final class VnodeHost {
         membership.leaderIs(leader);
         predecessor = leader.leader().equals(context.self()) ? predecessor : leader.leader();
       } else if (predecessor != null) {
-        checkOn(predecessor);
+        watchPredecessor(predecessor);
       }
     }
   }

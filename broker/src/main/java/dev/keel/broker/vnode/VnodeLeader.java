@@ -34,7 +34,8 @@ import java.util.function.Supplier;
 /** Everything that a vnode's leader does. It is made for one term, and dropped with it. */
 final class VnodeLeader {
   /** The part of a vnode's leadership that takes one kind of command. */
-  private record Part<C>(Leadership<VnodeCommand, Done> whole, Function<C, VnodeCommand> wrap)
+  private record LeadershipView<C>(
+      Leadership<VnodeCommand, Done> whole, Function<C, VnodeCommand> wrap)
       implements Leadership<C, Done> {
     @Override
     public Term term() {
@@ -79,7 +80,7 @@ final class VnodeLeader {
                 context.loop(),
                 context.self(),
                 vnode,
-                new Part<>(leadership, VnodeCommand.ForTopics::new),
+                new LeadershipView<>(leadership, VnodeCommand.ForTopics::new),
                 topics,
                 context.replicas(),
                 context.retries(),
@@ -89,7 +90,7 @@ final class VnodeLeader {
             context.loop(),
             self,
             context.brokerName(),
-            new Part<>(leadership, VnodeCommand.ForGroups::new),
+            new LeadershipView<>(leadership, VnodeCommand.ForGroups::new),
             groups,
             context.router(),
             context.commitLinger(),
@@ -143,7 +144,7 @@ final class VnodeLeader {
         topics.all().size(),
         groups.all().size(),
         replicationStatus.underReplicated(),
-        replicationStatus.missed(),
+        replicationStatus.lostDisks(),
         context.view().get().map().epoch(),
         whole,
         topicLeader.offlineTopics(),
@@ -151,6 +152,6 @@ final class VnodeLeader {
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {
-    leadership.confirm(done.delegateFailure(stands -> done.ok(answer.get())));
+    leadership.confirm(done.delegateFailure(term -> done.ok(answer.get())));
   }
 }

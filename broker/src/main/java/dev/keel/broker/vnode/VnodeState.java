@@ -19,7 +19,7 @@ import java.util.List;
  * The replicated state of one vnode. Followers keep it too, so a new leader has nothing to load.
  */
 final class VnodeState implements StateMachine<VnodeCommand, Done> {
-  private static final int PIECE_BYTES = 512 << 10;
+  private static final int CHUNK_BYTES = 512 << 10;
 
   /** One item of a snapshot. */
   sealed interface Item {
@@ -60,17 +60,17 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
     topics.save(item -> items.add(new Item.OfTopics(item)));
     groups.save(item -> items.add(new Item.OfGroups(item)));
     Bytes whole = CODEC.encode(new Snapshot(items));
-    List<Bytes> pieces = new ArrayList<>();
-    for (int from = 0; from < whole.length(); from += PIECE_BYTES) {
-      pieces.add(whole.slice(from, Math.min(PIECE_BYTES, whole.length() - from)));
+    List<Bytes> chunks = new ArrayList<>();
+    for (int from = 0; from < whole.length(); from += CHUNK_BYTES) {
+      chunks.add(whole.slice(from, Math.min(CHUNK_BYTES, whole.length() - from)));
     }
-    return pieces;
+    return chunks;
   }
 
   @Override
   public void restore(List<Bytes> snapshot) {
     ByteBuffer whole = ByteBuffer.allocate(snapshot.stream().mapToInt(Bytes::length).sum());
-    snapshot.forEach(piece -> whole.put(piece.buffer()));
+    snapshot.forEach(chunk -> whole.put(chunk.buffer()));
     topics = new TopicStateMachine();
     groups = new GroupStateMachine();
     for (Item saved : CODEC.decode(Bytes.wrap(whole.array())).items()) {

@@ -56,7 +56,7 @@ final class LocalBroker implements ProcessSupervisor {
         if (!warned) {
           LOG.warn("The broker will start once there is room in {}.", data);
         }
-        LockSupport.parkNanos(BrokerNode.WAIT_FOR_ROOM.toNanos());
+        LockSupport.parkNanos(BrokerNode.DISK_FULL_RETRY_DELAY.toNanos());
       }
     }
   }

@@ -86,7 +86,7 @@ public final class SimBroker {
     } catch (DiskFullException full) {
       node = null;
       machine.kill();
-      machine.start().newLoop("waiting").schedule(BrokerNode.WAIT_FOR_ROOM, life::restart);
+      machine.start().newLoop("waiting").schedule(BrokerNode.DISK_FULL_RETRY_DELAY, life::restart);
     }
   }
 

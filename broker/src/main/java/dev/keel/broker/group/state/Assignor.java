@@ -45,15 +45,17 @@ final class Assignor {
   /** For each topic, its subscribers' holdings, by the index of the member. */
   private final Map<TopicName, Map<Integer, OwnedKeys>> byTopic = new HashMap<>();
 
-  private final Map<TopicName, KeySet> held = new HashMap<>();
+  private final Map<TopicName, KeySet> owned = new HashMap<>();
   private final int[] load;
 
   private Assignor(List<Member> members) {
     this.members = members;
     this.load = new int[members.size()];
     for (int i = 0; i < members.size(); i++) {
-      for (OwnedKeys holding : members.get(i).ownedKeys()) {
-        byTopic.computeIfAbsent(holding.topic(), unused -> new LinkedHashMap<>()).put(i, holding);
+      for (OwnedKeys ownedKeys : members.get(i).ownedKeys()) {
+        byTopic
+            .computeIfAbsent(ownedKeys.topic(), unused -> new LinkedHashMap<>())
+            .put(i, ownedKeys);
       }
     }
   }
@@ -62,30 +64,30 @@ final class Assignor {
   static List<Member> assign(
       List<Member> members, List<SubscribedTopic> subscribedTopics, Generation generation) {
     Assignor assignor = new Assignor(members);
-    subscribedTopics.forEach(subscribedTopic -> assignor.keepWithHolders(subscribedTopic.layout()));
-    assignor.giveOutTheRest();
+    subscribedTopics.forEach(subscribedTopic -> assignor.keepWithOwners(subscribedTopic.layout()));
+    assignor.assignUnowned();
     assignor.balance();
-    return assignor.holdings(generation);
+    return assignor.assignedMembers(generation);
   }
 
   /**
    * A range stays with its holder; or, if it was merged from several, with that of its first keys.
    */
-  private void keepWithHolders(TopicLayout layout) {
+  private void keepWithOwners(TopicLayout layout) {
     TopicName topic = layout.topic();
     Map<Integer, OwnedKeys> subscribers = byTopic.get(topic);
     if (subscribers == null) {
       return;
     }
-    StepFunction holders = StepFunction.NONE;
+    StepFunction owners = StepFunction.NONE;
     for (var subscriber : subscribers.entrySet()) {
-      holders = holders.max(subscriber.getValue().keys().at(subscriber.getKey()));
+      owners = owners.max(subscriber.getValue().keys().at(subscriber.getKey()));
     }
-    held.put(topic, new KeySet(holders));
+    owned.put(topic, new KeySet(owners));
     for (KeyRange range : layout.ranges()) {
       Slot slot = new Slot(topic, range, subscribers.keySet());
       slots.add(slot);
-      KeySet.of(range).select(holders).present().stream()
+      KeySet.of(range).select(owners).present().stream()
           .findFirst()
           .ifPresent(
               first -> {
@@ -96,7 +98,7 @@ final class Assignor {
     }
   }
 
-  private void giveOutTheRest() {
+  private void assignUnowned() {
     slots.stream().filter(slot -> slot.target < 0).forEach(slot -> give(slot, leastLoaded(slot)));
   }
 
@@ -104,11 +106,11 @@ final class Assignor {
    * Each move narrows a gap of two or more, so this ends. Ranges that are leaving anyway go first.
    */
   private void balance() {
-    List<Slot> byWillingness = new ArrayList<>(slots.reversed());
-    byWillingness.sort(Comparator.comparing(slot -> !slot.leaving));
+    List<Slot> leavingFirst = new ArrayList<>(slots.reversed());
+    leavingFirst.sort(Comparator.comparing(slot -> !slot.leaving));
     for (boolean moved = true; moved; ) {
       moved = false;
-      for (Slot slot : byWillingness) {
+      for (Slot slot : leavingFirst) {
         int other = leastLoaded(slot);
         if (load[slot.target] > load[other] + 1) {
           load[slot.target]--;
@@ -119,7 +121,7 @@ final class Assignor {
     }
   }
 
-  private List<Member> holdings(Generation generation) {
+  private List<Member> assignedMembers(Generation generation) {
     List<Map<TopicName, StepFunction.Builder>> targets =
         members.stream()
             .<Map<TopicName, StepFunction.Builder>>map(member -> new HashMap<>())
@@ -138,7 +140,7 @@ final class Assignor {
             new KeySet(
                 targets.get(i).getOrDefault(old.topic(), new StepFunction.Builder()).build());
         StepFunction gained =
-            target.minus(requireNonNull(held.get(old.topic()))).at(generation.value());
+            target.minus(requireNonNull(owned.get(old.topic()))).at(generation.value());
         holdings.add(new OwnedKeys(old.topic(), old.since().max(gained), old.keys().minus(target)));
       }
       assigned.add(new Member(members.get(i).id(), List.copyOf(holdings)));

@@ -16,13 +16,13 @@ import java.util.List;
 import java.util.Map;
 
 /** What one commit does to a group, worked out in full before anything is changed. */
-record CommitEffect(MemberId member, List<Rise> rises, boolean releases) {
-  record Rise(SubscribedTopic subscribedTopic, StepFunction to) {}
+record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
+  record Advance(SubscribedTopic subscribedTopic, StepFunction to) {}
 
   private static final String NOT_READ =
       "The cursor is for a topic that the member does not read, or that has been deleted";
 
-  static Result<CommitEffect> plan(Group group, GroupCommand.Advance commit, Term term) {
+  static Result<CommitEffect> plan(Group group, GroupCommand.CommitCursor commit, Term term) {
     return switch (group.member(commit.member(), commit.token(), term)) {
       case Result.Failed<Member>(var refusal) -> Result.failed(refusal);
       case Result.Ok<Member>(var member) ->
@@ -34,7 +34,7 @@ record CommitEffect(MemberId member, List<Rise> rises, boolean releases) {
   }
 
   boolean changesAnything() {
-    return releases || !rises.isEmpty();
+    return releases || !advances.isEmpty();
   }
 
   /**
@@ -43,22 +43,22 @@ record CommitEffect(MemberId member, List<Rise> rises, boolean releases) {
    * keys, or had committed that far when it released the key.
    */
   private static Result<CommitEffect> plan(
-      Group group, Member member, Cursor.Issuer issuer, GroupCommand.Advance commit) {
+      Group group, Member member, Cursor.Issuer issuer, GroupCommand.CommitCursor commit) {
     Generation issued = issuer.generation();
     Map<TopicId, StepFunction> positions = commit.cursor().positions();
     if (!issuer.member().equals(member.id())) {
       return Result.failed(group.coverageOf(positions, issued).notOwner());
     }
-    List<Rise> rises = new ArrayList<>(positions.size());
+    List<Advance> advances = new ArrayList<>(positions.size());
     for (Map.Entry<TopicId, StepFunction> topic : positions.entrySet()) {
       SubscribedTopic subscribedTopic = group.subscribedTopic(topic.getKey());
-      OwnedKeys holding =
+      OwnedKeys owned =
           subscribedTopic == null ? null : member.ownedKeysIn(subscribedTopic.topic());
-      if (subscribedTopic == null || holding == null) {
+      if (subscribedTopic == null || owned == null) {
         return Result.failed(
             group.coverageOf(positions, issued).toFailure(ErrorCode.INVALID_CURSOR, NOT_READ));
       }
-      StepFunction lost = holding.lostPositions(topic.getValue(), issued);
+      StepFunction lost = owned.lostPositions(topic.getValue(), issued);
       Coverage coverage =
           lost.isEmpty()
               ? Coverage.COMMITTED
@@ -67,14 +67,15 @@ record CommitEffect(MemberId member, List<Rise> rises, boolean releases) {
         return Result.failed(coverage.notOwner());
       }
       StepFunction before = subscribedTopic.committed();
-      StepFunction after = before.max(holding.heldSince(issued).select(topic.getValue()));
+      StepFunction after = before.max(owned.heldSince(issued).select(topic.getValue()));
       if (Cursor.bounded(after) instanceof Result.Failed<StepFunction>(var refusal)) {
         return Result.failed(refusal);
       }
       if (!after.equals(before)) {
-        rises.add(new Rise(subscribedTopic, after));
+        advances.add(new Advance(subscribedTopic, after));
       }
     }
-    return Result.ok(new CommitEffect(member.id(), rises, commit.release() && member.isRevoking()));
+    return Result.ok(
+        new CommitEffect(member.id(), advances, commit.release() && member.isRevoking()));
   }
 }

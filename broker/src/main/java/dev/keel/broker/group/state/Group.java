@@ -48,7 +48,7 @@ public record Group(
   private static final int MAX_MEMBERS = 2048;
 
   /** Every replica goes over all of them at each change, on the loop that runs all its vnodes. */
-  private static final int MAX_HOLDINGS = 32_768;
+  private static final int MAX_SUBSCRIPTIONS = 32_768;
 
   static Group empty(GroupName name, Generation generation) {
     return new Group(
@@ -96,13 +96,13 @@ public record Group(
 
   public Assignment assignment(Member member, Term term) {
     List<Assignment.TopicAssignment> shares = new ArrayList<>();
-    for (OwnedKeys holding : member.ownedKeys()) {
-      SubscribedTopic subscribedTopic = subscribedTopic(holding.topic()).orElseThrow();
+    for (OwnedKeys owned : member.ownedKeys()) {
+      SubscribedTopic subscribedTopic = subscribedTopic(owned.topic()).orElseThrow();
       shares.add(
           new Assignment.TopicAssignment(
               subscribedTopic.layout().id(),
-              holding,
-              holding.keys().select(subscribedTopic.committed())));
+              owned,
+              owned.keys().select(subscribedTopic.committed())));
     }
     return new Assignment(member.id(), new FencingToken(term, generation), shares);
   }
@@ -134,11 +134,11 @@ public record Group(
           ErrorCode.CONFLICT, "A group may have at most " + MAX_MEMBERS + " members.");
     }
     if (members.stream().mapToInt(member -> member.ownedKeys().size()).sum() + admit.topics().size()
-        > MAX_HOLDINGS) {
+        > MAX_SUBSCRIPTIONS) {
       return Result.refused(
           ErrorCode.CONFLICT,
           "A group's members may name at most "
-              + MAX_HOLDINGS
+              + MAX_SUBSCRIPTIONS
               + " topics in all, counting each member's.");
     }
     Set<TopicName> started =
@@ -155,9 +155,8 @@ public record Group(
   Group rebalance(List<GroupChange> changes) {
     Set<MemberId> releasing = Set.copyOf(released);
     Group next =
-        giveUp(
-            (member, holding) ->
-                releasing.contains(member.id()) ? holding.revoking() : KeySet.NONE);
+        withoutKeys(
+            (member, owned) -> releasing.contains(member.id()) ? owned.revoking() : KeySet.NONE);
     for (GroupChange change : changes) {
       next =
           switch (change) {
@@ -170,12 +169,12 @@ public record Group(
   }
 
   /** Whether a commit would change anything, or why it would be refused. */
-  Result<Boolean> isChangedBy(GroupCommand.Advance commit, Term term) {
+  Result<Boolean> isChangedBy(GroupCommand.CommitCursor commit, Term term) {
     return CommitEffect.plan(this, commit, term).map(CommitEffect::changesAnything);
   }
 
-  Result<Group> advance(GroupCommand.Advance commit, Term term) {
-    return CommitEffect.plan(this, commit, term).map(this::carryOut);
+  Result<Group> commit(GroupCommand.CommitCursor commit, Term term) {
+    return CommitEffect.plan(this, commit, term).map(this::apply);
   }
 
   static Failure unknownMember(GroupName group) {
@@ -221,15 +220,15 @@ public record Group(
       return with(new SubscribedTopic(layout, known.cursor()));
     }
     return with(SubscribedTopic.from(layout, StepFunction.ZERO))
-        .giveUp(
-            (member, holding) -> holding.topic().equals(layout.topic()) ? KeySet.ALL : KeySet.NONE);
+        .withoutKeys(
+            (member, owned) -> owned.topic().equals(layout.topic()) ? KeySet.ALL : KeySet.NONE);
   }
 
-  private Group carryOut(CommitEffect plan) {
+  private Group apply(CommitEffect plan) {
     Group next = this;
-    for (CommitEffect.Rise rise : plan.rises()) {
-      if (!rise.subscribedTopic().cursor().overwrite(rise.to())) {
-        next = next.with(SubscribedTopic.from(rise.subscribedTopic().layout(), rise.to()));
+    for (CommitEffect.Advance advance : plan.advances()) {
+      if (!advance.subscribedTopic().cursor().overwrite(advance.to())) {
+        next = next.with(SubscribedTopic.from(advance.subscribedTopic().layout(), advance.to()));
       }
     }
     return plan.releases() ? next.release(plan.member()) : next;
@@ -240,7 +239,7 @@ public record Group(
     return new Group(name, generation, members, more, subscribedTopics, handovers);
   }
 
-  private Group giveUp(BiFunction<Member, OwnedKeys, KeySet> which) {
+  private Group withoutKeys(BiFunction<Member, OwnedKeys, KeySet> which) {
     return with(
         members.stream()
             .map(
@@ -248,7 +247,7 @@ public record Group(
                     new Member(
                         member.id(),
                         member.ownedKeys().stream()
-                            .map(holding -> holding.without(which.apply(member, holding)))
+                            .map(owned -> owned.without(which.apply(member, owned)))
                             .toList()))
             .toList());
   }

@@ -18,13 +18,13 @@ public sealed interface GroupCommand {
   record Rebalance(GroupName group, List<GroupChange> changes) implements GroupCommand {}
 
   @Tag(2)
-  record Advance(
+  record CommitCursor(
       GroupName group, MemberId member, FencingToken token, Cursor cursor, boolean release)
       implements GroupCommand {}
 
   @Tag(3)
-  record NoteSilence(MissedHeartbeatRecord note) implements GroupCommand {}
+  record RecordMissedHeartbeat(MissedHeartbeatRecord change) implements GroupCommand {}
 
   @Tag(4)
-  record Dissolve(GroupName group, Generation generation) implements GroupCommand {}
+  record Delete(GroupName group, Generation generation) implements GroupCommand {}
 }

@@ -6,11 +6,11 @@ import dev.keel.protocol.group.Generation;
 /** One item in a snapshot of a vnode's groups. */
 public sealed interface GroupSnapshotItem {
   @Tag(1)
-  record Count(Generation highestDissolved) implements GroupSnapshotItem {}
+  record Counters(Generation highestDeleted) implements GroupSnapshotItem {}
 
   @Tag(2)
-  record Whole(Group group) implements GroupSnapshotItem {}
+  record GroupEntry(Group group) implements GroupSnapshotItem {}
 
   @Tag(3)
-  record Silence(MissedHeartbeatRecord note) implements GroupSnapshotItem {}
+  record MissedHeartbeat(MissedHeartbeatRecord change) implements GroupSnapshotItem {}
 }

@@ -23,12 +23,12 @@ public final class GroupStateMachine {
   /**
    * New groups count on from here, so one made again never repeats a generation of its namesake.
    */
-  private Generation highestDissolved = Generation.NONE;
+  private Generation highestDeleted = Generation.NONE;
 
-  private final MissedHeartbeatTable silences = new MissedHeartbeatTable();
+  private final MissedHeartbeatTable missedHeartbeats = new MissedHeartbeatTable();
 
-  public MissedHeartbeatTable silences() {
-    return silences;
+  public MissedHeartbeatTable missedHeartbeats() {
+    return missedHeartbeats;
   }
 
   public Collection<Group> all() {
@@ -59,7 +59,7 @@ public final class GroupStateMachine {
   }
 
   /** Whether a commit would change anything, or why it would fail. */
-  public Result<Boolean> isChangedBy(GroupCommand.Advance commit, Term term) {
+  public Result<Boolean> isChangedBy(GroupCommand.CommitCursor commit, Term term) {
     return findToCommit(commit).then(group -> group.isChangedBy(commit, term));
   }
 
@@ -78,14 +78,14 @@ public final class GroupStateMachine {
   public Result<Done> apply(GroupCommand command, Term term) {
     return switch (command) {
       case GroupCommand.Rebalance(var name, var changes) -> rebalance(name, changes);
-      case GroupCommand.Advance commit -> advance(commit, term);
-      case GroupCommand.NoteSilence(var note) -> noteSilence(note);
-      case GroupCommand.Dissolve(var name, var seen) -> dissolve(name, seen);
+      case GroupCommand.CommitCursor commit -> commit(commit, term);
+      case GroupCommand.RecordMissedHeartbeat(var update) -> recordMissedHeartbeat(update);
+      case GroupCommand.Delete(var name, var seen) -> delete(name, seen);
     };
   }
 
   private Group findOrEmpty(GroupName name) {
-    return byName.getOrDefault(name, Group.empty(name, highestDissolved));
+    return byName.getOrDefault(name, Group.empty(name, highestDeleted));
   }
 
   /** A group is made by its first member, and not by a change that outlived its deletion. */
@@ -96,7 +96,7 @@ public final class GroupStateMachine {
     }
     for (GroupChange change : changes) {
       if (change instanceof GroupChange.Remove(var member)) {
-        silences.forget(new MemberRef(name, member));
+        missedHeartbeats.forget(new MemberRef(name, member));
       }
     }
     return Result.ok(Done.DONE);
@@ -104,11 +104,11 @@ public final class GroupStateMachine {
 
   /** Most commits leave the same group in place, and so write nothing to the map. */
   @SuppressWarnings("ReferenceEquality")
-  private Result<Done> advance(GroupCommand.Advance commit, Term term) {
+  private Result<Done> commit(GroupCommand.CommitCursor commit, Term term) {
     return findToCommit(commit)
         .then(
             group -> {
-              Result<Group> next = group.advance(commit, term);
+              Result<Group> next = group.commit(commit, term);
               return next instanceof Result.Ok<Group>(var same) && same == group
                   ? Result.ok(Done.DONE)
                   : keep(next);
@@ -116,21 +116,21 @@ public final class GroupStateMachine {
   }
 
   /** A commit of a member that is gone may be the resend of one that took effect. */
-  private Result<Group> findToCommit(GroupCommand.Advance commit) {
+  private Result<Group> findToCommit(GroupCommand.CommitCursor commit) {
     Group group = byName.get(commit.group());
     return group != null && group.member(commit.member()) instanceof Result.Ok
         ? Result.ok(group)
         : Result.failed(coverageOf(commit.group(), commit.cursor()).unknownMember());
   }
 
-  private Result<Done> noteSilence(MissedHeartbeatRecord note) {
-    if (note instanceof MissedHeartbeatRecord.OfMember about
+  private Result<Done> recordMissedHeartbeat(MissedHeartbeatRecord update) {
+    if (update instanceof MissedHeartbeatRecord.OfMember about
         && findAsMember(about.memberRef().group())
                 .then(group -> group.member(about.memberRef().member()))
             instanceof Result.Failed<?>(var gone)) {
       return Result.failed(gone);
     }
-    silences.apply(note);
+    missedHeartbeats.apply(update);
     return Result.ok(Done.DONE);
   }
 
@@ -143,29 +143,31 @@ public final class GroupStateMachine {
   }
 
   /** Members would only join again and make the group afresh, and so be given everything twice. */
-  private Result<Done> dissolve(GroupName name, Generation seen) {
+  private Result<Done> delete(GroupName name, Generation seen) {
     Group group = byName.get(name);
     if (group != null) {
       if (group.idleSince(seen) instanceof Result.Failed<Done> inUse) {
         return inUse;
       }
       byName.remove(name);
-      highestDissolved = seen.next().isAfter(highestDissolved) ? seen.next() : highestDissolved;
+      highestDeleted = seen.next().isAfter(highestDeleted) ? seen.next() : highestDeleted;
     }
     return Result.ok(Done.DONE);
   }
 
   public void save(Consumer<GroupSnapshotItem> out) {
-    out.accept(new GroupSnapshotItem.Count(highestDissolved));
-    byName.values().forEach(group -> out.accept(new GroupSnapshotItem.Whole(group)));
-    silences.save(note -> out.accept(new GroupSnapshotItem.Silence(note)));
+    out.accept(new GroupSnapshotItem.Counters(highestDeleted));
+    byName.values().forEach(group -> out.accept(new GroupSnapshotItem.GroupEntry(group)));
+    missedHeartbeats.save(update -> out.accept(new GroupSnapshotItem.MissedHeartbeat(update)));
   }
 
   public void restore(GroupSnapshotItem item) {
     switch (item) {
-      case GroupSnapshotItem.Silence silence -> silences.apply(silence.note());
-      case GroupSnapshotItem.Count count -> highestDissolved = count.highestDissolved();
-      case GroupSnapshotItem.Whole whole -> byName.put(whole.group().name(), whole.group());
+      case GroupSnapshotItem.MissedHeartbeat missedHeartbeat ->
+          missedHeartbeats.apply(missedHeartbeat.change());
+      case GroupSnapshotItem.Counters counters -> highestDeleted = counters.highestDeleted();
+      case GroupSnapshotItem.GroupEntry groupEntry ->
+          byName.put(groupEntry.group().name(), groupEntry.group());
     }
   }
 }

@@ -101,8 +101,8 @@ public record HandoverHistory(List<HandoverHistory.Handover> kept, Generation co
   private static Map<TopicName, KeySet> heldSince(Generation generation, List<Member> members) {
     Map<TopicName, KeySet> held = new HashMap<>();
     for (Member member : members) {
-      for (OwnedKeys holding : member.ownedKeys()) {
-        held.merge(holding.topic(), holding.heldSince(generation), KeySet::plus);
+      for (OwnedKeys owned : member.ownedKeys()) {
+        held.merge(owned.topic(), owned.heldSince(generation), KeySet::plus);
       }
     }
     return held;

@@ -14,7 +14,7 @@ public sealed interface MissedHeartbeatRecord {
   }
 
   @Tag(2)
-  record Silent(MemberRef memberRef, long heardTick) implements OfMember {}
+  record Overdue(MemberRef memberRef, long heardTick) implements OfMember {}
 
   @Tag(3)
   record Heard(MemberRef memberRef) implements OfMember {}

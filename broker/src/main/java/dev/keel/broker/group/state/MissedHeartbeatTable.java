@@ -32,10 +32,10 @@ public final class MissedHeartbeatTable {
     return periodic.contains(memberRef);
   }
 
-  void apply(MissedHeartbeatRecord note) {
-    switch (note) {
+  void apply(MissedHeartbeatRecord change) {
+    switch (change) {
       case MissedHeartbeatRecord.Tick(var count) -> tick = count;
-      case MissedHeartbeatRecord.Silent(var memberRef, var heardTick) ->
+      case MissedHeartbeatRecord.Overdue(var memberRef, var heardTick) ->
           lastHeard.put(memberRef, heardTick);
       case MissedHeartbeatRecord.Heard(var memberRef) -> lastHeard.remove(memberRef);
       case MissedHeartbeatRecord.Periodic(var memberRef) -> periodic.add(memberRef);
@@ -51,7 +51,7 @@ public final class MissedHeartbeatTable {
     out.accept(new MissedHeartbeatRecord.Tick(tick));
     lastHeard.forEach(
         (memberRef, heardTick) ->
-            out.accept(new MissedHeartbeatRecord.Silent(memberRef, heardTick)));
+            out.accept(new MissedHeartbeatRecord.Overdue(memberRef, heardTick)));
     periodic.forEach(memberRef -> out.accept(new MissedHeartbeatRecord.Periodic(memberRef)));
   }
 }

@@ -10,14 +10,14 @@ final class GracefulShutdown {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
 
   /** What is left after this fails over, as after a crash. */
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(10);
 
   private final Runnable mayStop;
   private long ticksLeft;
 
   GracefulShutdown(Duration tick, Runnable mayStop) {
     this.mayStop = mayStop;
-    this.ticksLeft = PATIENCE.dividedBy(tick);
+    this.ticksLeft = HANDOVER_TIMEOUT.dividedBy(tick);
   }
 
   void tick(@Nullable HandoverProgress handoverProgress, DataLoopStatus data) {

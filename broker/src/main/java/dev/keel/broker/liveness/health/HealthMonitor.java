@@ -26,10 +26,10 @@ public final class HealthMonitor {
   private final Consumer<BrokerCondition> onChange;
 
   /** It is declared sooner, so that when all are overloaded, that is known before any one limps. */
-  private final StallDetector strain =
+  private final StallDetector slow =
       new StallDetector(Duration.ofMillis(30), Duration.ofMillis(700));
 
-  private final StallDetector limp =
+  private final StallDetector degraded =
       new StallDetector(Duration.ofMillis(100), Duration.ofMillis(1500));
   private BrokerCondition condition = BrokerCondition.HEALTHY;
   private DataLoopStatus data = DataLoopStatus.NONE;
@@ -49,11 +49,11 @@ public final class HealthMonitor {
         });
   }
 
-  public void note(DataLoopStatus report) {
+  public void update(DataLoopStatus report) {
     loop.execute(() -> data = report);
   }
 
-  public void note(ClusterView view) {
+  public void update(ClusterView view) {
     loop.execute(() -> handoverProgress = new HandoverProgress(self, view));
   }
 
@@ -64,7 +64,7 @@ public final class HealthMonitor {
     loop.execute(
         () -> {
           shutdown = new GracefulShutdown(TICK, mayStop);
-          review();
+          updateCondition();
         });
   }
 
@@ -72,17 +72,18 @@ public final class HealthMonitor {
     Duration elapsed = Duration.ofNanos(loop.nanoTime() - lastTickNanos);
     lastTickNanos += elapsed.toNanos();
     Duration longestWait = Collections.max(List.of(elapsed.minus(TICK), data.flushDelay()));
-    strain.note(elapsed, longestWait);
-    limp.note(elapsed, longestWait);
-    review();
+    slow.sample(elapsed, longestWait);
+    degraded.sample(elapsed, longestWait);
+    updateCondition();
     if (shutdown != null) {
       shutdown.tick(handoverProgress, data);
     }
   }
 
-  private void review() {
+  private void updateCondition() {
     BrokerCondition now =
-        new BrokerCondition(shutdown != null, strain.isLimping(), limp.isLimping(), data.full());
+        new BrokerCondition(
+            shutdown != null, slow.isStalling(), degraded.isStalling(), data.full());
     if (now.degraded() && !condition.degraded()) {
       LOG.warn(
           "This broker keeps stalling, or its disk is slow, so it asks others to take its work.");

@@ -8,33 +8,33 @@ import java.time.Duration;
  */
 final class StallDetector {
   /** One long pause is dealt with by failing over, and says little about the next minute. */
-  private static final long MOST_FOR_ONE_STALL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_PER_STALL_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final long HIGHEST_DEBT_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final int GOOD_TIME_TO_PAY_FOR_LOST = 4;
+  private static final long MAX_SCORE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final int DECAY_DIVISOR = 4;
 
-  private final long noticeableNanos;
-  private final long limpingDebtNanos;
-  private long debtNanos;
-  private boolean limping;
+  private final long minStallNanos;
+  private final long thresholdNanos;
+  private long scoreNanos;
+  private boolean stalling;
 
-  /** A wait shorter than {@code noticeable} counts as good time. */
-  StallDetector(Duration noticeable, Duration limpingDebt) {
-    this.limpingDebtNanos = limpingDebt.toNanos();
-    this.noticeableNanos = noticeable.toNanos();
+  /** A wait shorter than {@code minStall} counts as good time. */
+  StallDetector(Duration minStall, Duration threshold) {
+    this.thresholdNanos = threshold.toNanos();
+    this.minStallNanos = minStall.toNanos();
   }
 
   /** Takes in a stretch of time, and the longest that anything was kept waiting during it. */
-  void note(Duration elapsed, Duration longestWait) {
+  void sample(Duration elapsed, Duration longestWait) {
     long change =
-        longestWait.toNanos() >= noticeableNanos
-            ? Math.min(elapsed.toNanos(), MOST_FOR_ONE_STALL_NANOS)
-            : -elapsed.toNanos() / GOOD_TIME_TO_PAY_FOR_LOST;
-    debtNanos = Math.clamp(debtNanos + change, 0, HIGHEST_DEBT_NANOS);
-    limping = debtNanos >= (limping ? 1 : limpingDebtNanos);
+        longestWait.toNanos() >= minStallNanos
+            ? Math.min(elapsed.toNanos(), MAX_PER_STALL_NANOS)
+            : -elapsed.toNanos() / DECAY_DIVISOR;
+    scoreNanos = Math.clamp(scoreNanos + change, 0, MAX_SCORE_NANOS);
+    stalling = scoreNanos >= (stalling ? 1 : thresholdNanos);
   }
 
-  boolean isLimping() {
-    return limping;
+  boolean isStalling() {
+    return stalling;
   }
 }

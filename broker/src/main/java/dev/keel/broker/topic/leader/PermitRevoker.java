@@ -27,25 +27,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class PermitRevoker {
   /** How long those that have ended wait for the rest of their request, to share an answer. */
-  private static final Duration COMPANY = Duration.ofMillis(30);
+  private static final Duration REPLY_LINGER = Duration.ofMillis(30);
 
-  private static final int MOST_IN_ONE = 1_000;
+  private static final int MAX_BATCH_SIZE = 1_000;
 
-  private record Drop(GroupName group, Callback<Done> done) {}
+  private record PendingDrop(GroupName group, Callback<Done> done) {}
 
   private final TopicContext context;
   private final SegmentSealer sealer;
-  private final TurnBatcher<DiskId, Drop> drops;
+  private final TurnBatcher<DiskId, PendingDrop> pendingDrops;
 
   PermitRevoker(TopicContext context, SegmentSealer sealer) {
     this.context = context;
     this.sealer = sealer;
-    this.drops = new TurnBatcher<>(context.loop(), MOST_IN_ONE, this::tell);
+    this.pendingDrops = new TurnBatcher<>(context.loop(), MAX_BATCH_SIZE, this::sendDropPermits);
   }
 
   /** A topic that is stuck holds up no other: the answer goes without it. */
   void revoke(List<RevokePermits.GroupTopic> all, Callback<RevokePermits.Revoked> done) {
-    Answer answer = new Answer(done);
+    PartialReply partialReply = new PartialReply(done);
     Gather.<Integer, Done>all(
         IntStream.range(0, all.size()).boxed().toList(),
         (index, settled) ->
@@ -53,10 +53,10 @@ final class PermitRevoker {
                 all.get(index),
                 settled.delegateFailure(
                     ended -> {
-                      answer.add(index);
+                      partialReply.add(index);
                       settled.ok(ended);
                     })),
-        answer::close);
+        partialReply::close);
   }
 
   private void revoke(RevokePermits.GroupTopic readers, Callback<Done> done) {
@@ -75,24 +75,24 @@ final class PermitRevoker {
     if (context.replicas().isDown(range.writer())) {
       seal(topic, range, done);
     } else {
-      drops.add(
+      pendingDrops.add(
           range.writer(),
-          new Drop(group, Callback.of(done::ok, silent -> seal(topic, range, done))));
+          new PendingDrop(group, Callback.of(done::ok, failure -> seal(topic, range, done))));
     }
   }
 
-  private void tell(DiskId writer, List<Drop> bundle) {
+  private void sendDropPermits(DiskId writer, List<PendingDrop> batch) {
     context
         .replicas()
         .call(
             writer,
-            new DropPermits(bundle.stream().map(Drop::group).distinct().toList()),
-            result -> bundle.forEach(drop -> drop.done().complete(result)));
+            new DropPermits(batch.stream().map(PendingDrop::group).distinct().toList()),
+            result -> batch.forEach(pendingDrop -> pendingDrop.done().complete(result)));
   }
 
   /** A roll also ends when another's attempt has come to nothing, so its word is not enough. */
   private void seal(Topic topic, ActiveRange range, Callback<Done> done) {
-    if (coversNothingNew(topic, range)) {
+    if (isSealedOrFenced(topic, range)) {
       done.ok(Done.DONE);
     } else {
       sealer.roll(
@@ -102,45 +102,45 @@ final class PermitRevoker {
               changed -> seal(topic, range, done),
               failure ->
                   done.complete(
-                      coversNothingNew(topic, range)
+                      isSealedOrFenced(topic, range)
                           ? Result.ok(Done.DONE)
                           : Result.failed(failure))));
     }
   }
 
-  private boolean coversNothingNew(Topic topic, ActiveRange range) {
+  private boolean isSealedOrFenced(Topic topic, ActiveRange range) {
     return !context.topics().isActive(topic, range) || sealer.hasFencedAReplicaOf(range);
   }
 
   /** Given once: soon after the first has ended, or when all have ended or failed. */
-  private final class Answer {
+  private final class PartialReply {
     private final Callback<RevokePermits.Revoked> done;
     private final List<Integer> ended = new ArrayList<>();
-    private @Nullable Timer due;
-    private boolean given;
+    private @Nullable Timer lingerTimer;
+    private boolean sent;
 
-    Answer(Callback<RevokePermits.Revoked> done) {
+    PartialReply(Callback<RevokePermits.Revoked> done) {
       this.done = done;
     }
 
     void add(int index) {
       ended.add(index);
-      if (due == null) {
-        due = context.loop().schedule(COMPANY, this::give);
+      if (lingerTimer == null) {
+        lingerTimer = context.loop().schedule(REPLY_LINGER, this::send);
       }
     }
 
     void close(Result<List<Done>> outcome) {
-      if (due == null) {
+      if (lingerTimer == null) {
         done.complete(outcome.map(none -> new RevokePermits.Revoked(List.of())));
-      } else if (!given) {
-        due.cancel();
-        give();
+      } else if (!sent) {
+        lingerTimer.cancel();
+        send();
       }
     }
 
-    private void give() {
-      given = true;
+    private void send() {
+      sent = true;
       done.ok(new RevokePermits.Revoked(List.copyOf(ended)));
     }
   }

@@ -72,7 +72,7 @@ import java.util.function.Consumer;
 /** Serves a vnode's topics for one term. */
 public final class TopicLeader {
   private static final Duration ROUND = Duration.ofSeconds(1);
-  private static final Failure RESHAPED =
+  private static final Failure LAYOUT_CHANGED =
       Failure.refused(
           ErrorCode.CONFLICT,
           "The range has been split or merged meanwhile: look at the topic, and try again.");
@@ -101,7 +101,7 @@ public final class TopicLeader {
     Set<SegmentId> open = new HashSet<>();
     this.context = context;
     this.placer = new SegmentPlacer(context);
-    this.taskRunner = new ReplicaTaskRunner(context, this::choreIsDone);
+    this.taskRunner = new ReplicaTaskRunner(context, this::onReplicaTaskDone);
     this.rereplicator = new SegmentRereplicator(context, taskRunner);
     this.sealer =
         new SegmentSealer(
@@ -145,7 +145,7 @@ public final class TopicLeader {
 
   /** The last leader may have written segments too. */
   public void takeOverFrom(DiskId predecessor) {
-    writerFailover.buryIfMissed(predecessor);
+    writerFailover.failOverIfDown(predecessor);
   }
 
   /** Nothing is read before a quorum round has shown that the term still stands. */
@@ -153,7 +153,7 @@ public final class TopicLeader {
     if (request instanceof Locate locate) {
       locate
           .suspects()
-          .forEach(writerFailover::hearComplaint); // It only proposes, so it need not wait.
+          .forEach(writerFailover::onWriterSuspected); // It only proposes, so it need not wait.
     }
     context.leadership().confirm(done.delegateFailure(term -> serve(request, done)));
   }
@@ -163,7 +163,7 @@ public final class TopicLeader {
         .leadership()
         .confirm(
             done.delegateFailure(
-                term -> damageRepair.mend(report.replica(), report.segments(), done)));
+                term -> damageRepair.repair(report.replica(), report.segments(), done)));
   }
 
   public void revoke(RevokePermits request, Callback<RevokePermits.Revoked> done) {
@@ -190,7 +190,7 @@ public final class TopicLeader {
   }
 
   public ReplicationStatus replicationStatus() {
-    return ReplicationStatus.take(context.topics(), new ClusterFitness(context));
+    return ReplicationStatus.measure(context.topics(), new ClusterFitness(context));
   }
 
   private void serve(TopicRequest<?> request, Callback<?> done) {
@@ -204,24 +204,24 @@ public final class TopicLeader {
       case Split split -> split(split, split.replyTo(done));
       case Merge merge -> merge(merge, merge.replyTo(done));
       case Revive revive ->
-          with(
+          withTopic(
               revive.topic(),
               revive.id(),
               done,
               topic -> revival.revive(topic, revive.ranges(), revive.replyTo(done)));
       case Roll roll -> roll(roll, roll.replyTo(done));
       case ReplaceFollower replaceFollower ->
-          followerReplacement.name(replaceFollower, replaceFollower.replyTo(done));
+          followerReplacement.chooseReplacement(replaceFollower, replaceFollower.replyTo(done));
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
       case DiscardOrphans discard -> orphans.drop(List.of(discard.tail()), discard.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));
       case Resolve resolve ->
-          with(
+          withTopic(
               resolve.topic(),
               done,
               topic -> positionResolver.resolve(topic, resolve.start(), resolve.replyTo(done)));
       case MeasureLag lag ->
-          with(
+          withTopic(
               lag.topic(),
               lag.id(),
               done,
@@ -230,7 +230,7 @@ public final class TopicLeader {
                           from -> positionResolver.lag(topic, from, lag.replyTo(done)))
                       .complete(Cursor.bounded(lag.from())));
       case CheckAcknowledged check ->
-          with(
+          withTopic(
               check.topic(),
               check.id(),
               done,
@@ -238,7 +238,7 @@ public final class TopicLeader {
                   positionResolver.checkAcknowledged(
                       topic, check.positions(), check.replyTo(done)));
       case GetLayout getLayout ->
-          with(
+          withTopic(
               getLayout.topic(),
               done,
               topic -> {
@@ -267,7 +267,7 @@ public final class TopicLeader {
                 request.topic(), request.id(), request.settingsVersion(), request.settings()),
             done.delegateFailure(
                 altered ->
-                    with(
+                    withTopic(
                         request.topic(),
                         request.id(),
                         done,
@@ -306,7 +306,7 @@ public final class TopicLeader {
   }
 
   private void split(Split request, Callback<TopicDescription> done) {
-    with(
+    withTopic(
         request.topic(),
         request.id(),
         done,
@@ -316,7 +316,7 @@ public final class TopicLeader {
           if (!present.contains(request.range())) {
             done.ok(topic.describe(context.map()));
           } else if (range.layoutVersion() > request.layoutVersion()) {
-            done.fail(RESHAPED);
+            done.fail(LAYOUT_CHANGED);
           } else if (present.width() == 1) {
             done.refuse(
                 ErrorCode.CONFLICT, "That range has a single key hash, so it cannot be split.");
@@ -330,7 +330,7 @@ public final class TopicLeader {
   }
 
   private void merge(Merge request, Callback<TopicDescription> done) {
-    with(
+    withTopic(
         request.topic(),
         request.id(),
         done,
@@ -340,7 +340,7 @@ public final class TopicLeader {
             done.ok(topic.describe(context.map()));
           } else if (pieces.stream()
               .anyMatch(piece -> piece.layoutVersion() > request.layoutVersion())) {
-            done.fail(RESHAPED);
+            done.fail(LAYOUT_CHANGED);
           } else if (pieces.size() > 2) {
             done.refuse(
                 ErrorCode.CONFLICT,
@@ -355,7 +355,7 @@ public final class TopicLeader {
   }
 
   private void roll(Roll request, Callback<Done> done) {
-    with(
+    withTopic(
         request.topic(),
         request.segment().topic(),
         done,
@@ -366,11 +366,11 @@ public final class TopicLeader {
                     range -> sealer.roll(topic, range, done), () -> done.ok(Done.DONE)));
   }
 
-  private void with(TopicName name, Callback<?> done, Consumer<Topic> action) {
+  private void withTopic(TopicName name, Callback<?> done, Consumer<Topic> action) {
     done.delegateFailure(action).complete(context.topics().find(name));
   }
 
-  private void with(TopicName name, TopicId id, Callback<?> done, Consumer<Topic> action) {
+  private void withTopic(TopicName name, TopicId id, Callback<?> done, Consumer<Topic> action) {
     done.delegateFailure(action).complete(context.topics().find(name, id));
   }
 
@@ -388,7 +388,7 @@ public final class TopicLeader {
     }
   }
 
-  private void choreIsDone() {
+  private void onReplicaTaskDone() {
     rereplicator.wake();
   }
 }

@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 
 /** Answers what takes the replicas' help: where a start lies, and how far a cursor is behind. */
 public final class PositionResolver {
-  private static final Failure FROM_THE_FUTURE =
+  private static final Failure BEYOND_END =
       Failure.refused(
           ErrorCode.INVALID_CURSOR,
           "The cursor lies beyond the topic's last record: pass one exactly as Keel gave it.");
@@ -50,8 +50,8 @@ public final class PositionResolver {
         done.delegateFailure(positions -> done.ok(new ResolvedStart(layout, positions)));
     switch (start) {
       case Start.Earliest earliest -> found.ok(topic.floor());
-      case Start.Latest latest -> acknowledged(topic, found);
-      case Start.At(long time) -> firstStampedFrom(topic, time, found);
+      case Start.Latest latest -> acknowledgedEnds(topic, found);
+      case Start.At(long time) -> positionsAtTimestamp(topic, time, found);
       case Start.From(Cursor cursor) -> found.complete(cursor.in(topic.name(), topic.id()));
     }
   }
@@ -77,7 +77,7 @@ public final class PositionResolver {
                         checked.complete(
                             highest <= progress.end()
                                 ? Result.ok(Done.DONE)
-                                : Result.failed(FROM_THE_FUTURE))));
+                                : Result.failed(BEYOND_END))));
           }
         },
         done.delegateFailure(ranges -> done.ok(Done.DONE)));
@@ -85,7 +85,7 @@ public final class PositionResolver {
 
   /** An offline range's active segment cannot be measured, and counts as empty. */
   public void lag(Topic topic, StepFunction cursor, Callback<Lag> done) {
-    acknowledged(
+    acknowledgedEnds(
         topic,
         range -> range.isOffline(context.map()),
         done.delegateFailure(
@@ -100,23 +100,24 @@ public final class PositionResolver {
               }
               long count = (long) Math.ceil(records);
               long now = context.loop().wallMillis();
-              forEachLeg(
+              forEachLocation(
                   topic,
                   from,
-                  (location, stamped) ->
-                      firstStamp(
+                  (location, timestampFound) ->
+                      firstTimestamp(
                           location,
                           from,
                           location.isActive() ? tail.at(location.range().from()) : location.end(),
                           now,
-                          stamped),
+                          timestampFound),
                   done.<List<Long>>delegateFailure(
-                      stamps ->
+                      timestamps ->
                           done.ok(
                               new Lag(
                                   count,
                                   Math.max(
-                                      0, now - stamps.stream().min(Long::compare).orElse(now))))));
+                                      0,
+                                      now - timestamps.stream().min(Long::compare).orElse(now))))));
             }));
   }
 
@@ -124,11 +125,11 @@ public final class PositionResolver {
    * The positions after every record acknowledged before this call. Such a record lies before its
    * range's active segment, or that segment's writer acknowledged it and knows so.
    */
-  private void acknowledged(Topic topic, Callback<StepFunction> done) {
-    acknowledged(topic, range -> false, done);
+  private void acknowledgedEnds(Topic topic, Callback<StepFunction> done) {
+    acknowledgedEnds(topic, range -> false, done);
   }
 
-  private void acknowledged(
+  private void acknowledgedEnds(
       Topic topic, Predicate<ActiveRange> takenAsEmpty, Callback<StepFunction> done) {
     Gather.<ActiveRange, StepFunction>all(
         List.copyOf(topic.ranges()),
@@ -151,8 +152,8 @@ public final class PositionResolver {
    * A key's stamps fall only after a wrong one, which the segment's date caps. So whole segments
    * can be passed over, and only one has to be searched.
    */
-  private void firstStampedFrom(Topic topic, long time, Callback<StepFunction> done) {
-    acknowledged(
+  private void positionsAtTimestamp(Topic topic, long time, Callback<StepFunction> done) {
+    acknowledgedEnds(
         topic,
         done.delegateFailure(
             tail -> {
@@ -163,7 +164,7 @@ public final class PositionResolver {
                         ? from.max(StepFunction.over(sealed.segment().keys(), sealed.end()))
                         : from;
               }
-              forEachLeg(
+              forEachLocation(
                   topic,
                   from,
                   (location, found) ->
@@ -187,7 +188,7 @@ public final class PositionResolver {
     }
   }
 
-  private void firstStamp(
+  private void firstTimestamp(
       SegmentLocation location, StepFunction from, long end, long otherwise, Callback<Long> done) {
     long position = Math.max(location.start(), location.keys().select(from).lowest());
     if (position >= end) {
@@ -200,7 +201,7 @@ public final class PositionResolver {
     }
   }
 
-  private <T> void forEachLeg(
+  private <T> void forEachLocation(
       Topic topic,
       StepFunction from,
       BiConsumer<SegmentLocation, Callback<T>> operation,
@@ -211,7 +212,7 @@ public final class PositionResolver {
 
   private <R> void askReplicas(SegmentLocation location, DataRequest<R> request, Callback<R> done) {
     Gather.<DiskId, R>first(
-        locator.withLikeliestFirst(location).sources(),
+        locator.withPreferredSourcesFirst(location).sources(),
         (replica, answered) -> context.replicas().call(replica, request, answered),
         done);
   }

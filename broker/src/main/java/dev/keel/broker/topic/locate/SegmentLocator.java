@@ -27,7 +27,7 @@ import java.util.Map;
  */
 public final class SegmentLocator {
   /** Enough to replace a dead writer, and then a successor that was placed on another dead one. */
-  private static final int ROUNDS = 4;
+  private static final int MAX_ATTEMPTS = 4;
 
   private final TopicContext context;
   private final SegmentOpener opener;
@@ -38,19 +38,19 @@ public final class SegmentLocator {
   }
 
   public void locate(Locate request, Callback<Locate.Locations> done) {
-    request.suspects().forEach(opener::doubt);
-    done.<StepFunction>delegateFailure(from -> attempt(request, ROUNDS, done))
+    request.suspects().forEach(opener::markSuspect);
+    done.<StepFunction>delegateFailure(from -> attempt(request, MAX_ATTEMPTS, done))
         .complete(Cursor.bounded(request.from()));
   }
 
   /** The same leg, with the replicas most likely to serve it first, and equals in random order. */
-  SegmentLocation withLikeliestFirst(SegmentLocation location) {
+  SegmentLocation withPreferredSourcesFirst(SegmentLocation location) {
     List<DiskId> sources = new ArrayList<>(location.sources());
     Collections.shuffle(sources, context.loop().random());
     sources.sort(
         Comparator.<DiskId, Boolean>comparing(disk -> !context.isUsable(disk))
             .thenComparing(
-                disk -> context.topics().replicaTasks().isUnsettled(disk, location.segment()))
+                disk -> context.topics().replicaTasks().hasPendingTask(disk, location.segment()))
             .thenComparing(disk -> !context.view().get().isFit(disk)));
     return new SegmentLocation(
         location.segment(),
@@ -61,7 +61,7 @@ public final class SegmentLocator {
         sources);
   }
 
-  private void attempt(Locate request, int roundsLeft, Callback<Locate.Locations> done) {
+  private void attempt(Locate request, int attemptsLeft, Callback<Locate.Locations> done) {
     Callback<Topic> found =
         done.delegateFailure(
             topic -> {
@@ -69,39 +69,40 @@ public final class SegmentLocator {
                 done.fail(Cursor.foreignTo(topic.name()));
               } else {
                 done.<List<SegmentLocation>>delegateFailure(
-                        locations -> answerOrPrepare(request, topic, locations, roundsLeft, done))
+                        locations ->
+                            replyOrOpenSegments(request, topic, locations, attemptsLeft, done))
                     .complete(topic.locations(request.from()));
               }
             });
     found.complete(context.topics().find(request.topic()));
   }
 
-  private void answerOrPrepare(
+  private void replyOrOpenSegments(
       Locate request,
       Topic topic,
       List<SegmentLocation> locations,
-      int roundsLeft,
+      int attemptsLeft,
       Callback<Locate.Locations> done) {
     List<SegmentLocation> ready = new ArrayList<>();
     List<ActiveRange> unready = new ArrayList<>();
     for (SegmentLocation location : locations) {
       ActiveRange range = topic.rangeAt(location.range().from());
       if (!location.isActive() || opener.isOpen(range)) {
-        ready.add(withLikeliestFirst(location));
+        ready.add(withPreferredSourcesFirst(location));
       } else {
         unready.add(range);
       }
     }
     // A client has one look-up at a time for a topic, so an offline range must not prolong it.
     boolean onlyOffline = unready.stream().allMatch(range -> range.isOffline(context.map()));
-    if (!unready.isEmpty() && roundsLeft > 0 && (ready.isEmpty() || !onlyOffline)) {
+    if (!unready.isEmpty() && attemptsLeft > 0 && (ready.isEmpty() || !onlyOffline)) {
       Gather.<ActiveRange, Done>each(
           unready,
           (range, changed) -> opener.openOrReplace(topic, range, changed),
           results ->
               attempt(
                   request,
-                  Gather.values(results).size() == results.size() ? roundsLeft - 1 : 0,
+                  Gather.values(results).size() == results.size() ? attemptsLeft - 1 : 0,
                   done));
     } else if (ready.isEmpty() && (unready.isEmpty() || !onlyOffline)) {
       done.refuse(

@@ -43,7 +43,7 @@ public final class SegmentOpener {
         && !context.replicas().isDown(range.writer());
   }
 
-  void doubt(SegmentId segment) {
+  void markSuspect(SegmentId segment) {
     open.remove(segment);
   }
 
@@ -55,7 +55,7 @@ public final class SegmentOpener {
       Callback<Done> everyone =
           result ->
               requireNonNull(opening.remove(range.id())).forEach(each -> each.complete(result));
-      ask(
+      sendOpen(
           topic,
           range,
           Callback.of(
@@ -69,15 +69,15 @@ public final class SegmentOpener {
   public void progress(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
     Failure askAgain =
         Failure.refused(ErrorCode.UNAVAILABLE, "A writer of the topic is being replaced.");
-    ask(
+    sendOpen(
         topic,
         range,
         Callback.of(
             done::ok, failure -> sealer.roll(topic, range, replaced -> done.fail(askAgain))));
   }
 
-  private void ask(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
-    if (sealer.isEnding(range)) {
+  private void sendOpen(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
+    if (sealer.isSealing(range)) {
       done.refuse(ErrorCode.MOVED, "The segment is being sealed.");
       return;
     }

@@ -8,7 +8,7 @@ import dev.keel.protocol.cluster.DiskId;
 /** How good a place a broker is for a segment's copy, from the best to the worst. */
 public enum BrokerFitness {
   FIT,
-  LIMPING,
+  DEGRADED,
   STOPPING,
   FULL,
   DOWN,
@@ -30,7 +30,7 @@ public enum BrokerFitness {
     if (condition.stopping()) {
       return STOPPING;
     }
-    return condition.degraded() ? LIMPING : FIT;
+    return condition.degraded() ? DEGRADED : FIT;
   }
 
   public boolean isWorseThan(BrokerFitness other) {
@@ -38,12 +38,12 @@ public enum BrokerFitness {
   }
 
   /** Whether it answers for the copies that it has. */
-  public boolean answers() {
+  public boolean isReachable() {
     return DOWN.isWorseThan(this);
   }
 
   /** Whether it takes more records. */
-  public boolean takesRecords() {
+  public boolean acceptsAppends() {
     return FULL.isWorseThan(this);
   }
 }

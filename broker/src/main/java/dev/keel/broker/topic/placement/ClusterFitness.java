@@ -15,45 +15,49 @@ import java.util.Map;
 /** The standing of every broker at one moment, so that a sweep of many segments asks only once. */
 public final class ClusterFitness {
   private final ClusterView view;
-  private final Map<DiskId, BrokerFitness> reputed = new HashMap<>();
-  private final Map<DiskId, BrokerFitness> offered = new LinkedHashMap<>();
+  private final Map<DiskId, BrokerFitness> byGossip = new HashMap<>();
+  private final Map<DiskId, BrokerFitness> byGossipAndConnection = new LinkedHashMap<>();
 
   public ClusterFitness(TopicContext context) {
     view = context.view().get();
     for (Broker broker : view.map().roster()) {
       DiskId disk = broker.disk();
       BrokerFitness fitness = BrokerFitness.of(disk, view);
-      reputed.put(disk, fitness);
-      offered.put(
+      byGossip.put(disk, fitness);
+      byGossipAndConnection.put(
           disk,
-          fitness.answers() && context.replicas().isDown(disk) ? BrokerFitness.DOWN : fitness);
+          fitness.isReachable() && context.replicas().isDown(disk) ? BrokerFitness.DOWN : fitness);
     }
   }
 
   /** In the order of the roster. */
   public List<DiskId> disks() {
-    return List.copyOf(offered.keySet());
+    return List.copyOf(byGossipAndConnection.keySet());
   }
 
   /** For work that a broker has already. A hiccup of this broker's own link takes none away. */
   public BrokerFitness of(DiskId disk) {
-    return reputed.getOrDefault(disk, BrokerFitness.LOST);
+    return byGossip.getOrDefault(disk, BrokerFitness.LOST);
   }
 
   /** For new work, which is not sent to a broker that this one cannot reach just now. */
   public BrokerFitness forNewWork(DiskId disk) {
-    return offered.getOrDefault(disk, BrokerFitness.LOST);
+    return byGossipAndConnection.getOrDefault(disk, BrokerFitness.LOST);
   }
 
   /** The standing of the best broker for new work, at rank 0, or of the next best, and so on. */
   public BrokerFitness atRank(int rank) {
-    return offered.values().stream().sorted().skip(rank).findFirst().orElse(BrokerFitness.LOST);
+    return byGossipAndConnection.values().stream()
+        .sorted()
+        .skip(rank)
+        .findFirst()
+        .orElse(BrokerFitness.LOST);
   }
 
   /** The brokers than which none is better for new work. */
   public List<DiskId> best() {
     BrokerFitness top = atRank(0);
-    return offered.keySet().stream().filter(disk -> forNewWork(disk) == top).toList();
+    return byGossipAndConnection.keySet().stream().filter(disk -> forNewWork(disk) == top).toList();
   }
 
   /** A writer that has started again since is as good as down. */
@@ -65,9 +69,10 @@ public final class ClusterFitness {
 
   /** Whether every question here has the same answer as it had then. */
   public boolean isSameAs(ClusterFitness earlier) {
-    return reputed.equals(earlier.reputed)
-        && offered.equals(earlier.offered)
-        && offered.keySet().stream().allMatch(disk -> bootOf(disk).equals(earlier.bootOf(disk)));
+    return byGossip.equals(earlier.byGossip)
+        && byGossipAndConnection.equals(earlier.byGossipAndConnection)
+        && byGossipAndConnection.keySet().stream()
+            .allMatch(disk -> bootOf(disk).equals(earlier.bootOf(disk)));
   }
 
   Boot bootOf(DiskId disk) {

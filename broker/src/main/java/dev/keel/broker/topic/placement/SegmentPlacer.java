@@ -20,25 +20,27 @@ import java.util.stream.Stream;
  * messages, and two failures that rarely share a segment.
  */
 public final class SegmentPlacer {
-  public static final int COPIES = 3;
+  public static final int REPLICATION_FACTOR = 3;
 
   private final TopicContext context;
 
   /** About how many of this vnode's active segments each broker writes. */
-  private Map<DiskId, Integer> inVnode;
+  private Map<DiskId, Integer> segmentsByWriter;
 
   public SegmentPlacer(TopicContext context) {
     this.context = context;
-    this.inVnode = writersOf(context.topics().ranges());
+    this.segmentsByWriter = countByWriter(context.topics().ranges());
   }
 
-  /** Places {@code count} segments, with writers that have as few as possible of {@code beside}. */
-  public List<Placement> place(int count, Collection<Placement> beside) {
+  /**
+   * Places {@code count} segments, with writers that have as few as possible of {@code siblings}.
+   */
+  public List<Placement> place(int count, Collection<Placement> siblings) {
     ClusterFitness clusterFitness = new ClusterFitness(context);
     List<DiskId> writers = new ArrayList<>(clusterFitness.best());
     Collections.shuffle(writers, context.loop().random());
     Map<DiskId, Integer> inTopic = new HashMap<>();
-    beside.forEach(placement -> inTopic.merge(placement.writer(), 1, Integer::sum));
+    siblings.forEach(placement -> inTopic.merge(placement.writer(), 1, Integer::sum));
     Comparator<DiskId> leastUsed =
         Comparator.<DiskId, Integer>comparing(disk -> inTopic.getOrDefault(disk, 0))
             .thenComparingInt(this::writtenBy);
@@ -47,7 +49,7 @@ public final class SegmentPlacer {
     for (int i = 0; i < count; i++) {
       DiskId writer = Collections.min(writers, leastUsed);
       inTopic.merge(writer, 1, Integer::sum);
-      inVnode.merge(writer, 1, Integer::sum);
+      segmentsByWriter.merge(writer, 1, Integer::sum);
       placements.add(
           new Placement(
               writer, clusterFitness.bootOf(writer), followersOf(writer, clusterFitness)));
@@ -58,28 +60,28 @@ public final class SegmentPlacer {
   /**
    * A follower for a segment that lacks one, if there is any as good as a new segment would get.
    */
-  public Optional<DiskId> substituteIn(ActiveRange range) {
+  public Optional<DiskId> replacementFollowerFor(ActiveRange range) {
     ClusterFitness clusterFitness = new ClusterFitness(context);
-    BrokerFitness attainable = clusterFitness.atRank(COPIES - 1);
+    BrokerFitness attainable = clusterFitness.atRank(REPLICATION_FACTOR - 1);
     return candidatesFor(range.writer(), clusterFitness)
         .filter(disk -> !range.replicas().contains(disk))
         .findFirst()
         .filter(
             disk ->
-                clusterFitness.forNewWork(disk).takesRecords()
+                clusterFitness.forNewWork(disk).acceptsAppends()
                     && !clusterFitness.forNewWork(disk).isWorseThan(attainable));
   }
 
   /** Placing counts the segments that begin. This takes off those that have ended. */
   public void recount() {
-    inVnode = writersOf(context.topics().ranges());
+    segmentsByWriter = countByWriter(context.topics().ranges());
   }
 
   public int writtenBy(DiskId disk) {
-    return inVnode.getOrDefault(disk, 0);
+    return segmentsByWriter.getOrDefault(disk, 0);
   }
 
-  public static Map<DiskId, Integer> writersOf(Stream<ActiveRange> ranges) {
+  public static Map<DiskId, Integer> countByWriter(Stream<ActiveRange> ranges) {
     Map<DiskId, Integer> written = new HashMap<>();
     ranges.forEach(range -> written.merge(range.writer(), 1, Integer::sum));
     return written;
@@ -87,7 +89,7 @@ public final class SegmentPlacer {
 
   /** When too few are up, a down one is named, and its copy is filled in when it returns. */
   private static List<DiskId> followersOf(DiskId writer, ClusterFitness clusterFitness) {
-    return candidatesFor(writer, clusterFitness).limit(COPIES - 1).toList();
+    return candidatesFor(writer, clusterFitness).limit(REPLICATION_FACTOR - 1).toList();
   }
 
   /** All the others, the best first, and equals in the roster's order from the writer on. */

@@ -22,20 +22,21 @@ import java.util.stream.Stream;
  */
 public final class DamagedCopyRepair {
   /** The replica keeps reporting, so the rest are rolled in their turn. */
-  private static final int ROLLS_A_REPORT = 64;
+  private static final int MAX_ROLLS_PER_REPORT = 64;
 
   private final TopicContext context;
   private final SegmentSealer sealer;
-  private final Consumer<SegmentId> onUnsettled;
+  private final Consumer<SegmentId> onMarkedIncomplete;
 
   public DamagedCopyRepair(
-      TopicContext context, SegmentSealer sealer, Consumer<SegmentId> onUnsettled) {
+      TopicContext context, SegmentSealer sealer, Consumer<SegmentId> onMarkedIncomplete) {
     this.context = context;
     this.sealer = sealer;
-    this.onUnsettled = onUnsettled;
+    this.onMarkedIncomplete = onMarkedIncomplete;
   }
 
-  public void mend(DiskId replica, List<SegmentId> segments, Callback<ReportDamage.Accepted> done) {
+  public void repair(
+      DiskId replica, List<SegmentId> segments, Callback<ReportDamage.Accepted> done) {
     List<SegmentId> active = segments.stream().filter(id -> rangeOf(id).isPresent()).toList();
     List<SegmentId> ended = segments.stream().filter(id -> isKeptBy(replica, id)).toList();
     done.ok(new ReportDamage.Accepted(Stream.concat(active.stream(), ended.stream()).toList()));
@@ -43,12 +44,12 @@ public final class DamagedCopyRepair {
     active.stream()
         .flatMap(id -> rangeOf(id).stream())
         .filter(range -> range.sealing() == null)
-        .limit(ROLLS_A_REPORT)
+        .limit(MAX_ROLLS_PER_REPORT)
         .forEach(this::roll);
-    unsettle(
+    markIncomplete(
         replica,
         ended.stream()
-            .filter(id -> !context.topics().replicaTasks().isUnsettled(replica, id))
+            .filter(id -> !context.topics().replicaTasks().hasPendingTask(replica, id))
             .toList());
   }
 
@@ -57,13 +58,13 @@ public final class DamagedCopyRepair {
         requireNonNull(context.topics().find(range.id().topic())), range, Callback.ignore());
   }
 
-  private void unsettle(DiskId replica, List<SegmentId> segments) {
+  private void markIncomplete(DiskId replica, List<SegmentId> segments) {
     if (!segments.isEmpty()) {
       context
           .leadership()
           .propose(
               new TopicCommand.MarkCopyIncomplete(replica, segments),
-              result -> segments.forEach(onUnsettled));
+              result -> segments.forEach(onMarkedIncomplete));
     }
   }
 

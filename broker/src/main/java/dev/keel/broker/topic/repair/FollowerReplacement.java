@@ -35,13 +35,13 @@ import java.util.List;
  */
 public final class FollowerReplacement {
   /** A roll is felt, and the writer's own pace does not hold it back. */
-  private static final Duration AFTER_A_ROLL = Duration.ofMillis(100);
+  private static final Duration DELAY_AFTER_ROLL = Duration.ofMillis(100);
 
   private final TopicContext context;
   private final SegmentPlacer placer;
   private final SegmentSealer sealer;
-  private Deque<DropFollower> wanted = new ArrayDeque<>();
-  private boolean underWay;
+  private Deque<DropFollower> pendingDrops = new ArrayDeque<>();
+  private boolean dropInFlight;
 
   public FollowerReplacement(TopicContext context, SegmentPlacer placer, SegmentSealer sealer) {
     this.context = context;
@@ -50,58 +50,59 @@ public final class FollowerReplacement {
   }
 
   /** Has these made, one at a time, in place of those that were wanted before. */
-  void want(List<DropFollower> dismissals) {
-    wanted = new ArrayDeque<>(dismissals);
-    if (!underWay) {
-      dismissNext();
+  void setPendingDrops(List<DropFollower> drops) {
+    pendingDrops = new ArrayDeque<>(drops);
+    if (!dropInFlight) {
+      dropNext();
     }
   }
 
-  public void name(ReplaceFollower request, Callback<Placement> done) {
+  public void chooseReplacement(ReplaceFollower request, Callback<Placement> done) {
     Topic topic = context.topics().find(request.segment().topic());
     ActiveRange range = topic == null ? null : topic.rangeOf(request.segment()).orElse(null);
     if (topic == null || range == null || range.sealing() != null) {
       done.refuse(ErrorCode.CONFLICT, "The segment has ended.");
-    } else if (range.dismissed().contains(request.dropped())) {
+    } else if (range.formerFollowers().contains(request.dropped())) {
       done.ok(range.placement());
     } else {
-      Callback<Done> changed = done.delegateFailure(applied -> name(request, done));
+      Callback<Done> changed = done.delegateFailure(applied -> chooseReplacement(request, done));
       placer
-          .substituteIn(range)
+          .replacementFollowerFor(range)
           .ifPresentOrElse(
-              in ->
+              replacement ->
                   context
                       .leadership()
                       .propose(
-                          new TopicCommand.ReplaceFollower(range.id(), request.dropped(), in),
+                          new TopicCommand.ReplaceFollower(
+                              range.id(), request.dropped(), replacement),
                           changed),
               () -> sealer.roll(topic, range, changed));
     }
   }
 
-  private void dismissNext() {
-    underWay = false;
-    while (!underWay && !wanted.isEmpty()) {
-      DropFollower next = wanted.remove();
+  private void dropNext() {
+    dropInFlight = false;
+    while (!dropInFlight && !pendingDrops.isEmpty()) {
+      DropFollower next = pendingDrops.remove();
       Topic topic = context.topics().find(next.segment().topic());
       if (topic != null) {
-        topic.rangeOf(next.segment()).ifPresent(range -> dismiss(topic, range, next));
+        topic.rangeOf(next.segment()).ifPresent(range -> drop(topic, range, next));
       }
     }
   }
 
-  private void dismiss(Topic topic, ActiveRange range, DropFollower request) {
-    underWay = true;
+  private void drop(Topic topic, ActiveRange range, DropFollower request) {
+    dropInFlight = true;
     context
         .replicas()
         .call(
             range.writer(),
             request,
             Callback.of(
-                dismissed -> context.loop().execute(this::dismissNext),
+                dropped -> context.loop().execute(this::dropNext),
                 failure -> {
                   sealer.roll(topic, range, Callback.ignore());
-                  context.loop().schedule(AFTER_A_ROLL, this::dismissNext);
+                  context.loop().schedule(DELAY_AFTER_ROLL, this::dropNext);
                 }));
   }
 }

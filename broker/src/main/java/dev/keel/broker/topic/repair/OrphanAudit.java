@@ -80,12 +80,12 @@ public final class OrphanAudit {
       Callback<Done> finished = result -> auditing.remove(replicas);
       Gather.<DiskId, Done>all(
           replicas.peers(),
-          (peer, matched) -> checkMarks(replicas.holder(), peer, matched),
+          (peer, matched) -> checkWatermarks(replicas.holder(), peer, matched),
           finished.delegateFailure(allMatched -> drop(tails, finished)));
     }
   }
 
-  private void checkMarks(DiskId holder, DiskId peer, Callback<Done> done) {
+  private void checkWatermarks(DiskId holder, DiskId peer, Callback<Done> done) {
     context
         .replicas()
         .call(

@@ -17,23 +17,23 @@ public final class RemovedDiskCleanup {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   private final TopicContext context;
-  private List<DiskId> absentLastTime = List.of();
-  private long lastTimeMillis;
+  private List<DiskId> absentAtLastCheck = List.of();
+  private long lastCheckMillis;
 
   public RemovedDiskCleanup(TopicContext context) {
     this.context = context;
-    this.lastTimeMillis = context.loop().wallMillis();
+    this.lastCheckMillis = context.loop().wallMillis();
   }
 
   public void runRound(ClusterFitness clusterFitness) {
     long now = context.loop().wallMillis();
-    if (now - lastTimeMillis < DAY_MILLIS) {
+    if (now - lastCheckMillis < DAY_MILLIS) {
       return;
     }
-    lastTimeMillis = now;
+    lastCheckMillis = now;
 
     ClusterMap map = context.view().get().map();
-    List<DiskId> needed = ReplicationStatus.take(context.topics(), clusterFitness).missed();
+    List<DiskId> needed = ReplicationStatus.measure(context.topics(), clusterFitness).lostDisks();
     List<DiskId> absent =
         context
             .topics()
@@ -41,9 +41,10 @@ public final class RemovedDiskCleanup {
             .filter(disk -> map.broker(disk).isEmpty() && !needed.contains(disk))
             .toList();
     absent.stream()
-        .filter(absentLastTime::contains)
+        .filter(absentAtLastCheck::contains)
         .forEach(
-            disk -> context.leadership().propose(new TopicCommand.Forget(disk), Callback.ignore()));
-    absentLastTime = absent;
+            disk ->
+                context.leadership().propose(new TopicCommand.ForgetDisk(disk), Callback.ignore()));
+    absentAtLastCheck = absent;
   }
 }

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees that replicas do their chores, a few at a time, and strikes off those that are done. */
 public final class ReplicaTaskRunner {
-  private static final int AT_ONCE_FOR_A_REPLICA = 8;
+  private static final int MAX_IN_FLIGHT_PER_REPLICA = 8;
 
-  private static final int SHORTEST_REST_ROUNDS = 3;
-  private static final int LONGEST_REST_ROUNDS = 10;
+  private static final int MIN_PAUSE_ROUNDS = 3;
+  private static final int MAX_PAUSE_ROUNDS = 10;
 
   private final TopicContext context;
   private final Runnable onProgress;
@@ -29,10 +29,10 @@ public final class ReplicaTaskRunner {
   private final Map<DiskId, Set<SegmentId>> running = new HashMap<>();
 
   /** Those that have failed since the last round, and wait for the next. */
-  private final Map<DiskId, Set<SegmentId>> resting = new HashMap<>();
+  private final Map<DiskId, Set<SegmentId>> failedThisRound = new HashMap<>();
 
-  private @Nullable DiskId mourned;
-  private int restRounds;
+  private @Nullable DiskId failedWriter;
+  private int pauseRounds;
   private boolean resigned;
 
   /** {@code onProgress} hears each time that a chore is struck off. */
@@ -50,17 +50,18 @@ public final class ReplicaTaskRunner {
    * The chores of a failover can wait until its clients are served, and each vnode takes them up at
    * another moment. If the broker returns, it is filled in at once.
    */
-  void restAfterLossOf(DiskId broker) {
-    if (!broker.equals(mourned)) {
-      mourned = broker;
-      restRounds = context.loop().random().nextInt(SHORTEST_REST_ROUNDS, LONGEST_REST_ROUNDS + 1);
+  void pauseForFailoverOf(DiskId broker) {
+    if (!broker.equals(failedWriter)) {
+      failedWriter = broker;
+      pauseRounds = context.loop().random().nextInt(MIN_PAUSE_ROUNDS, MAX_PAUSE_ROUNDS + 1);
     }
   }
 
   public void newRound() {
-    mourned = mourned != null && context.replicas().isDown(mourned) ? mourned : null;
-    restRounds = mourned == null ? 0 : Math.max(0, restRounds - 1);
-    resting.clear();
+    failedWriter =
+        failedWriter != null && context.replicas().isDown(failedWriter) ? failedWriter : null;
+    pauseRounds = failedWriter == null ? 0 : Math.max(0, pauseRounds - 1);
+    failedThisRound.clear();
     wake();
   }
 
@@ -69,17 +70,17 @@ public final class ReplicaTaskRunner {
   }
 
   private void assign() {
-    if (restRounds > 0) {
+    if (pauseRounds > 0) {
       return;
     }
     ReplicaTaskQueues replicaTasks = context.topics().replicaTasks();
-    for (DiskId replica : replicaTasks.debtors()) {
+    for (DiskId replica : replicaTasks.replicasWithTasks()) {
       if (!resigned && context.isUsable(replica)) {
         Set<SegmentId> busy = running.computeIfAbsent(replica, unused -> new HashSet<>());
-        Set<SegmentId> failed = resting.getOrDefault(replica, Set.of());
-        replicaTasks.owedBy(replica).stream()
+        Set<SegmentId> failed = failedThisRound.getOrDefault(replica, Set.of());
+        replicaTasks.tasksOf(replica).stream()
             .filter(task -> !busy.contains(task.id()) && !failed.contains(task.id()))
-            .limit(AT_ONCE_FOR_A_REPLICA - busy.size())
+            .limit(MAX_IN_FLIGHT_PER_REPLICA - busy.size())
             .toList()
             .forEach(task -> run(replica, task, busy));
       }
@@ -92,7 +93,7 @@ public final class ReplicaTaskRunner {
         result -> {
           busy.remove(task.id());
           if (result instanceof Result.Failed) {
-            resting.computeIfAbsent(replica, unused -> new HashSet<>()).add(task.id());
+            failedThisRound.computeIfAbsent(replica, unused -> new HashSet<>()).add(task.id());
           } else {
             onProgress.run();
           }

@@ -17,22 +17,22 @@ import java.util.List;
  * How well a vnode's segments are replicated just now.
  *
  * @param underReplicated how many lack three copies on serving brokers that are up
- * @param missed the lost disks that those segments name
+ * @param lostDisks the lost disks that those segments name
  */
-public record ReplicationStatus(int underReplicated, List<DiskId> missed) {
-  public static ReplicationStatus take(TopicStateMachine topics, ClusterFitness clusterFitness) {
-    List<ReplicatedSegment> wanting = new ArrayList<>();
+public record ReplicationStatus(int underReplicated, List<DiskId> lostDisks) {
+  public static ReplicationStatus measure(TopicStateMachine topics, ClusterFitness clusterFitness) {
+    List<ReplicatedSegment> underReplicated = new ArrayList<>();
     for (Topic topic : topics.all()) {
       topic.ranges().stream()
-          .filter(range -> !isSound(range, clusterFitness))
-          .forEach(wanting::add);
+          .filter(range -> !isFullyReplicated(range, clusterFitness))
+          .forEach(underReplicated::add);
       topic.sealedSegments().all().stream()
-          .filter(segment -> !isSound(segment, topics.replicaTasks(), clusterFitness))
-          .forEach(wanting::add);
+          .filter(segment -> !isFullyReplicated(segment, topics.replicaTasks(), clusterFitness))
+          .forEach(underReplicated::add);
     }
     return new ReplicationStatus(
-        wanting.size(),
-        wanting.stream()
+        underReplicated.size(),
+        underReplicated.stream()
             .flatMap(segment -> segment.replicas().stream())
             .filter(disk -> clusterFitness.of(disk) == BrokerFitness.LOST)
             .distinct()
@@ -40,20 +40,20 @@ public record ReplicationStatus(int underReplicated, List<DiskId> missed) {
   }
 
   /** Only a live writer catches its followers up. */
-  private static boolean isSound(ActiveRange range, ClusterFitness clusterFitness) {
-    return clusterFitness.ofWriter(range.segment().placement()).answers()
+  private static boolean isFullyReplicated(ActiveRange range, ClusterFitness clusterFitness) {
+    return clusterFitness.ofWriter(range.segment().placement()).isReachable()
         && range.placement().replicas().stream()
-            .allMatch(disk -> clusterFitness.of(disk).takesRecords());
+            .allMatch(disk -> clusterFitness.of(disk).acceptsAppends());
   }
 
-  private static boolean isSound(
+  private static boolean isFullyReplicated(
       SealedSegment segment, ReplicaTaskQueues replicaTasks, ClusterFitness clusterFitness) {
     return segment.replicas().stream()
             .filter(
                 disk ->
-                    clusterFitness.of(disk).answers()
-                        && !replicaTasks.isUnsettled(disk, segment.id()))
+                    clusterFitness.of(disk).isReachable()
+                        && !replicaTasks.hasPendingTask(disk, segment.id()))
             .count()
-        >= SegmentPlacer.COPIES;
+        >= SegmentPlacer.REPLICATION_FACTOR;
   }
 }

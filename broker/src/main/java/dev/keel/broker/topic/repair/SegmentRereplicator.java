@@ -28,22 +28,22 @@ import java.util.TreeSet;
  * lost disk turns up after all, little has been copied in vain.
  */
 public final class SegmentRereplicator {
-  private static final int BACKLOG_FOR_A_REPLICA = 32;
-  private static final int LOOKS_AT_ONCE = 2_000;
+  private static final int MAX_TASKS_PER_REPLICA = 32;
+  private static final int MAX_SEGMENTS_PER_PASS = 2_000;
 
-  private record Taker(DiskId disk, BrokerFitness fitness, int backlog, int tiebreak) {}
+  private record Target(DiskId disk, BrokerFitness fitness, int backlog, int tiebreak) {}
 
   private final TopicContext context;
   private final ReplicaTaskRunner taskRunner;
   private final Deferred proceeding;
 
   /** Those that may need a replica, the most endangered first. */
-  private final SequencedSet<SegmentId> doubtful = new LinkedHashSet<>();
+  private final SequencedSet<SegmentId> candidates = new LinkedHashSet<>();
 
   /**
-   * What {@link #doubtful} was drawn up by: for each disk that is not lost, whether it has room.
+   * What {@link #candidates} was drawn up by: for each disk that is not lost, whether it has room.
    */
-  private Map<DiskId, Boolean> reviewedBy = Map.of();
+  private Map<DiskId, Boolean> freeSpaceAtLastScan = Map.of();
 
   private boolean proposing;
 
@@ -54,33 +54,34 @@ public final class SegmentRereplicator {
   }
 
   public void runRound(ClusterFitness clusterFitness) {
-    review(clusterFitness);
+    scanIfChanged(clusterFitness);
     wake();
   }
 
   /** Looks at every segment, but only if something has changed that their prospects rest on. */
-  private void review(ClusterFitness clusterFitness) {
-    Map<DiskId, Boolean> withRoom = new HashMap<>();
+  private void scanIfChanged(ClusterFitness clusterFitness) {
+    Map<DiskId, Boolean> hasFreeSpace = new HashMap<>();
     clusterFitness.disks().stream()
         .filter(disk -> clusterFitness.of(disk) != BrokerFitness.LOST)
-        .forEach(disk -> withRoom.put(disk, mayTakeRecords(clusterFitness.of(disk))));
-    if (!withRoom.equals(reviewedBy)) {
-      reviewedBy = withRoom;
-      doubtful.clear();
+        .forEach(disk -> hasFreeSpace.put(disk, mayAcceptAppends(clusterFitness.of(disk))));
+    if (!hasFreeSpace.equals(freeSpaceAtLastScan)) {
+      freeSpaceAtLastScan = hasFreeSpace;
+      candidates.clear();
       context.topics().all().stream()
           .flatMap(topic -> topic.sealedSegments().all().stream())
-          .filter(segment -> prospects(segment, clusterFitness) < SegmentPlacer.COPIES)
-          .sorted(Comparator.comparingLong(segment -> prospects(segment, clusterFitness)))
-          .forEach(segment -> doubtful.add(segment.id()));
+          .filter(
+              segment -> expectedCopies(segment, clusterFitness) < SegmentPlacer.REPLICATION_FACTOR)
+          .sorted(Comparator.comparingLong(segment -> expectedCopies(segment, clusterFitness)))
+          .forEach(segment -> candidates.add(segment.id()));
     }
   }
 
   public void noteSealed(SegmentId segment) {
-    doubtful.add(segment);
+    candidates.add(segment);
   }
 
   public void wake() {
-    if (!doubtful.isEmpty()) {
+    if (!candidates.isEmpty()) {
       proceeding.request();
     }
   }
@@ -91,7 +92,7 @@ public final class SegmentRereplicator {
     }
     ClusterFitness clusterFitness = new ClusterFitness(context);
     // Or a change that is over by the next round could clear a doubt for good.
-    review(clusterFitness);
+    scanIfChanged(clusterFitness);
     List<TopicCommand.AddReplicas.Addition> additions = choose(clusterFitness);
     if (!additions.isEmpty()) {
       proposing = true;
@@ -108,59 +109,60 @@ public final class SegmentRereplicator {
 
   /** A segment stays doubtful until it is seen to have enough, so a failed proposal loses none. */
   private List<TopicCommand.AddReplicas.Addition> choose(ClusterFitness clusterFitness) {
-    NavigableSet<Taker> takers = takers(clusterFitness);
+    NavigableSet<Target> targets = targets(clusterFitness);
     List<TopicCommand.AddReplicas.Addition> additions = new ArrayList<>();
-    for (SegmentId id : doubtful.stream().limit(LOOKS_AT_ONCE).toList()) {
+    for (SegmentId id : candidates.stream().limit(MAX_SEGMENTS_PER_PASS).toList()) {
       SealedSegment segment = context.topics().sealed(id);
-      if (segment == null || prospects(segment, clusterFitness) >= SegmentPlacer.COPIES) {
-        doubtful.remove(id);
+      if (segment == null
+          || expectedCopies(segment, clusterFitness) >= SegmentPlacer.REPLICATION_FACTOR) {
+        candidates.remove(id);
         continue;
       }
-      Taker best =
-          takers.stream()
-              .filter(taker -> !segment.replicas().contains(taker.disk()))
+      Target best =
+          targets.stream()
+              .filter(target -> !segment.replicas().contains(target.disk()))
               .findFirst()
               .orElse(null);
       if (best == null) {
-        doubtful.addLast(id); // It must not keep those behind it from being looked at.
-      } else if (best.backlog() < BACKLOG_FOR_A_REPLICA) {
+        candidates.addLast(id); // It must not keep those behind it from being looked at.
+      } else if (best.backlog() < MAX_TASKS_PER_REPLICA) {
         additions.add(new TopicCommand.AddReplicas.Addition(id, best.disk()));
-        takers.remove(best);
-        takers.add(new Taker(best.disk(), best.fitness(), best.backlog() + 1, best.tiebreak()));
+        targets.remove(best);
+        targets.add(new Target(best.disk(), best.fitness(), best.backlog() + 1, best.tiebreak()));
       }
     }
     return additions;
   }
 
   /** Sorted, the best first, so that no segment costs a look at every broker. */
-  private NavigableSet<Taker> takers(ClusterFitness clusterFitness) {
+  private NavigableSet<Target> targets(ClusterFitness clusterFitness) {
     List<DiskId> disks = new ArrayList<>(clusterFitness.disks());
-    disks.removeIf(disk -> !clusterFitness.forNewWork(disk).takesRecords());
+    disks.removeIf(disk -> !clusterFitness.forNewWork(disk).acceptsAppends());
     Collections.shuffle(disks, context.loop().random());
-    NavigableSet<Taker> takers =
+    NavigableSet<Target> targets =
         new TreeSet<>(
-            Comparator.comparing(Taker::fitness)
-                .thenComparingInt(Taker::backlog)
-                .thenComparingInt(Taker::tiebreak));
+            Comparator.comparing(Target::fitness)
+                .thenComparingInt(Target::backlog)
+                .thenComparingInt(Target::tiebreak));
     for (DiskId disk : disks) {
-      int backlog = context.topics().replicaTasks().owedBy(disk).size();
-      takers.add(new Taker(disk, clusterFitness.forNewWork(disk), backlog, takers.size()));
+      int backlog = context.topics().replicaTasks().tasksOf(disk).size();
+      targets.add(new Target(disk, clusterFitness.forNewWork(disk), backlog, targets.size()));
     }
-    return takers;
+    return targets;
   }
 
   /** How many whole copies the segment has, or will have once those who are away are back. */
-  private long prospects(SealedSegment segment, ClusterFitness clusterFitness) {
+  private long expectedCopies(SealedSegment segment, ClusterFitness clusterFitness) {
     return segment.replicas().stream()
         .filter(
             disk ->
-                context.topics().replicaTasks().isUnsettled(disk, segment.id())
-                    ? mayTakeRecords(clusterFitness.of(disk))
+                context.topics().replicaTasks().hasPendingTask(disk, segment.id())
+                    ? mayAcceptAppends(clusterFitness.of(disk))
                     : clusterFitness.of(disk) != BrokerFitness.LOST)
         .count();
   }
 
-  private static boolean mayTakeRecords(BrokerFitness fitness) {
+  private static boolean mayAcceptAppends(BrokerFitness fitness) {
     return fitness != BrokerFitness.LOST && fitness != BrokerFitness.FULL;
   }
 }

@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class WriterBalancer {
-  private static final int HASTY_AT_ONCE = 16;
-  private static final int LEISURELY_A_ROUND = 10;
-  private static final int QUIET_ROUNDS_TO_EVEN_OUT = 30;
+  private static final int MAX_URGENT_IN_FLIGHT = 16;
+  private static final int MAX_BACKGROUND_PER_ROUND = 10;
+  private static final int STABLE_ROUNDS_BEFORE_BALANCING = 30;
 
   private record Move(Topic topic, ActiveRange range) {
     Placement placement() {
@@ -48,17 +48,17 @@ public final class WriterBalancer {
   }
 
   /** What a sweep that found nothing to move was made of. */
-  private record Calm(long revision, ClusterFitness clusterFitness) {}
+  private record CleanScan(long revision, ClusterFitness clusterFitness) {}
 
   private final TopicContext context;
   private final SegmentPlacer placer;
   private final SegmentSealer sealer;
   private final FollowerReplacement followerReplacement;
-  private final Deque<Move> hasty = new ArrayDeque<>();
-  private int hastyUnderWay;
+  private final Deque<Move> urgent = new ArrayDeque<>();
+  private int urgentInFlight;
   private List<DiskId> lastBest = List.of();
-  private int quietRounds;
-  private @Nullable Calm calm;
+  private int stableRounds;
+  private @Nullable CleanScan cleanScan;
 
   public WriterBalancer(
       TopicContext context,
@@ -73,52 +73,54 @@ public final class WriterBalancer {
 
   /** Looks at every range, but only if a topic or a broker has changed since all was well. */
   public void runRound(ClusterFitness clusterFitness) {
-    if (calm != null
-        && calm.revision() == context.topics().revision()
-        && clusterFitness.isSameAs(calm.clusterFitness())) {
-      quietRounds++;
+    if (cleanScan != null
+        && cleanScan.revision() == context.topics().revision()
+        && clusterFitness.isSameAs(cleanScan.clusterFitness())) {
+      stableRounds++;
     } else {
-      sweep(clusterFitness);
+      scan(clusterFitness);
     }
-    if (quietRounds >= QUIET_ROUNDS_TO_EVEN_OUT) {
-      evenOut(lastBest);
+    if (stableRounds >= STABLE_ROUNDS_BEFORE_BALANCING) {
+      balance(lastBest);
     }
   }
 
   public void resign() {
-    hasty.clear();
-    followerReplacement.want(List.of());
+    urgent.clear();
+    followerReplacement.setPendingDrops(List.of());
   }
 
-  private void sweep(ClusterFitness clusterFitness) {
+  private void scan(ClusterFitness clusterFitness) {
     BrokerFitness bestWriter = clusterFitness.atRank(0);
-    BrokerFitness bestLastCopy = clusterFitness.atRank(SegmentPlacer.COPIES - 1);
+    BrokerFitness bestLastCopy = clusterFitness.atRank(SegmentPlacer.REPLICATION_FACTOR - 1);
 
-    List<Move> leisurely = new ArrayList<>();
-    List<DropFollower> dismissals = new ArrayList<>();
-    hasty.clear();
-    for (Move move : unsealing().toList()) {
+    List<Move> background = new ArrayList<>();
+    List<DropFollower> drops = new ArrayList<>();
+    urgent.clear();
+    for (Move move : movableSegments().toList()) {
       BrokerFitness writer = clusterFitness.ofWriter(move.placement());
       if (writer.isWorseThan(bestWriter)) {
-        (writer.answers() ? hasty : leisurely).add(move);
+        (writer.isReachable() ? urgent : background).add(move);
       } else {
         followerWorseThan(bestLastCopy, move.placement(), clusterFitness)
-            .ifPresent(poor -> dismissals.add(new DropFollower(move.range().id(), poor)));
+            .ifPresent(unfit -> drops.add(new DropFollower(move.range().id(), unfit)));
       }
     }
 
     List<DiskId> best = clusterFitness.best();
-    boolean quiet =
-        hasty.isEmpty() && leisurely.isEmpty() && dismissals.isEmpty() && best.equals(lastBest);
-    quietRounds = quiet ? quietRounds + 1 : 0;
+    boolean stable =
+        urgent.isEmpty() && background.isEmpty() && drops.isEmpty() && best.equals(lastBest);
+    stableRounds = stable ? stableRounds + 1 : 0;
     lastBest = best;
-    calm = quiet ? new Calm(context.topics().revision(), clusterFitness) : null;
+    cleanScan = stable ? new CleanScan(context.topics().revision(), clusterFitness) : null;
 
     placer.recount();
-    followerReplacement.want(dismissals);
+    followerReplacement.setPendingDrops(drops);
 
-    hurry();
-    leisurely.stream().limit(LEISURELY_A_ROUND).forEach(move -> roll(move, Callback.ignore()));
+    startUrgentMoves();
+    background.stream()
+        .limit(MAX_BACKGROUND_PER_ROUND)
+        .forEach(move -> roll(move, Callback.ignore()));
   }
 
   /**
@@ -138,24 +140,24 @@ public final class WriterBalancer {
         .findFirst();
   }
 
-  private void hurry() {
-    while (hastyUnderWay < HASTY_AT_ONCE && !hasty.isEmpty()) {
-      hastyUnderWay++;
+  private void startUrgentMoves() {
+    while (urgentInFlight < MAX_URGENT_IN_FLIGHT && !urgent.isEmpty()) {
+      urgentInFlight++;
       roll(
-          hasty.removeFirst(),
+          urgent.removeFirst(),
           result -> {
-            hastyUnderWay--;
-            context.loop().execute(this::hurry);
+            urgentInFlight--;
+            context.loop().execute(this::startUrgentMoves);
           });
     }
   }
 
   /** One segment a round, and only across a wide gap, so that the ordinary ebb moves nothing. */
-  private void evenOut(List<DiskId> brokers) {
+  private void balance(List<DiskId> brokers) {
     DiskId busiest = Collections.max(brokers, Comparator.comparingInt(placer::writtenBy));
     DiskId idlest = Collections.min(brokers, Comparator.comparingInt(placer::writtenBy));
     if (placer.writtenBy(busiest) > placer.writtenBy(idlest) * 3 / 2 + 1) {
-      unsealing()
+      movableSegments()
           .filter(move -> move.range().writer().equals(busiest))
           .filter(move -> writesMore(move.topic(), busiest, idlest))
           .findFirst()
@@ -165,11 +167,11 @@ public final class WriterBalancer {
 
   /** Otherwise the successor would stay where it is, to keep the topic's own ranges apart. */
   private static boolean writesMore(Topic topic, DiskId one, DiskId other) {
-    Map<DiskId, Integer> written = SegmentPlacer.writersOf(topic.ranges().stream());
+    Map<DiskId, Integer> written = SegmentPlacer.countByWriter(topic.ranges().stream());
     return written.getOrDefault(one, 0) > written.getOrDefault(other, 0);
   }
 
-  private Stream<Move> unsealing() {
+  private Stream<Move> movableSegments() {
     return context.topics().all().stream()
         .flatMap(topic -> topic.ranges().stream().map(range -> new Move(topic, range)))
         .filter(move -> move.range().sealing() == null);

@@ -35,22 +35,22 @@ public final class WriterFailover {
   }
 
   /** A client says that the writer of this segment has failed it. */
-  public void hearComplaint(SegmentId segment) {
+  public void onWriterSuspected(SegmentId segment) {
     Optional.ofNullable(context.topics().find(segment.topic()))
         .flatMap(topic -> topic.rangeOf(segment))
-        .filter(range -> !sealer.isEnding(range))
-        .ifPresent(range -> buryIfMissed(range.writer()));
+        .filter(range -> !sealer.isSealing(range))
+        .ifPresent(range -> failOverIfDown(range.writer()));
   }
 
   /** Someone else has missed the broker. */
-  public void buryIfMissed(DiskId writer) {
+  public void failOverIfDown(DiskId writer) {
     if (!context.replicas().isDown(writer) || context.view().get().inMinority()) {
       return;
     }
-    taskRunner.restAfterLossOf(writer);
+    taskRunner.pauseForFailoverOf(writer);
     for (Topic topic : context.topics().all()) {
       for (ActiveRange range : topic.ranges()) {
-        if (range.writer().equals(writer) && !sealer.isEnding(range)) {
+        if (range.writer().equals(writer) && !sealer.isSealing(range)) {
           sealer.roll(topic, range, Callback.of(rolled -> openSuccessor(topic, range), late -> {}));
         }
       }

@@ -27,7 +27,7 @@ import java.util.TreeSet;
  */
 final class ExpiryQueue {
   /** How long unreadable segments hold up a topic's retention, before the floor is assumed. */
-  private static final long PATIENCE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long SEARCH_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
   private record Expiry(Topic topic, TopicSettings settings, List<SealedSegment> segments) {}
 
@@ -79,7 +79,7 @@ final class ExpiryQueue {
     long now = context.loop().nanoTime();
     failingSinceNanos.keySet().removeIf(topic -> context.topics().find(topic) == null);
     if (now - failingSinceNanos.computeIfAbsent(expiry.topic().id(), topic -> now)
-        >= PATIENCE_NANOS) {
+        >= SEARCH_TIMEOUT_NANOS) {
       drop(
           expiry,
           expiry.segments().stream()

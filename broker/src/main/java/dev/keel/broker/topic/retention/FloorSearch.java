@@ -27,7 +27,7 @@ import java.util.Set;
  * is not read at all.
  */
 final class FloorSearch {
-  private static final long BYTES_AT_ONCE = 1 << 20;
+  private static final long SCAN_CHUNK_BYTES = 1 << 20;
 
   private final TopicContext context;
   private final NavigableSet<Long> boundaries;
@@ -63,7 +63,8 @@ final class FloorSearch {
   private void scanBackFrom(SealedSegment sealed, long until) {
     Segment segment = sealed.segment();
     long records =
-        Math.ceilDiv(BYTES_AT_ONCE * (sealed.end() - segment.start()), Math.max(1, sealed.bytes()));
+        Math.ceilDiv(
+            SCAN_CHUNK_BYTES * (sealed.end() - segment.start()), Math.max(1, sealed.bytes()));
     long from = Math.max(segment.start(), until - records);
     List<Long> slices = new ArrayList<>(boundariesWithin(segment.keys()));
     slices.addFirst(segment.keys().from());

@@ -23,7 +23,7 @@ import java.util.List;
  * a majority is past that date by the retention. Records' timestamps play no part.
  */
 public final class RetentionEnforcer {
-  private static final int MAX_AT_ONCE = 10_000;
+  private static final int MAX_SEGMENTS_PER_COMMAND = 10_000;
   private static final long UNKNOWN_TIME = 0;
 
   private final TopicContext context;
@@ -47,7 +47,7 @@ public final class RetentionEnforcer {
     List<SegmentId> undated =
         context.topics().all().stream()
             .flatMap(topic -> topic.sealedSegments().undated().stream())
-            .limit(MAX_AT_ONCE)
+            .limit(MAX_SEGMENTS_PER_COMMAND)
             .toList();
     if (undated.isEmpty()
         && context.topics().all().stream().noneMatch(RetentionEnforcer::limitsAge)) {
@@ -78,7 +78,7 @@ public final class RetentionEnforcer {
     long now = time.earliestMillis();
     expire(now);
     for (Topic topic : context.topics().all()) {
-      if (limitsAge(topic) && isTurnOf(topic, now)) {
+      if (limitsAge(topic) && isRollDue(topic, now)) {
         topic.ranges().forEach(range -> rollUnlessEmpty(topic, range));
       }
     }
@@ -103,10 +103,10 @@ public final class RetentionEnforcer {
       bytesAfter -= oldest.bytes();
       boolean tooOld =
           limitsAge(topic) && now - oldest.sealedByMillis() > settings.retentionMillis();
-      boolean tooMuch =
+      boolean overSizeLimit =
           settings.retentionBytes() != TopicSettings.UNLIMITED
               && bytesAfter >= settings.retentionBytes();
-      if (!(tooOld || tooMuch) || expired.size() == MAX_AT_ONCE) {
+      if (!(tooOld || overSizeLimit) || expired.size() == MAX_SEGMENTS_PER_COMMAND) {
         break;
       }
       expired.add(oldest);
@@ -119,7 +119,7 @@ public final class RetentionEnforcer {
   }
 
   /** Comes twice in each span of the retention, at moments that differ from topic to topic. */
-  private boolean isTurnOf(Topic topic, long now) {
+  private boolean isRollDue(Topic topic, long now) {
     long period = topic.settings().retentionMillis() / 2;
     long offset = Math.floorMod(topic.id().value(), period);
     return lastRoundMillis != UNKNOWN_TIME

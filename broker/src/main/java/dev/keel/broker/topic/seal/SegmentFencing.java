@@ -29,7 +29,7 @@ final class SegmentFencing {
   private final Callback<CopySummary> done;
   private final Map<DiskId, CopySummary> replies = new LinkedHashMap<>();
   private Map.@Nullable Entry<DiskId, CopySummary> longest;
-  private int holders;
+  private int completeCopies;
   private int failures;
 
   /** {@code onFence} hears of each replica that has flushed its fence. */
@@ -46,38 +46,39 @@ final class SegmentFencing {
       replicas.call(
           replica,
           new Fence(segment),
-          Callback.of(summary -> fenced(replica, summary), this::failed));
+          Callback.of(summary -> onFenced(replica, summary), this::onFailure));
     }
   }
 
-  private void fenced(DiskId replica, CopySummary summary) {
+  private void onFenced(DiskId replica, CopySummary summary) {
     onFence.run();
     replies.put(replica, summary);
     if (longest != null) {
-      bringUp(replica, summary, longest); // It may be quicker than one that is still being filled.
+      fillToEnd(
+          replica, summary, longest); // It may be quicker than one that is still being filled.
     } else if (replies.size() == majority()) {
       var chosen =
           Collections.max(
               replies.entrySet(), Comparator.comparingLong(reply -> reply.getValue().end()));
       longest = chosen;
-      replies.forEach((each, held) -> bringUp(each, held, chosen));
+      replies.forEach((each, held) -> fillToEnd(each, held, chosen));
     }
   }
 
-  private void bringUp(DiskId replica, CopySummary held, Map.Entry<DiskId, CopySummary> chosen) {
+  private void fillToEnd(DiskId replica, CopySummary held, Map.Entry<DiskId, CopySummary> chosen) {
     CopySummary end = chosen.getValue();
     if (held.end() >= end.end()) {
-      holds(end);
-    } else if (holders < majority()) {
+      onCopyComplete(end);
+    } else if (completeCopies < majority()) {
       replicas.call(
           replica,
           new FillCopy(segment, end.end(), chosen.getKey()),
-          Callback.of(filled -> holds(end), this::failed));
+          Callback.of(filled -> onCopyComplete(end), this::onFailure));
     }
   }
 
-  private void holds(CopySummary end) {
-    if (++holders == majority()) {
+  private void onCopyComplete(CopySummary end) {
+    if (++completeCopies == majority()) {
       done.ok(end);
     }
   }
@@ -86,7 +87,7 @@ final class SegmentFencing {
    * Each replica either comes to hold the records or fails, so exactly one of the two ends is
    * reached.
    */
-  private void failed(Failure failure) {
+  private void onFailure(Failure failure) {
     if (++failures == segment.placement().replicas().size() - majority() + 1) {
       done.fail(failure);
     }

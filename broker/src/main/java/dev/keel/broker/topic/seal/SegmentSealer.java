@@ -49,7 +49,7 @@ import java.util.stream.Stream;
  */
 public final class SegmentSealer {
   /** How long a request waits for a seal, before it is told to ask again. */
-  private static final Duration WAIT = Duration.ofSeconds(1);
+  private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
   private final TopicContext context;
   private final SegmentPlacer placer;
@@ -58,7 +58,7 @@ public final class SegmentSealer {
   private final Set<SegmentId> beginning = new HashSet<>();
 
   /** The successors that have been proposed, and are not yet in their topics. */
-  private final Map<Job, List<Placement>> finishing = new LinkedHashMap<>();
+  private final Map<SealJob, List<Placement>> finishing = new LinkedHashMap<>();
 
   /** The segments being sealed of which at least one replica has flushed a fence. */
   private final Set<SegmentId> fenced = new HashSet<>();
@@ -84,7 +84,7 @@ public final class SegmentSealer {
           .map(ActiveRange::sealing)
           .filter(Objects::nonNull)
           .distinct()
-          .forEach(plan -> findEnds(new Job(topic, plan), 0));
+          .forEach(plan -> findEnds(new SealJob(topic, plan), 0));
     }
   }
 
@@ -98,12 +98,12 @@ public final class SegmentSealer {
    * when the topic is worth another look.
    */
   public void replace(Topic topic, SealPlan plan, Callback<Done> changed) {
-    Job job = new Job(topic, plan);
-    Optional<ActiveRange> inTheWay = job.ranges.stream().filter(this::isEnding).findFirst();
-    if (inTheWay.isPresent()) {
-      waiters.await(inTheWay.get().id(), WAIT, changed);
+    SealJob sealJob = new SealJob(topic, plan);
+    Optional<ActiveRange> conflicting = sealJob.ranges.stream().filter(this::isSealing).findFirst();
+    if (conflicting.isPresent()) {
+      waiters.await(conflicting.get().id(), MAX_WAIT, changed);
     } else {
-      begin(job, changed);
+      begin(sealJob, changed);
     }
   }
 
@@ -118,7 +118,7 @@ public final class SegmentSealer {
     }
   }
 
-  public boolean isEnding(ActiveRange range) {
+  public boolean isSealing(ActiveRange range) {
     return range.sealing() != null || beginning.contains(range.id());
   }
 
@@ -126,59 +126,60 @@ public final class SegmentSealer {
     return fenced.contains(range.id());
   }
 
-  private void begin(Job job, Callback<Done> changed) {
-    beginning.addAll(job.ids());
+  private void begin(SealJob sealJob, Callback<Done> changed) {
+    beginning.addAll(sealJob.ids());
     context
         .leadership()
         .propose(
-            new TopicCommand.BeginSeal(job.topic.name(), job.ids(), job.plan),
+            new TopicCommand.BeginSeal(sealJob.topic.name(), sealJob.ids(), sealJob.plan),
             result -> {
-              job.ids().forEach(beginning::remove);
+              sealJob.ids().forEach(beginning::remove);
               switch (result) {
                 case Result.Ok<Done> begun -> {
-                  waiters.await(job.ids().getFirst(), WAIT, changed);
+                  waiters.await(sealJob.ids().getFirst(), MAX_WAIT, changed);
                   // Only now are the followers fixed.
-                  findEnds(new Job(job.topic, job.plan), 0);
+                  findEnds(new SealJob(sealJob.topic, sealJob.plan), 0);
                 }
                 case Result.Failed<Done>(var failure) -> {
                   changed.fail(failure);
-                  job.ids().forEach(waiters::wake);
+                  sealJob.ids().forEach(waiters::wake);
                 }
               }
             });
   }
 
-  private void findEnds(Job job, int failures) {
+  private void findEnds(SealJob sealJob, int failures) {
     if (resigned) {
       return;
     }
     Callback<Done> finished =
         Callback.of(
-            done -> sealed(job),
-            failure -> context.retries().after(failures + 2, () -> retry(job, failures + 1)));
+            done -> onSealCommitted(sealJob),
+            failure -> context.retries().after(failures + 2, () -> retry(sealJob, failures + 1)));
     Gather.all(
-        job.ranges,
-        (range, found) -> findEnd(job.topic, range, found),
-        finished.<List<CopySummary>>delegateFailure(ends -> commit(job, ends, finished)));
+        sealJob.ranges,
+        (range, found) -> findEnd(sealJob.topic, range, found),
+        finished.<List<CopySummary>>delegateFailure(ends -> commit(sealJob, ends, finished)));
   }
 
   /** An offline range must not hold up the buddy that it was being merged with. */
-  private void retry(Job job, int failures) {
+  private void retry(SealJob sealJob, int failures) {
     if (resigned
-        || !job.isMerge()
-        || job.ranges.stream().noneMatch(range -> range.isOffline(context.map()))) {
-      findEnds(job, failures);
+        || !sealJob.isMerge()
+        || sealJob.ranges.stream().noneMatch(range -> range.isOffline(context.map()))) {
+      findEnds(sealJob, failures);
       return;
     }
     context
         .leadership()
         .propose(
-            new TopicCommand.CancelMerge(job.topic.name(), job.ids(), job.plan),
+            new TopicCommand.CancelMerge(sealJob.topic.name(), sealJob.ids(), sealJob.plan),
             Callback.of(
                 cancelled ->
-                    job.ranges.forEach(
-                        range -> findEnds(new Job(job.topic, SealPlan.roll(range.keys())), 0)),
-                failure -> findEnds(job, failures)));
+                    sealJob.ranges.forEach(
+                        range ->
+                            findEnds(new SealJob(sealJob.topic, SealPlan.roll(range.keys())), 0)),
+                failure -> findEnds(sealJob, failures)));
   }
 
   private void findEnd(Topic topic, ActiveRange range, Callback<CopySummary> done) {
@@ -213,29 +214,30 @@ public final class SegmentSealer {
     }
   }
 
-  private void commit(Job job, List<CopySummary> ends, Callback<Done> done) {
-    List<Placement> placements = placer.place(job.plan.successors().size(), lasting(job.topic));
-    finishing.put(job, placements);
+  private void commit(SealJob sealJob, List<CopySummary> ends, Callback<Done> done) {
+    List<Placement> placements =
+        placer.place(sealJob.plan.successors().size(), placementsAfterSeals(sealJob.topic));
+    finishing.put(sealJob, placements);
     // Nothing follows a deletion, and the tallies of all a topic's ranges may not fit in an entry.
-    List<CopySummary> kept = job.plan.equals(SealPlan.DELETE) ? List.of() : ends;
+    List<CopySummary> kept = sealJob.plan.equals(SealPlan.DELETE) ? List.of() : ends;
     context
         .leadership()
         .propose(
             new TopicCommand.FinishSeal(
-                job.topic.name(),
-                job.ids(),
+                sealJob.topic.name(),
+                sealJob.ids(),
                 kept,
-                job.plan,
+                sealJob.plan,
                 placements,
                 context.loop().wallMillis()),
             result -> {
-              finishing.remove(job);
+              finishing.remove(sealJob);
               done.complete(result);
             });
   }
 
   /** Where a topic will be written after the seals under way, as far as that has been decided. */
-  private List<Placement> lasting(Topic topic) {
+  private List<Placement> placementsAfterSeals(Topic topic) {
     return Stream.concat(
             topic.ranges().stream()
                 .filter(range -> range.sealing() == null)
@@ -246,19 +248,19 @@ public final class SegmentSealer {
         .toList();
   }
 
-  private void sealed(Job job) {
-    job.ids().forEach(fenced::remove);
-    job.ids().forEach(onSealed);
-    job.ids().forEach(waiters::wake);
+  private void onSealCommitted(SealJob sealJob) {
+    sealJob.ids().forEach(fenced::remove);
+    sealJob.ids().forEach(onSealed);
+    sealJob.ids().forEach(waiters::wake);
   }
 
   /** A plan, and the ranges that it ends. */
-  private static final class Job {
+  private static final class SealJob {
     final Topic topic;
     final SealPlan plan;
     final List<ActiveRange> ranges;
 
-    Job(Topic topic, SealPlan plan) {
+    SealJob(Topic topic, SealPlan plan) {
       this.topic = topic;
       this.plan = plan;
       this.ranges = topic.rangesOver(plan.keys().from(), plan.keys().to());

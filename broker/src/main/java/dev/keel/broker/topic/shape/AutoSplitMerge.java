@@ -33,13 +33,13 @@ public final class AutoSplitMerge {
     if (context.topics().find(load.topic()) instanceof Result.Ok<Topic>(var topic)) {
       topic
           .rangeOf(load.segment())
-          .ifPresent(range -> trendOf(topic).noteLoad(range.keys(), load, round));
+          .ifPresent(range -> loadHistoryOf(topic).noteLoad(range.keys(), load, round));
     }
   }
 
   public void noteGroup(Topic topic, int members, boolean lagging) {
     if (members > 1) {
-      trendOf(topic).noteGroup(members, lagging, round);
+      loadHistoryOf(topic).noteGroup(members, lagging, round);
     }
   }
 
@@ -51,14 +51,15 @@ public final class AutoSplitMerge {
       if (topic.ranges().size() != topic.settings().minRanges()
           || (loadHistory != null && !loadHistory.isStale(round))) {
         watched.add(topic.id());
-        review(topic, trendOf(topic));
+        review(topic, loadHistoryOf(topic));
       }
     }
     loadHistories.keySet().retainAll(watched);
   }
 
   private void review(Topic topic, LoadHistory loadHistory) {
-    List<SplitMergePolicy.Observed> observed = loadHistory.observe(topic.layout().ranges(), round);
+    List<SplitMergePolicy.RangeStats> rangeStats =
+        loadHistory.observe(topic.layout().ranges(), round);
     int brokers = context.view().get().map().roster().size();
     // The policy counts ranges, so it is not asked while their number is about to change.
     if (topic.ranges().stream()
@@ -66,12 +67,12 @@ public final class AutoSplitMerge {
             range ->
                 range.sealing() == null || range.sealing().equals(SealPlan.roll(range.keys())))) {
       SplitMergePolicy.decide(
-              observed, loadHistory.demand(topic.settings().minRanges(), brokers, round))
+              rangeStats, loadHistory.demand(topic.settings().minRanges(), brokers, round))
           .forEach(plan -> sealer.replace(topic, plan, Callback.ignore()));
     }
   }
 
-  private LoadHistory trendOf(Topic topic) {
+  private LoadHistory loadHistoryOf(Topic topic) {
     return loadHistories.computeIfAbsent(topic.id(), unused -> new LoadHistory(round));
   }
 }

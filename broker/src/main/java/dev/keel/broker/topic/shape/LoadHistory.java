@@ -16,94 +16,96 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadHistory {
   /** A load that has not been reported again by then is over. */
-  private static final int LOAD_LASTS_SECONDS = 2;
+  private static final int LOAD_TTL_SECONDS = 2;
 
   /** Coordinators report use every ten seconds. */
-  private static final int USE_LASTS_SECONDS = 30;
+  private static final int GROUP_SIZE_TTL_SECONDS = 30;
 
-  private static final int LAG_LASTS_SECONDS = 10;
+  private static final int LAG_TTL_SECONDS = 10;
   private static final int SUSTAINED_LAG_SECONDS = 3;
 
   /** One range's recent past. Times are the leader's rounds, of a second each. */
-  private static final class Past {
-    final long born;
+  private static final class RangeLoad {
+    final long created;
     long lastBusy;
     long hotSince;
     long lastReport;
     @Nullable SegmentLoad load;
 
-    Past(long born, long lastBusy) {
-      this.born = born;
+    RangeLoad(long created, long lastBusy) {
+      this.created = created;
       this.lastBusy = lastBusy;
     }
 
     @Nullable SegmentLoad loadAt(long now) {
-      return now - lastReport <= LOAD_LASTS_SECONDS ? load : null;
+      return now - lastReport <= LOAD_TTL_SECONDS ? load : null;
     }
   }
 
-  private Map<KeyRange, Past> ranges = new LinkedHashMap<>();
+  private Map<KeyRange, RangeLoad> ranges = new LinkedHashMap<>();
   private int members;
   private long membersReported;
   private int laggingMembers;
   private long laggingSince;
   private long lagReported;
-  private long lastNews;
+  private long lastUpdate;
 
   public LoadHistory(long now) {
-    this.lastNews = now;
+    this.lastUpdate = now;
   }
 
   public void noteLoad(KeyRange keys, SegmentLoad load, long now) {
-    Past past = ranges.computeIfAbsent(keys, unused -> new Past(now, now));
-    SegmentLoad before = past.loadAt(now);
+    RangeLoad rangeLoad = ranges.computeIfAbsent(keys, unused -> new RangeLoad(now, now));
+    SegmentLoad before = rangeLoad.loadAt(now);
     if (before == null || !before.wantsSplit()) {
-      past.hotSince = now - 1; // A report covers the second before it.
+      rangeLoad.hotSince = now - 1; // A report covers the second before it.
     }
-    past.load = load;
-    past.lastReport = now;
-    past.lastBusy = now;
-    lastNews = now;
+    rangeLoad.load = load;
+    rangeLoad.lastReport = now;
+    rangeLoad.lastBusy = now;
+    lastUpdate = now;
   }
 
   public void noteGroup(int size, boolean lagging, long now) {
-    if (size >= members || now - membersReported > USE_LASTS_SECONDS / 2) {
+    if (size >= members || now - membersReported > GROUP_SIZE_TTL_SECONDS / 2) {
       members = size;
       membersReported = now;
     }
     if (lagging) {
-      boolean continues = laggingMembers > 0 && now - lagReported <= LAG_LASTS_SECONDS;
+      boolean continues = laggingMembers > 0 && now - lagReported <= LAG_TTL_SECONDS;
       laggingSince = continues ? laggingSince : now;
       laggingMembers = continues ? Math.max(laggingMembers, size) : size;
       lagReported = now;
     }
-    lastNews = now;
+    lastUpdate = now;
   }
 
   /** Whether there is nothing left to remember. */
   public boolean isStale(long now) {
-    return now - lastNews > USE_LASTS_SECONDS;
+    return now - lastUpdate > GROUP_SIZE_TTL_SECONDS;
   }
 
-  public List<SplitMergePolicy.Observed> observe(List<KeyRange> current, long now) {
-    Map<KeyRange, Past> kept = new LinkedHashMap<>();
-    List<SplitMergePolicy.Observed> observed = new ArrayList<>();
+  public List<SplitMergePolicy.RangeStats> observe(List<KeyRange> current, long now) {
+    Map<KeyRange, RangeLoad> kept = new LinkedHashMap<>();
+    List<SplitMergePolicy.RangeStats> rangeStats = new ArrayList<>();
     for (KeyRange keys : current) {
-      Past past = ranges.containsKey(keys) ? requireNonNull(ranges.get(keys)) : newborn(keys, now);
-      kept.put(keys, past);
-      SegmentLoad load = past.loadAt(now);
-      long hotSeconds = load != null && load.wantsSplit() ? past.lastReport - past.hotSince : 0;
-      observed.add(
-          new SplitMergePolicy.Observed(
+      RangeLoad rangeLoad =
+          ranges.containsKey(keys) ? requireNonNull(ranges.get(keys)) : initialLoadOf(keys, now);
+      kept.put(keys, rangeLoad);
+      SegmentLoad load = rangeLoad.loadAt(now);
+      long hotSeconds =
+          load != null && load.wantsSplit() ? rangeLoad.lastReport - rangeLoad.hotSince : 0;
+      rangeStats.add(
+          new SplitMergePolicy.RangeStats(
               keys,
-              now - past.born,
+              now - rangeLoad.created,
               hotSeconds,
-              now - past.lastBusy,
+              now - rangeLoad.lastBusy,
               load == null ? 0 : load.recordsPerSecond(),
               load != null && load.isOneKey()));
     }
     ranges = kept;
-    return observed;
+    return rangeStats;
   }
 
   public SplitMergePolicy.Demand demand(int minRanges, int brokers, long now) {
@@ -111,19 +113,19 @@ public final class LoadHistory {
         lagReported - laggingSince >= SUSTAINED_LAG_SECONDS && now - lagReported <= 1;
     return new SplitMergePolicy.Demand(
         minRanges,
-        now - membersReported <= USE_LASTS_SECONDS ? members : 0,
+        now - membersReported <= GROUP_SIZE_TTL_SECONDS ? members : 0,
         sustained ? laggingMembers : 0,
         brokers);
   }
 
   /** A merged range has been quiet for as long as both its halves. Any other starts out as busy. */
-  private Past newborn(KeyRange keys, long now) {
+  private RangeLoad initialLoadOf(KeyRange keys, long now) {
     long lastBusy =
         ranges.entrySet().stream()
             .filter(old -> keys.contains(old.getKey()))
             .mapToLong(old -> old.getValue().lastBusy)
             .max()
             .orElse(now);
-    return new Past(now, lastBusy);
+    return new RangeLoad(now, lastBusy);
   }
 }

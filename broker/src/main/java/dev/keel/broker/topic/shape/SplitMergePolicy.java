@@ -20,10 +20,10 @@ public final class SplitMergePolicy {
   static final int QUIET_SECONDS = 45;
 
   /** Time for a merged range's own load to be reported, before it is merged again. */
-  static final int SETTLING_SECONDS = 4;
+  static final int MIN_AGE_TO_MERGE_SECONDS = 4;
 
   /** Beyond this, splitting for load spreads nothing further and only makes batches smaller. */
-  static final int RANGES_A_BROKER = 4;
+  static final int MAX_RANGES_PER_BROKER = 4;
 
   /**
    * What is known of one range.
@@ -31,7 +31,7 @@ public final class SplitMergePolicy {
    * @param hotSeconds for how long it has had a full load, not counting a single hot key
    * @param oneKey whether most of its load is a single key, which no split can share out
    */
-  public record Observed(
+  public record RangeStats(
       KeyRange keys,
       long ageSeconds,
       long hotSeconds,
@@ -49,18 +49,18 @@ public final class SplitMergePolicy {
 
   private SplitMergePolicy() {}
 
-  public static List<SealPlan> decide(List<Observed> ranges, Demand demand) {
+  public static List<SealPlan> decide(List<RangeStats> ranges, Demand demand) {
     List<SealPlan> splits = splits(ranges, demand);
     return splits.isEmpty() ? merges(ranges, demand) : splits;
   }
 
-  private static List<SealPlan> splits(List<Observed> ranges, Demand demand) {
-    List<Observed> divisible = ranges.stream().filter(range -> range.keys().width() > 1).toList();
-    Comparator<Observed> widest = Comparator.comparingLong(range -> -range.keys().width());
-    Comparator<Observed> busiest =
-        Comparator.<Observed>comparingLong(range -> -range.recordsPerSecond())
+  private static List<SealPlan> splits(List<RangeStats> ranges, Demand demand) {
+    List<RangeStats> divisible = ranges.stream().filter(range -> range.keys().width() > 1).toList();
+    Comparator<RangeStats> widest = Comparator.comparingLong(range -> -range.keys().width());
+    Comparator<RangeStats> busiest =
+        Comparator.<RangeStats>comparingLong(range -> -range.recordsPerSecond())
             .thenComparing(widest);
-    Stream<Observed> chosen;
+    Stream<RangeStats> chosen;
     int wanted;
     if (ranges.size() < demand.minRanges()) {
       chosen = divisible.stream().sorted(widest);
@@ -71,18 +71,18 @@ public final class SplitMergePolicy {
     } else {
       chosen =
           divisible.stream().filter(range -> range.hotSeconds() >= HOT_SECONDS).sorted(busiest);
-      wanted = RANGES_A_BROKER * demand.brokers();
+      wanted = MAX_RANGES_PER_BROKER * demand.brokers();
     }
-    int room = Math.min(wanted, TopicSettings.MAX_RANGES) - ranges.size();
-    return chosen.limit(Math.max(0, room)).map(range -> SealPlan.split(range.keys())).toList();
+    int allowed = Math.min(wanted, TopicSettings.MAX_RANGES) - ranges.size();
+    return chosen.limit(Math.max(0, allowed)).map(range -> SealPlan.split(range.keys())).toList();
   }
 
-  private static List<SealPlan> merges(List<Observed> ranges, Demand demand) {
+  private static List<SealPlan> merges(List<RangeStats> ranges, Demand demand) {
     int spare = ranges.size() - Math.max(demand.minRanges(), demand.members());
     List<SealPlan> merges = new ArrayList<>();
     for (int i = 1; i < ranges.size() && merges.size() < spare; i++) {
-      Observed left = ranges.get(i - 1);
-      Observed right = ranges.get(i);
+      RangeStats left = ranges.get(i - 1);
+      RangeStats right = ranges.get(i);
       if (left.keys().parent().equals(right.keys().parent()) && isQuiet(left) && isQuiet(right)) {
         merges.add(SealPlan.merge(left.keys().parent()));
       }
@@ -90,7 +90,7 @@ public final class SplitMergePolicy {
     return merges;
   }
 
-  private static boolean isQuiet(Observed range) {
-    return range.quietSeconds() >= QUIET_SECONDS && range.ageSeconds() >= SETTLING_SECONDS;
+  private static boolean isQuiet(RangeStats range) {
+    return range.quietSeconds() >= QUIET_SECONDS && range.ageSeconds() >= MIN_AGE_TO_MERGE_SECONDS;
   }
 }

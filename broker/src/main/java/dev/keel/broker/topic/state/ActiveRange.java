@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param producers what was stored before that segment
  * @param notBeforeMillis the latest stamp before it, so that a key's timestamps do not fall. A
  *     writer ignores one that is far in the future
- * @param dismissed its former followers, which may hold a part of it, and never follow it again
+ * @param formerFollowers its former followers, which may hold a part of it, and never follow it
+ *     again
  * @param sealing set once a leader has begun to seal it; every later leader must finish that
  * @param reviving set once an operator has allowed the seal to end without a majority
  */
@@ -27,7 +28,7 @@ public record ActiveRange(
     long layoutVersion,
     ProducerTable producers,
     long notBeforeMillis,
-    List<DiskId> dismissed,
+    List<DiskId> formerFollowers,
     @Nullable SealPlan sealing,
     boolean reviving)
     implements ReplicatedSegment {
@@ -46,7 +47,7 @@ public record ActiveRange(
 
   @Override
   public List<DiskId> replicas() {
-    return Stream.concat(placement().replicas().stream(), dismissed.stream()).toList();
+    return Stream.concat(placement().replicas().stream(), formerFollowers.stream()).toList();
   }
 
   public Placement placement() {
@@ -65,12 +66,12 @@ public record ActiveRange(
 
   ActiveRange sealedBy(SealPlan plan) {
     return new ActiveRange(
-        segment, layoutVersion, producers, notBeforeMillis, dismissed, plan, reviving);
+        segment, layoutVersion, producers, notBeforeMillis, formerFollowers, plan, reviving);
   }
 
   ActiveRange revived() {
     return new ActiveRange(
-        segment, layoutVersion, producers, notBeforeMillis, dismissed, sealing, true);
+        segment, layoutVersion, producers, notBeforeMillis, formerFollowers, sealing, true);
   }
 
   ActiveRange replacing(DiskId out, DiskId in) {
@@ -79,7 +80,7 @@ public record ActiveRange(
         layoutVersion,
         producers,
         notBeforeMillis,
-        Stream.concat(dismissed.stream(), Stream.of(out)).toList(),
+        Stream.concat(formerFollowers.stream(), Stream.of(out)).toList(),
         null,
         false);
   }

@@ -15,24 +15,25 @@ import java.util.stream.Stream;
 
 /** What each replica has yet to do about segments that are sealed or gone, oldest first. */
 public final class ReplicaTaskQueues {
-  private final Map<DiskId, Map<SegmentId, DataRequest.ReplicaTask>> owed = new LinkedHashMap<>();
+  private final Map<DiskId, Map<SegmentId, DataRequest.ReplicaTask>> pending =
+      new LinkedHashMap<>();
 
-  public List<DiskId> debtors() {
-    return List.copyOf(owed.keySet());
+  public List<DiskId> replicasWithTasks() {
+    return List.copyOf(pending.keySet());
   }
 
-  public Collection<DataRequest.ReplicaTask> owedBy(DiskId replica) {
-    return Collections.unmodifiableCollection(owed.getOrDefault(replica, Map.of()).values());
+  public Collection<DataRequest.ReplicaTask> tasksOf(DiskId replica) {
+    return Collections.unmodifiableCollection(pending.getOrDefault(replica, Map.of()).values());
   }
 
   /** Whether a replica may not yet hold the whole of a sealed segment. */
-  public boolean isUnsettled(DiskId replica, SegmentId segment) {
-    return owed.getOrDefault(replica, Map.of()).containsKey(segment);
+  public boolean hasPendingTask(DiskId replica, SegmentId segment) {
+    return pending.getOrDefault(replica, Map.of()).containsKey(segment);
   }
 
   /** A later chore about a segment takes the place of an earlier one. */
   void add(DiskId replica, DataRequest.ReplicaTask task) {
-    owed.computeIfAbsent(replica, unused -> new LinkedHashMap<>()).put(task.id(), task);
+    pending.computeIfAbsent(replica, unused -> new LinkedHashMap<>()).put(task.id(), task);
   }
 
   void addForReplicas(ReplicatedSegment segment, DataRequest.ReplicaTask task) {
@@ -41,24 +42,25 @@ public final class ReplicaTaskQueues {
 
   /** Says whether the chore was still owed. */
   boolean finish(DiskId replica, DataRequest.ReplicaTask task) {
-    Map<SegmentId, DataRequest.ReplicaTask> tasks = owed.get(replica);
+    Map<SegmentId, DataRequest.ReplicaTask> tasks = pending.get(replica);
     if (tasks == null || !tasks.remove(task.id(), task)) {
       return false;
     }
     if (tasks.isEmpty()) {
-      owed.remove(replica);
+      pending.remove(replica);
     }
     return true;
   }
 
   void forget(DiskId replica) {
-    owed.remove(replica);
+    pending.remove(replica);
   }
 
   /** Replaces all chores about a topic by one for each replica concerned: to discard all of it. */
-  void discardTopic(TopicId topic, Stream<ReplicatedSegment> segments) {
+  void deleteTopic(TopicId topic, Stream<ReplicatedSegment> segments) {
     DeleteCopy everything = new DeleteCopy(new SegmentId(topic, Long.MAX_VALUE), Long.MAX_VALUE);
-    owed.values()
+    pending
+        .values()
         .forEach(
             tasks -> {
               if (tasks.keySet().removeIf(segment -> segment.topic().equals(topic))) {
@@ -69,8 +71,10 @@ public final class ReplicaTaskQueues {
   }
 
   void save(Consumer<TopicSnapshotItem> out) {
-    owed.forEach(
+    pending.forEach(
         (replica, tasks) ->
-            tasks.values().forEach(task -> out.accept(new TopicSnapshotItem.Owed(replica, task))));
+            tasks
+                .values()
+                .forEach(task -> out.accept(new TopicSnapshotItem.PendingTask(replica, task))));
   }
 }

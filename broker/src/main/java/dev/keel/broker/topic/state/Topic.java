@@ -52,16 +52,16 @@ public final class Topic {
   private StepFunction floor;
   private long splits;
 
-  Topic(TopicSnapshotItem.Head head) {
-    this.name = head.name();
-    this.id = head.id();
-    this.settings = head.settings();
-    this.settingsVersion = head.settingsVersion();
-    this.layoutVersion = head.layoutVersion();
-    this.nextNumber = head.nextNumber();
-    this.floor = head.floor();
-    this.boundaries = new TreeSet<>(head.boundaries());
-    this.splits = head.splits();
+  Topic(TopicSnapshotItem.TopicHeader topicHeader) {
+    this.name = topicHeader.name();
+    this.id = topicHeader.id();
+    this.settings = topicHeader.settings();
+    this.settingsVersion = topicHeader.settingsVersion();
+    this.layoutVersion = topicHeader.layoutVersion();
+    this.nextNumber = topicHeader.nextNumber();
+    this.floor = topicHeader.floor();
+    this.boundaries = new TreeSet<>(topicHeader.boundaries());
+    this.splits = topicHeader.splits();
   }
 
   public TopicName name() {
@@ -176,10 +176,10 @@ public final class Topic {
     }
     List<SegmentLocation> locations = new ArrayList<>();
     keys.forEach(
-        (next, marks) ->
+        (next, steps) ->
             locations.add(
                 SegmentLocation.of(
-                    next.segment(), next.end(), new KeySet(marks.build()), next.sources())));
+                    next.segment(), next.end(), new KeySet(steps.build()), next.sources())));
     return Result.ok(locations);
   }
 
@@ -222,7 +222,7 @@ public final class Topic {
     }
   }
 
-  void noteReshaped(long version, boolean split) {
+  void noteLayoutChange(long version, boolean split) {
     splits += split ? 1 : 0;
     layoutVersion = version;
   }
@@ -240,7 +240,7 @@ public final class Topic {
 
   void save(Consumer<TopicSnapshotItem> out) {
     out.accept(
-        new TopicSnapshotItem.Head(
+        new TopicSnapshotItem.TopicHeader(
             name,
             id,
             settings,

@@ -80,7 +80,7 @@ public sealed interface TopicCommand {
 
   /** Strikes a disk from every sealed segment, and drops its chores. */
   @Tag(9)
-  record Forget(DiskId disk) implements TopicCommand {}
+  record ForgetDisk(DiskId disk) implements TopicCommand {}
 
   /** A {@code copyEnd} beyond the sealed end puts an orphaned tail on record. */
   @Tag(10)

@@ -13,10 +13,10 @@ import java.util.List;
 /** One item in a snapshot of a vnode's topics. Ranges and segments follow their topic's head. */
 public sealed interface TopicSnapshotItem {
   @Tag(1)
-  record Clock(long layoutVersion, long deletions) implements TopicSnapshotItem {}
+  record Counters(long layoutVersion, long deletions) implements TopicSnapshotItem {}
 
   @Tag(2)
-  record Head(
+  record TopicHeader(
       TopicName name,
       TopicId id,
       TopicSettings settings,
@@ -38,5 +38,5 @@ public sealed interface TopicSnapshotItem {
   record Orphaned(OrphanedTail tail) implements TopicSnapshotItem {}
 
   @Tag(6)
-  record Owed(DiskId replica, DataRequest.ReplicaTask task) implements TopicSnapshotItem {}
+  record PendingTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicSnapshotItem {}
 }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** All the topics of one vnode. */
 public final class TopicStateMachine {
   private static final Result<Done> APPLIED = Result.ok(Done.DONE);
-  private static final Result<Done> OVERTAKEN =
+  private static final Result<Done> STALE_COMMAND =
       Result.refused(ErrorCode.MOVED, "The topic has changed meanwhile.");
 
   private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
@@ -59,7 +59,8 @@ public final class TopicStateMachine {
     return Stream.concat(
             all().stream().flatMap(Topic::segments).flatMap(segment -> segment.replicas().stream()),
             Stream.concat(
-                replicaTasks.debtors().stream(), orphans.all().stream().map(OrphanedTail::holder)))
+                replicaTasks.replicasWithTasks().stream(),
+                orphans.all().stream().map(OrphanedTail::holder)))
         .distinct();
   }
 
@@ -121,17 +122,17 @@ public final class TopicStateMachine {
           find(allow.topic()).then(topic -> allowRevival(topic, allow.segment()));
       case TopicCommand.CancelMerge cancel ->
           find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
-      case TopicCommand.ReplaceFollower replaceFollower -> substitute(replaceFollower);
+      case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
       case TopicCommand.DateSegments date -> date(date);
       case TopicCommand.Expire expire -> expire(expire);
       case TopicCommand.AddReplicas add -> {
         add.additions().forEach(addition -> addReplica(addition.segment(), addition.disk()));
         yield APPLIED;
       }
-      case TopicCommand.Forget forget -> forget(forget.disk());
+      case TopicCommand.ForgetDisk forgetDisk -> forgetDisk(forgetDisk.disk());
       case TopicCommand.MarkCopyIncomplete markCopyIncomplete ->
-          unsettle(markCopyIncomplete.replica(), markCopyIncomplete.segments());
-      case TopicCommand.FinishReplicaTask finish -> finishChore(finish);
+          markCopyIncomplete(markCopyIncomplete.replica(), markCopyIncomplete.segments());
+      case TopicCommand.FinishReplicaTask finish -> finishReplicaTask(finish);
       case TopicCommand.DropOrphans drop -> {
         drop.tails().forEach(this::dropOrphans);
         yield APPLIED;
@@ -157,7 +158,7 @@ public final class TopicStateMachine {
     }
     Topic topic =
         new Topic(
-            new TopicSnapshotItem.Head(
+            new TopicSnapshotItem.TopicHeader(
                 create.topic(),
                 create.id(),
                 create.settings(),
@@ -192,7 +193,7 @@ public final class TopicStateMachine {
     List<ActiveRange> ending = topic.rangesOver(plan.keys().from(), plan.keys().to());
     if (!areExactly(ending, begin.segments(), null)
         || !plan.keys().contains(ending.getFirst().keys())) {
-      return OVERTAKEN;
+      return STALE_COMMAND;
     }
     int change = plan.successors().size() - ending.size();
     if (change > 0 && rangesOnceSealed(topic) + change > TopicSettings.MAX_RANGES) {
@@ -220,14 +221,14 @@ public final class TopicStateMachine {
     SealPlan plan = finish.plan();
     List<ActiveRange> ending = topic.rangesOver(plan.keys().from(), plan.keys().to());
     if (!areExactly(ending, finish.segments(), plan)) {
-      return OVERTAKEN;
+      return STALE_COMMAND;
     }
     if (plan.equals(SealPlan.DELETE)) {
       byName.remove(topic.name());
       byId.remove(topic.id());
       deletions++;
       orphans.of(topic.id()).forEach(this::dropOrphans);
-      replicaTasks.discardTopic(topic.id(), topic.segments());
+      replicaTasks.deleteTopic(topic.id(), topic.segments());
       return APPLIED;
     }
     // Successors start at the highest of the ends, so that each key's positions keep rising.
@@ -237,7 +238,7 @@ public final class TopicStateMachine {
     for (int i = 0; i < ending.size(); i++) {
       ActiveRange range = ending.get(i);
       CopySummary summary = finish.ends().get(i);
-      keep(topic, range, summary);
+      recordSealed(topic, range, summary);
       // Lost replicas may have shown readers positions beyond a revived segment's end.
       long end = range.reviving() ? range.segment().positionLimit() : summary.end();
       start = Math.max(start, Math.max(range.segment().start(), end));
@@ -251,7 +252,7 @@ public final class TopicStateMachine {
     }
 
     if (plan.successors().size() != ending.size()) {
-      topic.noteReshaped(++layoutVersion, plan.successors().size() > ending.size());
+      topic.noteLayoutChange(++layoutVersion, plan.successors().size() > ending.size());
     }
     topic.open(plan, finish.placements(), start, producers, notBeforeMillis);
     return APPLIED;
@@ -260,7 +261,7 @@ public final class TopicStateMachine {
   private static Result<Done> allowRevival(Topic topic, SegmentId segment) {
     ActiveRange range = topic.rangeOf(segment).orElse(null);
     if (range == null || range.sealing() == null) {
-      return OVERTAKEN;
+      return STALE_COMMAND;
     }
     topic.put(range.revived());
     return APPLIED;
@@ -270,14 +271,14 @@ public final class TopicStateMachine {
     SealPlan plan = cancel.plan();
     List<ActiveRange> ending = topic.rangesOver(plan.keys().from(), plan.keys().to());
     if (!areExactly(ending, cancel.segments(), plan)) {
-      return OVERTAKEN;
+      return STALE_COMMAND;
     }
     ending.forEach(range -> topic.put(range.sealedBy(SealPlan.roll(range.keys()))));
     return APPLIED;
   }
 
   /** Once a seal has begun, the replicas whose majority it fences must stay as they are. */
-  private Result<Done> substitute(TopicCommand.ReplaceFollower change) {
+  private Result<Done> replaceFollower(TopicCommand.ReplaceFollower change) {
     Topic topic = find(change.segment().topic());
     ActiveRange range = topic == null ? null : topic.rangeOf(change.segment()).orElse(null);
     if (topic == null
@@ -285,7 +286,7 @@ public final class TopicStateMachine {
         || range.sealing() != null
         || !range.placement().followers().contains(change.out())
         || range.replicas().contains(change.in())) {
-      return OVERTAKEN;
+      return STALE_COMMAND;
     }
     topic.put(range.replacing(change.out(), change.in()));
     return APPLIED;
@@ -295,7 +296,7 @@ public final class TopicStateMachine {
    * A segment that ended empty leaves no trace, once its replicas are found to have no records of
    * it.
    */
-  private void keep(Topic topic, ActiveRange range, CopySummary summary) {
+  private void recordSealed(Topic topic, ActiveRange range, CopySummary summary) {
     if (summary.end() > range.segment().start()) {
       var kept =
           new SealedSegment(
@@ -314,7 +315,7 @@ public final class TopicStateMachine {
     }
   }
 
-  private Result<Done> finishChore(TopicCommand.FinishReplicaTask finish) {
+  private Result<Done> finishReplicaTask(TopicCommand.FinishReplicaTask finish) {
     if (replicaTasks.finish(finish.replica(), finish.task())
         && finish.task() instanceof CompleteCopy completeCopy
         && finish.copyEnd() > completeCopy.end()) {
@@ -334,18 +335,18 @@ public final class TopicStateMachine {
       List<DiskId> peers = placed.stream().filter(disk -> !disk.equals(holder)).toList();
       orphans.add(new OrphanedTail(topic, id, completeCopy.end(), copyEnd, holder, peers));
     } else {
-      discardUnlessSealed(holder, id);
+      deleteCopyUnlessRetained(holder, id);
     }
   }
 
   private void dropOrphans(OrphanedTail tail) {
     if (orphans.remove(tail)) {
-      discardUnlessSealed(tail.holder(), tail.segment());
+      deleteCopyUnlessRetained(tail.holder(), tail.segment());
     }
   }
 
   /** The tail of a segment that is still in its topic's history goes when that segment does. */
-  private void discardUnlessSealed(DiskId holder, SegmentId id) {
+  private void deleteCopyUnlessRetained(DiskId holder, SegmentId id) {
     if (sealed(id) == null) {
       replicaTasks.add(holder, new DeleteCopy(id, 0));
     }
@@ -358,12 +359,12 @@ public final class TopicStateMachine {
       SealedSegment after = before.with(disk);
       requireNonNull(find(id.topic())).sealedSegments().put(after);
       after.replicas().stream()
-          .filter(replica -> replica.equals(disk) || replicaTasks.isUnsettled(replica, id))
+          .filter(replica -> replica.equals(disk) || replicaTasks.hasPendingTask(replica, id))
           .forEach(replica -> replicaTasks.add(replica, after.completeCopy()));
     }
   }
 
-  private Result<Done> unsettle(DiskId replica, List<SegmentId> segments) {
+  private Result<Done> markCopyIncomplete(DiskId replica, List<SegmentId> segments) {
     for (SegmentId id : segments) {
       SealedSegment segment = sealed(id);
       if (segment != null && segment.replicas().contains(replica)) {
@@ -373,7 +374,7 @@ public final class TopicStateMachine {
     return APPLIED;
   }
 
-  private Result<Done> forget(DiskId disk) {
+  private Result<Done> forgetDisk(DiskId disk) {
     for (Topic topic : all()) {
       List.copyOf(topic.sealedSegments().all()).stream()
           .filter(segment -> segment.replicas().contains(disk))
@@ -406,7 +407,7 @@ public final class TopicStateMachine {
     if (topic == null
         || !topic.settings().equals(expire.settings())
         || topic.boundaries().size() != expire.boundaries()) {
-      return OVERTAKEN;
+      return STALE_COMMAND;
     }
     List<SealedSegment> gone = topic.expire(expire.segments(), expire.floor());
     long lowestKept =
@@ -447,7 +448,7 @@ public final class TopicStateMachine {
   }
 
   public void save(Consumer<TopicSnapshotItem> out) {
-    out.accept(new TopicSnapshotItem.Clock(layoutVersion, deletions));
+    out.accept(new TopicSnapshotItem.Counters(layoutVersion, deletions));
     byName.values().forEach(topic -> topic.save(out));
     replicaTasks.save(out);
     orphans.all().forEach(tail -> out.accept(new TopicSnapshotItem.Orphaned(tail)));
@@ -456,17 +457,18 @@ public final class TopicStateMachine {
   /** Takes, in their order, the items that {@link #save} gave. */
   public void restore(TopicSnapshotItem item) {
     switch (item) {
-      case TopicSnapshotItem.Clock clock -> {
-        layoutVersion = clock.layoutVersion();
-        deletions = clock.deletions();
+      case TopicSnapshotItem.Counters counters -> {
+        layoutVersion = counters.layoutVersion();
+        deletions = counters.deletions();
       }
-      case TopicSnapshotItem.Head head -> add(new Topic(head));
+      case TopicSnapshotItem.TopicHeader topicHeader -> add(new Topic(topicHeader));
       case TopicSnapshotItem.Active active ->
           requireNonNull(byName.get(active.topic())).put(active.range());
       case TopicSnapshotItem.Sealed sealed ->
           requireNonNull(byName.get(sealed.topic())).sealedSegments().put(sealed.segment());
       case TopicSnapshotItem.Orphaned orphaned -> orphans.add(orphaned.tail());
-      case TopicSnapshotItem.Owed owed -> replicaTasks.add(owed.replica(), owed.task());
+      case TopicSnapshotItem.PendingTask pendingTask ->
+          replicaTasks.add(pendingTask.replica(), pendingTask.task());
     }
   }
 }

@@ -27,7 +27,7 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 
-class GroupStateTest {
+class GroupStateMachineTest {
   private static final GroupName BILLING = new GroupName("billing");
   private static final TopicName ARRIVALS = new TopicName("arrivals");
   private static final TopicId ID = new TopicId(1);
@@ -38,9 +38,9 @@ class GroupStateTest {
   private long nonces;
 
   @Property(tries = 300)
-  void noKeyHasTwoHoldersAndReleasesEndInAnEvenShare(
+  void noKeyHasTwoOwnersAndReleasesEndInAnEvenShare(
       @ForAll @Size(max = 40) List<@IntRange(max = 999) Integer> choices) {
-    GroupStateTest fresh = new GroupStateTest();
+    GroupStateMachineTest fresh = new GroupStateMachineTest();
     fresh.join();
     choices.forEach(fresh::changeAtRandom);
     fresh.releaseAll();
@@ -109,7 +109,7 @@ class GroupStateTest {
   @Test
   void aLateDeletionSparesAGroupThatHasBeenUsedSince() {
     joinAndLeave();
-    var deletion = new GroupCommand.Dissolve(BILLING, group().generation());
+    var deletion = new GroupCommand.Delete(BILLING, group().generation());
 
     joinAndLeave();
 
@@ -146,7 +146,7 @@ class GroupStateTest {
   @Test
   void aLateRebalanceDoesNotBringBackADeletedGroup() {
     joinAndLeave();
-    groups.apply(new GroupCommand.Dissolve(BILLING, group().generation()), TERM);
+    groups.apply(new GroupCommand.Delete(BILLING, group().generation()), TERM);
 
     rebalance(new GroupChange.Relayout(layout));
 
@@ -180,7 +180,7 @@ class GroupStateTest {
     assertThat(group().members().stream().mapToDouble(each -> keysOf(each).share()).sum())
         .isEqualTo(
             group().members().stream()
-                .map(GroupStateTest::keysOf)
+                .map(GroupStateMachineTest::keysOf)
                 .reduce(KeySet.NONE, KeySet::plus)
                 .share());
     assertThat(group().generation().isAfter(before.generation()))
@@ -215,7 +215,7 @@ class GroupStateTest {
     Generation now = group().generation();
     Cursor cursor =
         new Cursor(Map.of(ID, keysOf(member).at(9)), new Cursor.Issuer(BILLING, now, member.id()));
-    return new GroupCommand.Advance(
+    return new GroupCommand.CommitCursor(
         BILLING, member.id(), new FencingToken(TERM, now), cursor, release);
   }
 

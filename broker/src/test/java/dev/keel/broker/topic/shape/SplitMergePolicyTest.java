@@ -7,7 +7,7 @@ import dev.keel.protocol.keys.KeyRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ShapePolicyTest {
+class SplitMergePolicyTest {
   private static final List<KeyRange> QUARTERS = KeyRange.cut(4);
   private static final KeyRange LEFT = KeyRange.ALL.halves().getFirst();
   private static final SplitMergePolicy.Demand NOTHING = new SplitMergePolicy.Demand(1, 0, 0, 3);
@@ -41,7 +41,7 @@ class ShapePolicyTest {
 
   @Test
   void mergesLeaveEnoughForTheMinimumAndForTheMembers() {
-    var ranges = QUARTERS.stream().map(ShapePolicyTest::quiet).toList();
+    var ranges = QUARTERS.stream().map(SplitMergePolicyTest::quiet).toList();
 
     assertThat(SplitMergePolicy.decide(ranges, new SplitMergePolicy.Demand(3, 0, 0, 3)))
         .containsExactly(SealPlan.merge(LEFT));
@@ -50,7 +50,7 @@ class ShapePolicyTest {
 
   @Test
   void aLaggingGroupGetsRangesButNotOutOfOneKey() {
-    var oneKey = new SplitMergePolicy.Observed(LEFT, 60, 0, 0, 9000, true);
+    var oneKey = new SplitMergePolicy.RangeStats(LEFT, 60, 0, 0, 9000, true);
     var right = KeyRange.ALL.halves().getLast();
 
     assertThat(
@@ -59,11 +59,11 @@ class ShapePolicyTest {
         .containsExactly(SealPlan.split(right));
   }
 
-  private static SplitMergePolicy.Observed hotFor(KeyRange keys, int seconds) {
-    return new SplitMergePolicy.Observed(keys, 60, seconds, 0, 5000, false);
+  private static SplitMergePolicy.RangeStats hotFor(KeyRange keys, int seconds) {
+    return new SplitMergePolicy.RangeStats(keys, 60, seconds, 0, 5000, false);
   }
 
-  private static SplitMergePolicy.Observed quiet(KeyRange keys) {
-    return new SplitMergePolicy.Observed(keys, 60, 0, 60, 0, false);
+  private static SplitMergePolicy.RangeStats quiet(KeyRange keys) {
+    return new SplitMergePolicy.RangeStats(keys, 60, 0, 60, 0, false);
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The store starts overloaded, and any one append overloads it again. */
-class AdmissionTest {
+class AppendAdmissionTest {
   private static final Duration A_MOMENT = Duration.ofMillis(20);
   private static final int SMALL_BYTES = AppendAdmission.LARGE_APPEND_BYTES / 2;
 
@@ -24,7 +24,7 @@ class AdmissionTest {
   private final AppendAdmission admission = new AppendAdmission(loop, () -> overloaded);
 
   @Test
-  void queuedAppendsShareTheNextRoomInOrderOfArrival() {
+  void queuedAppendsAreAdmittedTogetherInOrderOfArrival() {
     offer("first", SMALL_BYTES);
     offer("second", SMALL_BYTES);
     world.runFor(A_MOMENT);
@@ -38,12 +38,12 @@ class AdmissionTest {
   }
 
   @Test
-  void aStoreThatNeverHasRoomAdmitsNothingAndRefusesInTime() {
+  void aStoreThatStaysOverloadedAdmitsNothingAndRefusesInTime() {
     offer("queued", SMALL_BYTES);
     world.runFor(A_MOMENT);
     assertThat(refused).isEmpty();
 
-    world.runFor(AppendAdmission.LONGEST_WAIT);
+    world.runFor(AppendAdmission.MAX_QUEUE_TIME);
 
     assertThat(refused).containsExactly("queued");
     assertThat(admitted).isEmpty();

@@ -24,9 +24,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a member of the client library costs the log of a leader that starts from a snapshot. */
-class AttendanceTest {
+class SessionTimeoutsTest {
   private static final Generation FIRST = Generation.NONE.next();
-  private static final MemberRef SEAT =
+  private static final MemberRef MEMBER =
       new MemberRef(new GroupName("billing"), new MemberId(FIRST, 7));
 
   private SessionTimeouts sessionTimeouts;
@@ -39,9 +39,10 @@ class AttendanceTest {
         GroupChange.Admit.of(
             7, List.of(new GroupChange.Admit.Subscription(layout, StepFunction.ZERO)));
     GroupStateMachine groups = new GroupStateMachine();
-    groups.apply(new GroupCommand.Rebalance(SEAT.group(), List.of(join)), new Term(1));
+    groups.apply(new GroupCommand.Rebalance(MEMBER.group(), List.of(join)), new Term(1));
     groups.apply(
-        new GroupCommand.NoteSilence(new MissedHeartbeatRecord.Periodic(SEAT)), new Term(1));
+        new GroupCommand.RecordMissedHeartbeat(new MissedHeartbeatRecord.Periodic(MEMBER)),
+        new Term(1));
     GroupStateMachine restored = new GroupStateMachine();
     groups.save(restored::restore);
     sessionTimeouts =
@@ -49,28 +50,29 @@ class AttendanceTest {
   }
 
   @Test
-  void itHasAPeriodToFindTheNewLeaderBeforeItsSilenceIsRecorded() {
-    assertThat(notesIn(SessionTicks.MISSED_HEARTBEAT - 1)).isEmpty();
+  void aMemberHasOneHeartbeatPeriodToFindTheNewLeaderBeforeItIsRecordedOverdue() {
+    assertThat(changesIn(SessionTicks.MISSED_HEARTBEAT - 1)).isEmpty();
 
-    assertThat(notesIn(1))
-        .containsExactly(new MissedHeartbeatRecord.Silent(SEAT, -SessionTicks.ASSUMED_SILENCE));
+    assertThat(changesIn(1))
+        .containsExactly(
+            new MissedHeartbeatRecord.Overdue(MEMBER, -SessionTicks.ASSUMED_HEARTBEAT_AGE));
   }
 
   @Test
   void heartbeatsThatComeOnTimeCostNothing() {
     for (int beats = 0; beats < 10; beats++) {
-      sessionTimeouts.hear(new Heartbeat.Beat(SEAT, FIRST), notice -> {});
+      sessionTimeouts.keepAlive(new Heartbeat.Beat(MEMBER, FIRST), notice -> {});
 
-      assertThat(notesIn(SessionTicks.MISSED_HEARTBEAT - 1)).isEmpty();
+      assertThat(changesIn(SessionTicks.MISSED_HEARTBEAT - 1)).isEmpty();
     }
   }
 
-  private List<MissedHeartbeatRecord> notesIn(long ticks) {
-    List<MissedHeartbeatRecord> notes = new ArrayList<>();
+  private List<MissedHeartbeatRecord> changesIn(long ticks) {
+    List<MissedHeartbeatRecord> changes = new ArrayList<>();
     for (int tick = 0; tick < ticks; tick++) {
       sessionTimeouts.tick(group -> false);
-      sessionTimeouts.forEachChange(notes::add);
+      sessionTimeouts.forEachChange(changes::add);
     }
-    return notes;
+    return changes;
   }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Each command here was sound when it was proposed, and has been overtaken by the time it applies.
  */
-class TopicStateTest {
+class TopicStateMachineTest {
   private static final TopicName ARRIVALS = new TopicName("arrivals");
   private static final TopicId ID = new TopicId(1);
   private static final TopicSettings BRIEF = TopicSettings.DEFAULT.withRetention(1000, 0);
@@ -37,7 +37,7 @@ class TopicStateTest {
   void aSealThatHasBegunKeepsItsPlan() {
     apply(begin(first, ROLL));
 
-    assertOvertaken(begin(first, SealPlan.split(KeyRange.ALL)));
+    assertStale(begin(first, SealPlan.split(KeyRange.ALL)));
 
     assertThat(active().sealing()).isEqualTo(ROLL);
   }
@@ -46,7 +46,7 @@ class TopicStateTest {
   void aLateSealLeavesTheSuccessorAlone() {
     rollFirstAt(5);
 
-    assertOvertaken(begin(first, ROLL));
+    assertStale(begin(first, ROLL));
 
     assertThat(active().sealing()).isNull();
   }
@@ -56,7 +56,7 @@ class TopicStateTest {
     rollFirstAt(5);
     apply(begin(List.of(active().id()), ROLL));
 
-    assertOvertaken(finishFirstAt(7));
+    assertStale(finishFirstAt(7));
 
     assertThat(topic.sealedSegments().all()).extracting(SealedSegment::end).containsExactly(5L);
     assertThat(active().segment().start()).isEqualTo(5);
@@ -67,7 +67,7 @@ class TopicStateTest {
     rollFirstAt(5);
     apply(new TopicCommand.Alter(ARRIVALS, ID, 0, TopicSettings.DEFAULT));
 
-    assertOvertaken(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
+    assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
 
     assertThat(topic.sealedSegments().all()).hasSize(1);
   }
@@ -95,16 +95,17 @@ class TopicStateTest {
         new TopicCommand.FinishSeal(
             ARRIVALS, second, List.of(CopySummary.EMPTY), split, List.of(PLACEMENT, PLACEMENT), 0));
 
-    assertOvertaken(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
+    assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
 
     assertThat(topic.floor()).isEqualTo(StepFunction.ZERO);
   }
 
   @Test
   void aRangeInheritsItsLastTimestampAndNotItsHighest() {
-    for (long stamp : List.of(9000L, 2000L)) {
+    for (long timestamp : List.of(9000L, 2000L)) {
       List<SegmentId> ending = List.of(active().id());
-      CopySummary summary = new CopySummary(active().segment().start() + 1, 100, stamp, Map.of());
+      CopySummary summary =
+          new CopySummary(active().segment().start() + 1, 100, timestamp, Map.of());
       apply(begin(ending, ROLL));
       apply(
           new TopicCommand.FinishSeal(
@@ -146,7 +147,7 @@ class TopicStateTest {
     assertThat(topics.apply(command)).isInstanceOf(Result.Ok.class);
   }
 
-  private void assertOvertaken(TopicCommand command) {
+  private void assertStale(TopicCommand command) {
     assertThat(topics.apply(command)).isInstanceOf(Result.Failed.class);
   }
 }
