@@ -18,7 +18,7 @@ record Style(List<String> systems) {
   }
 
   static String sheet() {
-    try (InputStream css = Style.class.getResourceAsStream("report.css")) {
+    try (InputStream css = Style.class.getResourceAsStream("/dev/keel/lab/benchmark/report/report.css")) {
       return new String(css.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
