@@ -1,14 +1,14 @@
 package dev.keel.lab.cli;
 
-import dev.keel.lab.bench.CapacitySearch;
-import dev.keel.lab.bench.Conductor;
-import dev.keel.lab.bench.Venue;
-import dev.keel.lab.bench.crew.Script;
-import dev.keel.lab.bench.result.ResultJson;
-import dev.keel.lab.bench.result.ResultTable;
-import dev.keel.lab.bench.result.RunResult;
-import dev.keel.lab.workload.Phase;
-import dev.keel.lab.workload.WorkloadFile;
+import dev.keel.lab.benchmark.BenchmarkRun;
+import dev.keel.lab.benchmark.CapacitySearch;
+import dev.keel.lab.benchmark.Deployment;
+import dev.keel.lab.benchmark.control.RunSpec;
+import dev.keel.lab.benchmark.result.ResultJson;
+import dev.keel.lab.benchmark.result.ResultTable;
+import dev.keel.lab.benchmark.result.RunResult;
+import dev.keel.lab.benchmark.workload.Phase;
+import dev.keel.lab.benchmark.workload.WorkloadFile;
 import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,21 +92,21 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Script script = script();
-    Venue venue =
-        new Venue(
+    RunSpec runSpec = runSpec();
+    Deployment deployment =
+        new Deployment(
             servers,
             generators,
             listen == null ? null : Address.parse(listen),
             Workspace.within(directory),
             Workspace.within(scratch));
-    RunResult result = capacity ? searchCapacity(script, venue) : run(script, venue);
+    RunResult result = capacity ? searchCapacity(runSpec, deployment) : run(runSpec, deployment);
     System.out.println(json ? ResultJson.print(result) : ResultTable.print(result).stripTrailing());
     html.write(List.of(result));
     return result.correct() ? 0 : 1;
   }
 
-  private Script script() throws IOException {
+  private RunSpec runSpec() throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new IllegalArgumentException("There is no workload file at " + file + ".");
     }
@@ -118,7 +118,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     String text = Files.readString(file);
     long ownSeed = WorkloadFile.parse(text).seed();
-    return new Script(
+    return new RunSpec(
         system,
         text,
         seed == null ? ownSeed : seed,
@@ -126,16 +126,19 @@ final class BenchCommand implements Callable<Integer> {
         Double.toString(timeFactor));
   }
 
-  private RunResult run(Script script, Venue venue) throws IOException, InterruptedException {
+  private RunResult run(RunSpec runSpec, Deployment deployment)
+      throws IOException, InterruptedException {
     String name = file.getFileName().toString().replaceFirst("\\.json$", "");
-    return new Conductor(name, script, Contenders.named(system), venue, System.err::println).run();
+    return new BenchmarkRun(
+            name, runSpec, SystemsUnderTest.named(system), deployment, System.err::println)
+        .run();
   }
 
   /**
    * Gives the fastest run that met the target. But overload excuses no breach, so one ends the
    * search.
    */
-  private RunResult searchCapacity(Script script, Venue venue)
+  private RunResult searchCapacity(RunSpec runSpec, Deployment deployment)
       throws IOException, InterruptedException {
     List<RunResult> runs = new ArrayList<>();
     double factor =
@@ -143,7 +146,7 @@ final class BenchCommand implements Callable<Integer> {
             rateFactor,
             trial -> {
               if (runs.isEmpty() || runs.getLast().scores().violations().isEmpty()) {
-                runs.add(run(script.atRate(trial), venue));
+                runs.add(run(runSpec.atRate(trial), deployment));
                 System.err.println(ResultTable.print(runs.getLast()));
               }
               return runs.getLast().meetsTarget();
@@ -152,7 +155,7 @@ final class BenchCommand implements Callable<Integer> {
       return runs.getLast().withCapacity(0);
     }
     double peakRate =
-        WorkloadFile.parse(script.file()).phases().stream()
+        WorkloadFile.parse(runSpec.file()).phases().stream()
             .mapToDouble(Phase::rate)
             .max()
             .orElseThrow();

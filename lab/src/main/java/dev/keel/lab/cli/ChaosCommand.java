@@ -1,10 +1,10 @@
 package dev.keel.lab.cli;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.keel.lab.chaos.Chaos;
-import dev.keel.lab.chaos.Mishap;
-import dev.keel.lab.chaos.Plan;
-import dev.keel.lab.chaos.Report;
+import dev.keel.lab.cluster.chaos.ChaosPlan;
+import dev.keel.lab.cluster.chaos.ChaosReport;
+import dev.keel.lab.cluster.chaos.ChaosRun;
+import dev.keel.lab.cluster.chaos.Mishap;
 import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,7 +70,7 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Report report = Chaos.run(plan(), Workspace.within(directory));
+    ChaosReport report = ChaosRun.run(plan(), Workspace.within(directory));
     if (json) {
       System.out.println(new JsonMapper().writeValueAsString(report.fields()));
     } else {
@@ -95,7 +95,7 @@ final class ChaosCommand implements Callable<Integer> {
         });
   }
 
-  private Plan plan() {
+  private ChaosPlan plan() {
     int count =
         brokers != null
             ? brokers
@@ -104,7 +104,7 @@ final class ChaosCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "A run needs at least a second, three brokers and a slack of 1.");
     }
-    return new Plan(
+    return new ChaosPlan(
         seed,
         Duration.ofSeconds(seconds),
         count,

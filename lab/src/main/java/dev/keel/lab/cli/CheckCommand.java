@@ -3,10 +3,10 @@ package dev.keel.lab.cli;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keel.lab.history.Deadlines;
-import dev.keel.lab.history.History;
-import dev.keel.lab.history.Verdict;
-import dev.keel.lab.history.file.HistoryFile;
+import dev.keel.lab.checker.History;
+import dev.keel.lab.checker.LivenessDeadlines;
+import dev.keel.lab.checker.Verdict;
+import dev.keel.lab.checker.file.HistoryFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -44,25 +44,25 @@ final class CheckCommand implements Callable<Integer> {
       names = "--failover-ms",
       paramLabel = "N",
       description = "The deadline for produces, commits and deliveries, also from a broker's loss.")
-  long failoverMillis = Deadlines.KEEL.failover().toMillis();
+  long failoverMillis = LivenessDeadlines.KEEL.failover().toMillis();
 
   @Option(
       names = "--settling-ms",
       paramLabel = "N",
       description = "The deadline for other calls, and from a broker's return.")
-  long settlingMillis = Deadlines.KEEL.settling().toMillis();
+  long settlingMillis = LivenessDeadlines.KEEL.settling().toMillis();
 
   @Option(
       names = "--recovery-ms",
       paramLabel = "N",
       description = "The deadline after worse faults.")
-  long recoveryMillis = Deadlines.KEEL.recovery().toMillis();
+  long recoveryMillis = LivenessDeadlines.KEEL.recovery().toMillis();
 
   @Option(
       names = "--minority-ms",
       paramLabel = "N",
       description = "How soon the smaller side of a partition must refuse everything.")
-  long minorityMillis = Deadlines.KEEL.minority().toMillis();
+  long minorityMillis = LivenessDeadlines.KEEL.minority().toMillis();
 
   @Override
   public Integer call() throws IOException {
@@ -80,8 +80,8 @@ final class CheckCommand implements Callable<Integer> {
     return verdict.violations().isEmpty() ? 0 : 1;
   }
 
-  private Deadlines deadlines() {
-    return new Deadlines(
+  private LivenessDeadlines deadlines() {
+    return new LivenessDeadlines(
         Duration.ofMillis(failoverMillis),
         Duration.ofMillis(settlingMillis),
         Duration.ofMillis(recoveryMillis),
@@ -99,7 +99,7 @@ final class CheckCommand implements Callable<Integer> {
           .put("evidence", violation.evidence());
     }
     ObjectNode reached = top.putObject("reached");
-    verdict.reached().forEach((hardCase, count) -> reached.put(word(hardCase), count));
+    verdict.reached().forEach((coverageCase, count) -> reached.put(word(coverageCase), count));
     return top.toString();
   }
 
@@ -107,7 +107,8 @@ final class CheckCommand implements Callable<Integer> {
     List<String> lines = new ArrayList<>();
     verdict
         .reached()
-        .forEach((hardCase, count) -> lines.add("%10d  %s".formatted(count, word(hardCase))));
+        .forEach(
+            (coverageCase, count) -> lines.add("%10d  %s".formatted(count, word(coverageCase))));
     verdict
         .violations()
         .forEach(breach -> lines.add(word(breach.promise()) + ": " + breach.evidence()));

@@ -1,6 +1,6 @@
 package dev.keel.lab.cli;
 
-import dev.keel.lab.bench.crew.Hand;
+import dev.keel.lab.benchmark.control.GeneratorProcess;
 import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Hand.work(Address.parse(conductor), scratch, Contenders::named);
+    GeneratorProcess.work(Address.parse(conductor), scratch, SystemsUnderTest::named);
     return 0;
   }
 }

@@ -1,7 +1,7 @@
 package dev.keel.lab.cli;
 
-import dev.keel.lab.bench.report.HtmlReport;
-import dev.keel.lab.bench.result.RunResult;
+import dev.keel.lab.benchmark.report.HtmlReport;
+import dev.keel.lab.benchmark.result.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

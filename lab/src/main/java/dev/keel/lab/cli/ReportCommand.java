@@ -1,9 +1,9 @@
 package dev.keel.lab.cli;
 
-import dev.keel.lab.bench.report.MarkdownReport;
-import dev.keel.lab.bench.report.Picture;
-import dev.keel.lab.bench.result.ResultJson;
-import dev.keel.lab.bench.result.RunResult;
+import dev.keel.lab.benchmark.report.MarkdownReport;
+import dev.keel.lab.benchmark.report.SummaryImage;
+import dev.keel.lab.benchmark.result.ResultJson;
+import dev.keel.lab.benchmark.result.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ final class ReportCommand implements Callable<Integer> {
     }
     html.write(runs);
     if (image != null) {
-      Files.writeString(image, Picture.render(runs));
+      Files.writeString(image, SummaryImage.render(runs));
     }
     System.out.print(MarkdownReport.render(runs));
     return 0;

@@ -2,10 +2,10 @@ package dev.keel.lab.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.keel.lab.history.file.HistoryFile;
-import dev.keel.lab.simulation.Campaign;
-import dev.keel.lab.simulation.Replay;
-import dev.keel.lab.simulation.Report;
+import dev.keel.lab.checker.file.HistoryFile;
+import dev.keel.lab.cluster.simulation.SeedReplay;
+import dev.keel.lab.cluster.simulation.SeedRunner;
+import dev.keel.lab.cluster.simulation.SimulationReport;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -55,26 +55,26 @@ final class SimulateCommand implements Callable<Integer> {
           "Give at least one run and one thread, and only one run for a timeline or a history.");
     }
     setUpLogs(replays);
-    Report report =
+    SimulationReport report =
         replays
             ? replay()
-            : new Campaign(LongStream.range(seed, seed + runs), this::tell).run(threads);
+            : new SeedRunner(LongStream.range(seed, seed + runs), this::tell).run(threads);
     System.out.println(json ? toJson(report) : toText(report));
     return report.breaches().isEmpty() ? 0 : 1;
   }
 
-  private Report replay() throws IOException {
+  private SimulationReport replay() throws IOException {
     PrintStream stderr = System.err;
-    Replay replay =
-        new Replay(
+    SeedReplay replay =
+        new SeedReplay(
             seed, timeline || frames ? stderr : new PrintStream(OutputStream.nullOutputStream()));
     System.setErr(replay.logs());
     if (frames) {
       replay.showFrames();
     }
-    Report report = replay.simulation().run();
+    SimulationReport report = replay.simulation().run();
     System.setErr(stderr);
-    for (Report.Breach breach : report.breaches()) {
+    for (SimulationReport.Breach breach : report.breaches()) {
       stderr.println(breach.evidence());
       Optional.ofNullable(breach.thrown()).ifPresent(thrown -> thrown.printStackTrace(stderr));
     }
@@ -84,7 +84,7 @@ final class SimulateCommand implements Callable<Integer> {
     return report;
   }
 
-  private void tell(Report one, Report total) {
+  private void tell(SimulationReport one, SimulationReport total) {
     one.breaches().stream().findFirst().ifPresent(System.err::println);
     if (total.runs() % Math.max(100, runs / PROGRESS_LINES) == 0) {
       System.err.println(summary(total));
@@ -102,7 +102,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
   }
 
-  private static String summary(Report report) {
+  private static String summary(SimulationReport report) {
     return "%d runs, %d simulated seconds, %d violations, trace %016x"
         .formatted(
             report.runs(),
@@ -111,20 +111,20 @@ final class SimulateCommand implements Callable<Integer> {
             report.traceHash());
   }
 
-  private static String toText(Report report) {
+  private static String toText(SimulationReport report) {
     StringBuilder text = new StringBuilder();
     report.counts().forEach((name, count) -> text.append("%-45s %12d%n".formatted(name, count)));
     return text + summary(report);
   }
 
-  private static String toJson(Report report) {
+  private static String toJson(SimulationReport report) {
     ObjectNode top = JsonNodeFactory.instance.objectNode();
     top.put("runs", report.runs());
     top.put("violations", report.breaches().size());
     top.put("simulated_s", report.simulated().toSeconds());
     top.put("trace_hash", "%016x".formatted(report.traceHash()));
     report.breaches().stream()
-        .map(Report.Breach::seed)
+        .map(SimulationReport.Breach::seed)
         .distinct()
         .forEach(top.putArray("failed_seeds")::add);
     report

@@ -1,8 +1,8 @@
 package dev.keel.lab.cli;
 
-import dev.keel.lab.soak.Soak;
-import dev.keel.lab.workload.Workload;
-import dev.keel.lab.workload.WorkloadFile;
+import dev.keel.lab.benchmark.soak.Soak;
+import dev.keel.lab.benchmark.workload.Workload;
+import dev.keel.lab.benchmark.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ final class SoakCommand implements Callable<Integer> {
     Workload workload = WorkloadFile.parse(Files.readString(file));
     List<String> errors =
         Soak.run(
-            Contenders.named("keel"),
+            SystemsUnderTest.named("keel"),
             workload.varied(workload.seed(), 1, timeFactor),
             Duration.ofSeconds(retentionSeconds),
             Workspace.within(directory),

@@ -17,8 +17,8 @@ class ArchitectureTest {
           .importPackages("dev.keel");
 
   @ParameterizedTest
-  @EnumSource(Rule.class)
-  void keelKeeps(Rule rule) {
+  @EnumSource(ArchitectureRule.class)
+  void keelKeeps(ArchitectureRule rule) {
     assertThat(KEEL.contain(Bytes.class)).as("the other modules' classes were found").isTrue();
     assertThat(rule.breachesIn(KEEL)).isEmpty();
   }

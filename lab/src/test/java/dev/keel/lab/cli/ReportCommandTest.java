@@ -1,12 +1,12 @@
 package dev.keel.lab.cli;
 
-import static dev.keel.lab.bench.report.Runs.run;
+import static dev.keel.lab.benchmark.report.SampleResults.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.lab.bench.report.HtmlReport;
-import dev.keel.lab.bench.result.ResultJson;
-import dev.keel.lab.bench.result.RunResult;
+import dev.keel.lab.benchmark.report.HtmlReport;
+import dev.keel.lab.benchmark.result.ResultJson;
+import dev.keel.lab.benchmark.result.RunResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.keel.lab.history.HardCase;
-import dev.keel.lab.history.file.HistoryFile;
+import dev.keel.lab.checker.CoverageCase;
+import dev.keel.lab.checker.file.HistoryFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -54,6 +54,6 @@ class SimulateCommandTest {
     assertThat(watched).isEqualTo(simulate("--seed", "1", "--json"));
     assertThat(stderr.toString(UTF_8)).contains("Scenario[", "answers Produce", "waiting until");
     assertThat(HistoryFile.read(history).check().reached())
-        .containsKey(HardCase.ACKNOWLEDGED_PRODUCE);
+        .containsKey(CoverageCase.ACKNOWLEDGED_PRODUCE);
   }
 }

@@ -1,8 +1,0 @@
-/**
- * Spreads the generator over processes and hosts. Each process dials the run's conductor, is told
- * its share, and hands in its trace at the end.
- */
-@NullMarked
-package dev.keel.lab.bench.crew;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,9 +1,0 @@
-/**
- * Apache Kafka as a contender, tuned to win within the workloads' fixed rules. {@link
- * dev.keel.lab.bench.kafka.Tuning} holds every choice; the rest starts its servers and drives its
- * own Java clients.
- */
-@NullMarked
-package dev.keel.lab.bench.kafka;
-
-import org.jspecify.annotations.NullMarked;

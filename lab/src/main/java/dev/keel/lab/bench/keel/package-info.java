@@ -1,5 +1,0 @@
-/** Keel as a contender: brokers run by {@code bin/keel}, driven through the real Java client. */
-@NullMarked
-package dev.keel.lab.bench.keel;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Measures what the machine itself can do, so that a result can be read against its limits. */
-@NullMarked
-package dev.keel.lab.bench.machine;
-
-import org.jspecify.annotations.NullMarked;

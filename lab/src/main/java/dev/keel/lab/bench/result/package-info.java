@@ -1,5 +1,0 @@
-/** What came of a run, and its forms for people and for scripts. */
-@NullMarked
-package dev.keel.lab.bench.result;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,158 @@
+package dev.keel.lab.benchmark.fleet;
+
+import dev.keel.lab.benchmark.system.SystemUnderTest;
+import dev.keel.lab.benchmark.workload.ScheduledFault;
+import dev.keel.lab.benchmark.workload.Workload;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** A contender's servers, running on this machine until the fleet is closed or the JVM ends. */
+public final class ServerFleet implements AutoCloseable {
+  /**
+   * What the servers have used so far.
+   *
+   * @param cpuSeconds user and system, of every server process that there has been
+   * @param peakResidentBytes of the largest single server
+   * @param bytesWritten to disk, by every server process that there has been
+   * @param openConnections that servers have accepted, from clients and from each other
+   */
+  public record Usage(
+      double cpuSeconds, long peakResidentBytes, long bytesWritten, int openConnections) {
+    /** What has been used since an earlier reading. */
+    public Usage since(Usage earlier) {
+      return new Usage(
+          cpuSeconds - earlier.cpuSeconds,
+          peakResidentBytes,
+          bytesWritten - earlier.bytesWritten,
+          openConnections);
+    }
+  }
+
+  private final ChildProcesses children = new ChildProcesses();
+  private final List<PortBlock> ports = new ArrayList<>();
+  private final List<FleetServer> machines = new ArrayList<>();
+  private final List<String> addresses = new ArrayList<>();
+  private FleetNetwork network = new FleetNetwork.Loopback();
+  private final ExitHook exit = new ExitHook(this::clear);
+
+  private ServerFleet() {}
+
+  /** Starts as many servers as a workload needs, on a network that can suffer its faults. */
+  public static ServerFleet start(
+      SystemUnderTest systemUnderTest, Workload workload, Path directory) {
+    boolean cuttable =
+        workload.faults().stream().anyMatch(fault -> fault.kind() == ScheduledFault.Kind.PARTITION);
+    return start(systemUnderTest, workload.brokers(), cuttable, directory);
+  }
+
+  /** Starts the servers, with their data and logs under a directory. They may not serve yet. */
+  public static ServerFleet start(
+      SystemUnderTest systemUnderTest, int brokers, boolean cuttable, Path directory) {
+    ServerFleet fleet = new ServerFleet();
+    try {
+      fleet.place(systemUnderTest, brokers, cuttable, directory.toAbsolutePath());
+      fleet.startAll();
+      return fleet;
+    } catch (RuntimeException e) {
+      fleet.close();
+      throw e;
+    }
+  }
+
+  /** The brokers', in the order of their indexes. */
+  public List<String> addresses() {
+    return List.copyOf(addresses);
+  }
+
+  public Usage usage() {
+    List<ServerProcess.Used> used =
+        machines.stream().flatMap(FleetServer::lives).map(ServerProcess::measure).toList();
+    return new Usage(
+        used.stream().mapToDouble(ServerProcess.Used::cpuSeconds).sum(),
+        used.stream().mapToLong(ServerProcess.Used::peakResidentBytes).max().orElse(0),
+        used.stream().mapToLong(ServerProcess.Used::bytesWritten).sum(),
+        openConnections());
+  }
+
+  /** A sentence, and the end of its log, for each server that died with no fault aimed at it. */
+  public List<String> unexpectedExits() {
+    return machines.stream().flatMap(FleetServer::unexpectedExits).toList();
+  }
+
+  /** Kills the servers, undoes changes to the network and deletes the data. The logs stay. */
+  @Override
+  public void close() {
+    exit.close();
+  }
+
+  public List<FleetServer> machines() {
+    return List.copyOf(machines);
+  }
+
+  /** The network of a fleet that is cuttable. */
+  public Namespaces namespaces() {
+    return (Namespaces) network;
+  }
+
+  private synchronized void place(
+      SystemUnderTest systemUnderTest, int brokers, boolean cuttable, Path directory) {
+    int servers = systemUnderTest.serverCount(brokers);
+    for (int i = 0; i < servers; i++) {
+      ports.add(PortBlock.claim());
+    }
+    if (cuttable) {
+      Optional<String> obstacle = Namespaces.obstacle();
+      if (obstacle.isPresent()) {
+        throw new IllegalStateException(obstacle.get());
+      }
+      network = new Namespaces(ports.getFirst().number(), servers);
+    }
+    List<SystemUnderTest.Site> sites =
+        IntStream.range(0, servers).mapToObj(index -> site(index, directory)).toList();
+    for (SystemUnderTest.Site site : sites) {
+      SystemUnderTest.Server server = systemUnderTest.server(site, sites, brokers);
+      machines.add(new FleetServer(site, server, network, children));
+    }
+    sites.stream().limit(brokers).map(systemUnderTest::address).forEach(addresses::add);
+  }
+
+  private SystemUnderTest.Site site(int index, Path directory) {
+    int firstPort = ports.get(index).port(0);
+    return new SystemUnderTest.Site(
+        index,
+        network.host(index),
+        network.listenOn(),
+        firstPort,
+        directory.resolve("server-" + index));
+  }
+
+  private void startAll() {
+    Parallel.forEach(machines, FleetServer::wipe);
+    machines.forEach(FleetServer::start);
+  }
+
+  private int openConnections() {
+    // On loopback every server sees the same table of connections, which is long.
+    return machines.stream()
+        .map(FleetServer::serverProcess)
+        .filter(ServerProcess::isAlive)
+        .limit(network instanceof FleetNetwork.Loopback ? 1 : machines.size())
+        .mapToInt(serverProcess -> serverProcess.proc().connections(this::isServerPort))
+        .sum();
+  }
+
+  private boolean isServerPort(int port) {
+    return machines.stream().anyMatch(machine -> machine.owns(port));
+  }
+
+  private synchronized void clear() {
+    machines.stream().flatMap(FleetServer::lives).forEach(ServerProcess::kill);
+    children.close();
+    network.close();
+    ports.forEach(PortBlock::close);
+    Parallel.forEach(machines, FleetServer::retire);
+  }
+}

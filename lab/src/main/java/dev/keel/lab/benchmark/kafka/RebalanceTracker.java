@@ -1,0 +1,75 @@
+package dev.keel.lab.benchmark.kafka;
+
+import dev.keel.lab.benchmark.system.SystemMember.Witness;
+import java.time.Duration;
+import java.util.Collection;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.common.TopicPartition;
+
+/** Follows a member's place in its group, and keeps the witness told of what its commits cover. */
+final class RebalanceTracker implements ConsumerRebalanceListener {
+  /** Longer than a coordinator takes to move, and than a silent member takes to be put out. */
+  static final Duration COMMIT_LIMIT = Duration.ofSeconds(15);
+
+  private final Consumer<?, ?> consumer;
+  private final Witness witness;
+  private final HandledOffsets progress;
+  private final RetriedCommits commits;
+  private boolean isAssigned;
+  private boolean isDropped;
+
+  RebalanceTracker(
+      Consumer<?, ?> consumer, Witness witness, HandledOffsets progress, RetriedCommits commits) {
+    this.consumer = consumer;
+    this.witness = witness;
+    this.progress = progress;
+    this.commits = commits;
+  }
+
+  boolean isAssigned() {
+    return isAssigned;
+  }
+
+  /** Gives the place up without a word, so that closing the consumer commits nothing. */
+  void drop() {
+    isDropped = true;
+    commits.giveUp();
+  }
+
+  @Override
+  public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+    isAssigned = true;
+  }
+
+  @Override
+  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    if (isDropped) {
+      return;
+    }
+    if (!progress.isCommitted()) {
+      commits.begin(witness.commitBegins());
+    }
+    commits.finish(COMMIT_LIMIT);
+    boolean isCommitted = progress.isCommitted();
+    progress.forget(partitions);
+    if (!isCommitted) {
+      // A later offset in a partition that it keeps would cover what it polled before.
+      progress.rewind().forEach(consumer::seek);
+      witness.restarted();
+    }
+  }
+
+  @Override
+  public void onPartitionsLost(Collection<TopicPartition> partitions) {
+    if (isDropped) {
+      return;
+    }
+    // The consumer joins again once this returns, and would send an old commit with its new epoch.
+    commits.cancel(COMMIT_LIMIT);
+    progress.forget(partitions);
+    progress.rewind().forEach(consumer::seek);
+    isAssigned = false;
+    witness.restarted();
+  }
+}

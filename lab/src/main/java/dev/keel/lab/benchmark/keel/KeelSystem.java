@@ -1,0 +1,113 @@
+package dev.keel.lab.benchmark.keel;
+
+import dev.keel.lab.benchmark.system.SystemClients;
+import dev.keel.lab.benchmark.system.SystemOperator;
+import dev.keel.lab.benchmark.system.SystemUnderTest;
+import dev.keel.lab.benchmark.workload.Population;
+import dev.keel.lab.benchmark.workload.Workload;
+import dev.keel.protocol.cluster.Address;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Keel, with nothing set that a user would not get by default but each topic's first ranges. */
+public final class KeelSystem implements SystemUnderTest {
+  private static final int SEEDS = 3;
+
+  private final Path home;
+  private final List<String> flags;
+
+  /**
+   * @param home the directory that holds {@code bin/keel}
+   * @param flags further flags for each broker, of which a measurement has none
+   */
+  public KeelSystem(Path home, String... flags) {
+    this.home = home;
+    this.flags = List.of(flags);
+  }
+
+  /** The id of the broker at a site. */
+  public static String idOf(int index) {
+    return "broker-" + index;
+  }
+
+  @Override
+  public int serverCount(int brokers) {
+    return brokers;
+  }
+
+  @Override
+  public Server server(Site site, List<Site> all, int brokers) {
+    String seeds = all.stream().limit(SEEDS).map(this::address).collect(Collectors.joining(","));
+    return new Server() {
+      @Override
+      public void prepare() {}
+
+      @Override
+      public List<String> command() {
+        Stream<String> usual =
+            Stream.of(
+                home.resolve("bin/keel").toString(),
+                "broker",
+                "--id",
+                idOf(site.index()),
+                "--data",
+                site.directory().resolve("data").toString(),
+                "--listen",
+                new Address(site.listenOn(), site.firstPort()).toString(),
+                "--advertise",
+                address(site),
+                "--seeds",
+                seeds);
+        return Stream.concat(usual, flags.stream()).toList();
+      }
+    };
+  }
+
+  @Override
+  public String address(Site site) {
+    return new Address(site.host(), site.firstPort()).toString();
+  }
+
+  @Override
+  public SystemOperator operate(List<String> addresses) {
+    return new KeelOperator(addresses);
+  }
+
+  @Override
+  public SystemClients connect(List<String> addresses, int threads) {
+    return new KeelClients(addresses.stream().map(Address::parse).toList(), threads);
+  }
+
+  /** A client reaches at most every broker, and a lone feed or member only a few. */
+  @Override
+  public long connections(Population population) {
+    Workload workload = population.workload();
+    long clients =
+        Math.ceilDiv((long) workload.feeds(), workload.perClient())
+            + Math.ceilDiv(population.members().size(), workload.perClient());
+    return clients * (1 + Math.min(workload.brokers(), 4L * workload.perClient()));
+  }
+
+  @Override
+  public Map<String, String> settings() {
+    Map<String, String> settings = new LinkedHashMap<>();
+    settings.put(
+        "brokers and clients",
+        "all defaults; every record is flushed on a majority before it is acknowledged");
+    settings.put(
+        "first ranges",
+        "one for each "
+            + KeelOperator.EVENTS_A_RANGE
+            + " events/s of warm-up, at most "
+            + KeelOperator.RANGES_A_BROKER
+            + " a broker");
+    settings.put(
+        "extra requests",
+        "look-ups of the cluster, a leader, a segment or an assignment; refusals; streams that failed; calls cut off");
+    return settings;
+  }
+}

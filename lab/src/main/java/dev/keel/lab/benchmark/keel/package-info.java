@@ -1,0 +1,5 @@
+/** Keel as a contender: brokers run by {@code bin/keel}, driven through the real Java client. */
+@NullMarked
+package dev.keel.lab.benchmark.keel;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,23 @@
+package dev.keel.lab.checker;
+
+/** What a fault does to its victims. */
+public enum FaultEffect {
+  /** Killed or stopped, until it serves again. */
+  DOWN,
+  /** Down, and without what it had not flushed. */
+  UNPLUGGED,
+  PAUSED,
+  /** Cut off from all the others, both ways. */
+  CUT_OFF,
+  /** A disk that is wiped, rolled back, rotten or full, until the repair is complete. */
+  DISK,
+  /** A clock that jumps, drifts or stands still. */
+  CLOCK,
+  /** Anything else that slows or loses messages or work, such as a cut in one direction. */
+  HINDERED;
+
+  /** Whether the victim is simply gone, as far as the others can tell. */
+  boolean isLoss() {
+    return this == DOWN || this == UNPLUGGED || this == PAUSED || this == CUT_OFF;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.keel.lab.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.lab.checker.Operation.Fault;
+import dev.keel.lab.checker.rules.RecordOutcome;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The times in which progress is promised: those in which nothing is wrong with the cluster but
+ * that one broker, at most, is gone. Clients cannot see placement, so with two gone, any replica
+ * set might lack its majority.
+ */
+final class LivenessWindows {
+  /**
+   * A time in which no fault began or ended.
+   *
+   * @param graceUntil nothing is due before this, because of what came earlier
+   * @param recovered when the recovery from the last worse trouble was due
+   */
+  private record Spell(long from, long to, long graceUntil, long recovered, boolean brokerLost) {
+    long due(long since, Duration allowed) {
+      return Math.max(Math.max(since, from) + allowed.toNanos(), graceUntil);
+    }
+  }
+
+  /** What cannot be counted as some brokers' being gone. */
+  private static final int STORM = Integer.MAX_VALUE;
+
+  private final NavigableMap<Long, Spell> spells = new TreeMap<>();
+  private final Set<String> brokers;
+
+  LivenessWindows(
+      long serving, List<Fault> faults, Set<String> brokers, LivenessDeadlines deadlines) {
+    this.brokers = brokers;
+    List<Fault> ofCluster = faults.stream().filter(this::strikesCluster).toList();
+    NavigableSet<Long> edges = new TreeSet<>(List.of(serving, RecordOutcome.NEVER));
+    ofCluster.forEach(f -> edges.addAll(List.of(f.call().invoked(), f.call().returned() + 1)));
+    long grace = Long.MIN_VALUE;
+    long recovered = serving;
+    long lastEdge = Long.MIN_VALUE;
+    int before = 0;
+    for (long from : edges.subSet(serving, RecordOutcome.NEVER)) {
+      int lost = lostAt(from, ofCluster);
+      long settled = Math.max(grace, lastEdge + deadlines.settling().toNanos());
+      if (before > 1 || (lost > 0 && (before > 0 || from < settled))) {
+        grace = from + deadlines.recovery().toNanos();
+        recovered = grace;
+      } else if (lost <= before) {
+        grace = Math.max(grace, from + deadlines.settling().toNanos());
+      }
+      if (lost <= 1) {
+        spells.put(
+            from, new Spell(from, requireNonNull(edges.higher(from)), grace, recovered, lost == 1));
+      }
+      lastEdge = from;
+      before = lost;
+    }
+  }
+
+  /**
+   * Whether a wait went on for longer than it may, within one spell.
+   *
+   * @param timeout what Keel itself waits for first, and may begin again after any trouble
+   */
+  boolean isOverdue(long since, long until, Duration allowed, Duration timeout) {
+    return since + allowed.toNanos() < until
+        && during(since, until)
+            .anyMatch(
+                spell ->
+                    spell.due(since, allowed) + timeout.toNanos() < Math.min(until, spell.to()));
+  }
+
+  /**
+   * Whether a silent member kept its place for too long. The loss or return of one broker does not
+   * begin its timeout again, but each loss after the first may cost another {@code failover}.
+   */
+  boolean isExpiryOverdue(long silent, long until, Duration failover, Duration timeout) {
+    if (until <= silent) {
+      return false;
+    }
+    long losses = 0;
+    for (Spell spell : during(silent, until).toList()) {
+      losses += spell.brokerLost() ? 1 : 0;
+      long counted = Math.max(silent + Math.max(1, losses) * failover.toNanos(), spell.recovered());
+      if (Math.max(counted + timeout.toNanos(), spell.from()) < Math.min(until, spell.to())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a time lies in the grace that follows some fault. */
+  boolean isInGrace(long time) {
+    Map.Entry<Long, Spell> spell = spells.floorEntry(time);
+    return spell != null && time < spell.getValue().graceUntil();
+  }
+
+  boolean isTimedDuringLoss(long time) {
+    Map.Entry<Long, Spell> entry = spells.floorEntry(time);
+    return entry != null
+        && entry.getValue().brokerLost()
+        && entry.getValue().graceUntil() <= time
+        && time < entry.getValue().to();
+  }
+
+  private Stream<Spell> during(long since, long until) {
+    long first = Objects.requireNonNullElse(spells.floorKey(since), since);
+    return spells.subMap(first, until).values().stream();
+  }
+
+  private boolean strikesCluster(Fault fault) {
+    return fault.victims().isEmpty() || fault.victims().stream().anyMatch(brokers::contains);
+  }
+
+  private int lostAt(long time, List<Fault> faults) {
+    Set<String> lost = new HashSet<>();
+    for (Fault fault : faults) {
+      if (fault.call().invoked() <= time && time <= fault.call().returned()) {
+        if (!fault.harm().isLoss() || fault.victims().isEmpty()) {
+          return STORM;
+        }
+        fault.victims().stream().filter(brokers::contains).forEach(lost::add);
+      }
+    }
+    return lost.size();
+  }
+}

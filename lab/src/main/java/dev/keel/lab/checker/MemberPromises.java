@@ -1,0 +1,115 @@
+package dev.keel.lab.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.lab.checker.Operation.Ask;
+import dev.keel.lab.checker.Operation.InGroup;
+import dev.keel.lab.checker.Operation.Join;
+import dev.keel.lab.checker.Operation.Leave;
+import dev.keel.lab.checker.rules.RecordOutcome;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.result.ErrorCode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A member keeps its place while it is heard from, and loses it in time once it is not. */
+record MemberPromises(
+    History history,
+    ObservedTokens observedTokens,
+    FaultTimeline faultTimeline,
+    VerdictBuilder findings) {
+  private static final long TIMEOUT = Member.SESSION_TIMEOUT.toNanos();
+
+  void check() {
+    Map<String, List<InGroup>> stays = new LinkedHashMap<>();
+    history
+        .all(InGroup.class)
+        .forEach(
+            operation ->
+                stays
+                    .computeIfAbsent(operation.call().client(), client -> new ArrayList<>())
+                    .add(operation));
+    for (List<InGroup> stay : stays.values()) {
+      checkDenials(stay);
+      checkSilence(stay);
+    }
+  }
+
+  /** It is wrong to deny a member that is served afterwards, or that cannot have timed out. */
+  private void checkDenials(List<InGroup> stay) {
+    long lastServed = Long.MIN_VALUE;
+    long leaving = RecordOutcome.NEVER;
+    for (InGroup operation : stay) {
+      CallRecord call = operation.call();
+      if (call.isOk() && operation.token() != null && !operation.isDescription()) {
+        lastServed = Math.max(lastServed, call.invoked());
+      } else if (operation instanceof Leave && !call.isRefused()) {
+        leaving = Math.min(leaving, call.invoked());
+      }
+    }
+    long certain = Math.max(lastServed, Math.min(leaving, safeUntil(stay)));
+    for (InGroup operation : stay) {
+      CallRecord call = operation.call();
+      if (call.failedWith(ErrorCode.UNKNOWN_MEMBER) && call.returned() < certain) {
+        findings.breach(
+            Promise.NO_WRONG_ANSWERS, "%s, though it was a member until %d", operation, certain);
+      }
+    }
+  }
+
+  /** How long its join, and an unbroken run of heartbeats that asked no release, keep its place. */
+  private long safeUntil(List<InGroup> stay) {
+    if (!(stay.getFirst() instanceof Join join && join.call().isOk())) {
+      return Long.MIN_VALUE;
+    }
+    long safe = join.call().invoked() + TIMEOUT;
+    for (InGroup operation : stay) {
+      if (operation instanceof Ask ask && ask.call().returned() < safe && asksNothing(ask)) {
+        safe = Math.max(safe, ask.call().invoked() + TIMEOUT);
+      }
+    }
+    return faultTimeline.did(FaultEffect.CLOCK, join.call().invoked() - TIMEOUT, safe)
+            || mayLoseATopic(join, safe)
+        ? Long.MIN_VALUE
+        : safe;
+  }
+
+  /** A library leaves, and joins again, when a topic has been made again. */
+  private boolean mayLoseATopic(Join join, long until) {
+    return join.topics().stream()
+        .anyMatch(
+            topic -> history.topicDeletions().mayLieBetween(topic, join.call().invoked(), until));
+  }
+
+  private static boolean asksNothing(Ask ask) {
+    return ask.answer() != null
+        && !ask.answer().members().isEmpty()
+        && ask.answer().members().stream()
+            .allMatch(member -> !member.ownedKeys().isEmpty() && !member.isRevoking());
+  }
+
+  /** Losing a member makes a new generation, so the last that a silent one was in must end. */
+  private void checkSilence(List<InGroup> stay) {
+    InGroup last = null;
+    long silent = Long.MIN_VALUE;
+    for (InGroup operation : stay) {
+      silent = Math.max(silent, operation.call().returned());
+      if (operation.call().isOk() && operation.token() != null && !operation.isDescription()) {
+        last = operation;
+      }
+    }
+    if (last != null) {
+      long generation = requireNonNull(last.token()).generation().value();
+      long lasted = observedTokens.generations(last.group()).lastConfirmed(generation);
+      if (faultTimeline
+          .livenessWindows()
+          .isExpiryOverdue(
+              silent, lasted, faultTimeline.deadlines().failover(), Member.SESSION_TIMEOUT)) {
+        findings.breach(
+            Promise.PROGRESS, "%s fell silent at %d, but was a member at %d", last, silent, lasted);
+      }
+    }
+  }
+}

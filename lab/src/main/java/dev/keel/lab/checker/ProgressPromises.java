@@ -1,0 +1,194 @@
+package dev.keel.lab.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.lab.checker.Operation.Audit;
+import dev.keel.lab.checker.Operation.Commit;
+import dev.keel.lab.checker.Operation.Fetch;
+import dev.keel.lab.checker.Operation.Healed;
+import dev.keel.lab.checker.Operation.InGroup;
+import dev.keel.lab.checker.Operation.Open;
+import dev.keel.lab.checker.Operation.Produce;
+import dev.keel.lab.checker.Operation.Receiving;
+import dev.keel.lab.checker.Operation.Reshape;
+import dev.keel.lab.checker.rules.RecordOutcome;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.result.ErrorCode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Nothing sticks: whoever keeps asking is served in time, and is given what was acknowledged. */
+final class ProgressPromises {
+  /** What a client asks for again and again. */
+  private record Errand(String client, String host, Class<?> kind, Object subject) {}
+
+  /** A run of attempts, with hardly a break, that got nothing. */
+  private record Wait(long since, long until) {}
+
+  /** A member cannot have waited for a record since before it had its key. */
+  private record Tenure(Generation generation, long since) {}
+
+  private final History history;
+  private final ObservedLogs logs;
+  private final FaultTimeline faultTimeline;
+  private final VerdictBuilder findings;
+  private final ShortTimeouts shortTimeouts;
+  private final Map<Errand, Wait> waits = new HashMap<>();
+  private final Map<String, Tenure> tenures = new HashMap<>();
+  private final long healed;
+
+  ProgressPromises(
+      History history, ObservedLogs logs, FaultTimeline faultTimeline, VerdictBuilder findings) {
+    this.history = history;
+    this.logs = logs;
+    this.faultTimeline = faultTimeline;
+    this.findings = findings;
+    this.shortTimeouts = new ShortTimeouts(history);
+    this.healed =
+        history
+            .all(Healed.class)
+            .mapToLong(end -> end.call().returned())
+            .min()
+            .orElse(RecordOutcome.NEVER);
+  }
+
+  void check() {
+    LivenessDeadlines deadlines = faultTimeline.deadlines();
+    for (Operation operation : history.operations()) {
+      switch (operation) {
+        case Produce produce when shortTimeouts.isHasty(produce) -> checkHasty(produce);
+        case Produce produce -> {
+          checkCall(produce, produce.event().key(), deadlines.failover(), Promise.PROGRESS);
+          checkAfterHealing(produce);
+        }
+        case Commit commit ->
+            checkCall(commit, commit.group(), deadlines.failover(), Promise.PROGRESS);
+        case Audit audit -> {}
+        case Receiving page -> checkPage(page);
+        case InGroup other ->
+            checkCall(other, other.group(), deadlines.settling(), Promise.SETTLES);
+        case Open open -> checkCall(open, open.topic(), deadlines.settling(), Promise.SETTLES);
+        default -> {}
+      }
+    }
+  }
+
+  private void checkCall(Operation operation, Object subject, Duration allowed, Promise promise) {
+    CallRecord call = operation.call();
+    long since = waitingSince(operation, subject, call.isUnserved());
+    if (isLate(call, since, allowed, Duration.ZERO)) {
+      breach(promise, operation, since);
+    }
+    if (faultTimeline.livenessWindows().isTimedDuringLoss(call.invoked())
+        && faultTimeline.isOwed(call.host(), since, call.returned())) {
+      findings.reach(CoverageCase.TIMED_DURING_LOSS);
+    }
+  }
+
+  /** One that gives up early must get some record into its topic, once it leaves Keel time. */
+  private void checkHasty(Produce produce) {
+    CallRecord call = produce.call();
+    Duration allowed = faultTimeline.deadlines().failover();
+    long since = waitingSince(produce, produce.event().key().topic(), call.isUnserved());
+    if (isLate(call, since, allowed, Duration.ZERO)
+        && isLate(call, shortTimeouts.hadTimeSince(produce, since), allowed, Duration.ZERO)) {
+      breach(Promise.PROGRESS, produce, since);
+    }
+  }
+
+  /** Records are late if they were acknowledged long before, while their reader got nothing. */
+  private void checkPage(Receiving page) {
+    CallRecord call = page.call();
+    boolean idle = page.events().isEmpty() && (call.isOk() || call.isUnserved());
+    long ready = Math.max(waitingSince(page, "", idle), tenureOf(page));
+    long since =
+        page.events().stream()
+            .map(logs::find)
+            .filter(Objects::nonNull)
+            .mapToLong(record -> Math.max(ready, record.knownNanos()))
+            .reduce(call.returned(), Math::min);
+    Duration allowed = faultTimeline.deadlines().failover();
+    if (isLate(call, since, allowed, Duration.ZERO)
+        && (!mayAwaitSilentMember(page, since)
+            || isLate(call, since, allowed, Member.SESSION_TIMEOUT))) {
+      breach(Promise.PROGRESS, page, since);
+    }
+  }
+
+  /** A range that is merged from two members' keys is served to neither until one has all of it. */
+  private boolean mayAwaitSilentMember(Receiving page, long since) {
+    long lately = since - Member.SESSION_TIMEOUT.toNanos();
+    long until = page.call().returned();
+    return page instanceof Fetch fetch
+        && history
+            .tried(Reshape.class)
+            .filter(reshape -> reshape.call().overlaps(lately, until))
+            .anyMatch(
+                reshape ->
+                    fetch.events().stream().anyMatch(e -> e.key().topic().equals(reshape.topic())))
+        && history
+            .all(InGroup.class)
+            .filter(other -> other.group().equals(fetch.group()) && !other.isDescription())
+            .anyMatch(other -> faultTimeline.isAiling(other.call().host(), lately, until));
+  }
+
+  private void checkAfterHealing(Produce produce) {
+    CallRecord call = produce.call();
+    if (healed < call.invoked()
+        && call.isUnserved()
+        && !call.failedWith(ErrorCode.CLOSED)
+        && !faultTimeline.livenessWindows().isInGrace(call.invoked())
+        && faultTimeline.isOwed(call.host(), call.invoked(), call.returned())) {
+      findings.breach(Promise.PROGRESS, "%s came after healing", produce);
+    }
+  }
+
+  private boolean isLate(CallRecord call, long since, Duration allowed, Duration timeout) {
+    return faultTimeline.livenessWindows().isOverdue(since, call.returned(), allowed, timeout)
+        && faultTimeline.isOwed(call.host(), since, call.returned());
+  }
+
+  private void breach(Promise promise, Operation late, long since) {
+    CallRecord call = late.call();
+    findings.breach(
+        promise,
+        "%s of %s on \"%s\" ended a wait of %d ms, since %d",
+        late.getClass().getSimpleName(),
+        call,
+        call.host(),
+        Duration.ofNanos(call.returned() - since).toMillis(),
+        since);
+  }
+
+  /** When the client began to ask for this. If it was in vain, the wait goes on. */
+  private long waitingSince(Operation operation, Object subject, boolean inVain) {
+    CallRecord call = operation.call();
+    Errand errand = new Errand(call.client(), call.host(), operation.getClass(), subject);
+    Wait wait = waits.remove(errand);
+    long longestBreak = faultTimeline.deadlines().failover().toNanos() / 4;
+    boolean goesOn = wait != null && call.invoked() - wait.until() <= longestBreak;
+    long since = goesOn ? Math.min(requireNonNull(wait).since(), call.invoked()) : call.invoked();
+    if (inVain) {
+      waits.put(errand, new Wait(since, call.returned()));
+    }
+    return since;
+  }
+
+  private long tenureOf(Receiving page) {
+    if (!(page instanceof Fetch fetch && fetch.call().isOk())) {
+      return Long.MIN_VALUE;
+    }
+    CallRecord call = fetch.call();
+    Tenure now =
+        new Tenure(fetch.generation(), fetch.token() == null ? call.returned() : call.invoked());
+    return tenures
+        .merge(
+            call.client(),
+            now,
+            (old, next) -> old.generation().equals(next.generation()) ? old : next)
+        .since();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.keel.lab.checker.recording;
+
+import dev.keel.client.KeelClient;
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.GroupConsumer;
+import dev.keel.lab.checker.CallRecord;
+import dev.keel.lab.checker.CursorRef;
+import dev.keel.lab.checker.Operation.Commit;
+import dev.keel.lab.checker.Operation.Fetch;
+import dev.keel.lab.checker.Operation.Join;
+import dev.keel.lab.checker.Operation.Leave;
+import dev.keel.lab.checker.Operation.Skip;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Result;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A member that leaves its token to the library. It makes one call at a time. Each time that it
+ * loses its place and joins again, the history has a new client.
+ */
+public final class RecordedConsumer {
+  private final HistoryRecorder recorder;
+  private final String group;
+  private final GroupConsumer consumer;
+  private String name;
+  private int received;
+
+  private RecordedConsumer(
+      HistoryRecorder recorder, String group, GroupConsumer consumer, String name) {
+    this.recorder = recorder;
+    this.group = group;
+    this.consumer = consumer;
+    this.name = name;
+  }
+
+  public static CompletableFuture<Result<RecordedConsumer>> join(
+      HistoryRecorder recorder, KeelClient client, String group, List<String> topics) {
+    return join(recorder, client, group, topics, RecordedStart.EARLIEST);
+  }
+
+  public static CompletableFuture<Result<RecordedConsumer>> join(
+      HistoryRecorder recorder,
+      KeelClient client,
+      String group,
+      List<String> topics,
+      RecordedStart start) {
+    String name = newName(recorder);
+    return recorder
+        .record(
+            "joiner",
+            () -> client.join(group, topics, start.start()),
+            (call, consumer) ->
+                new Join(call.isOk() ? call.by(name) : call, group, topics, start.beginning()))
+        .thenApply(
+            joined -> joined.map(member -> new RecordedConsumer(recorder, group, member, name)));
+  }
+
+  public CompletableFuture<Result<PollResult>> poll(int max, Duration wait) {
+    return recorder.record(
+        name, () -> consumer.poll(max, wait).thenApply(this::take), this::fetchOf);
+  }
+
+  public CompletableFuture<Result<Done>> commit(PollResult delivery) {
+    return recorder.record(
+        delivery.cursorRef().client(),
+        () -> consumer.commit(delivery.cursor()),
+        (call, done) -> new Commit(call, group, null, delivery.cursorRef()));
+  }
+
+  public CompletableFuture<Result<Done>> skipExpired() {
+    return recorder.record(name, consumer::skipExpired, (call, done) -> new Skip(call));
+  }
+
+  public CompletableFuture<Result<Done>> leave() {
+    return recorder.record(name, consumer::leave, (call, done) -> new Leave(call, group));
+  }
+
+  private PollResult take(Delivery delivery) {
+    if (delivery.restarted()) {
+      name = newName(recorder);
+      received = 0;
+    }
+    received += delivery.records().size();
+    CursorRef cursorRef = new CursorRef(name, received, recorder.now());
+    return new PollResult(
+        recorder.eventsOf(delivery.records()), delivery.cursor(), cursorRef, delivery.revoking());
+  }
+
+  private Fetch fetchOf(CallRecord call, Optional<PollResult> delivery) {
+    return new Fetch(
+        call.by(name),
+        group,
+        null,
+        delivery
+            .map(got -> got.cursor().issuer())
+            .map(Cursor.Issuer::generation)
+            .orElse(Generation.NONE),
+        delivery.map(PollResult::events).orElse(List.of()));
+  }
+
+  private static String newName(HistoryRecorder recorder) {
+    return "consumer-" + recorder.now();
+  }
+}

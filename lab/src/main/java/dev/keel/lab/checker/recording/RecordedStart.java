@@ -1,0 +1,16 @@
+package dev.keel.lab.checker.recording;
+
+import dev.keel.lab.checker.ReadStart;
+import dev.keel.protocol.cursor.Start;
+
+/** Where to begin reading, as Keel is told it and as the history names it. */
+public record RecordedStart(Start start, ReadStart beginning) {
+  public static final RecordedStart EARLIEST =
+      new RecordedStart(Start.EARLIEST, new ReadStart.Earliest());
+  public static final RecordedStart LATEST =
+      new RecordedStart(Start.LATEST, new ReadStart.Latest());
+
+  public static RecordedStart at(long timestampMillis) {
+    return new RecordedStart(new Start.At(timestampMillis), new ReadStart.Time(timestampMillis));
+  }
+}

@@ -1,0 +1,29 @@
+package dev.keel.lab.cluster.chaos;
+
+import dev.keel.protocol.cluster.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** The brokers of a run, and what is done to them. */
+interface ChaosCluster extends AutoCloseable {
+  List<Address> brokers();
+
+  /** The address by which a quarter's clients reach a broker. */
+  Address door(ClientZone clientZone, Address broker);
+
+  /** Describes each broker that has exited by itself. */
+  List<String> exits();
+
+  /** Has faults go on for about so long, and returns once they are all undone. */
+  void suffer(Duration length, RoundContext context);
+
+  /** How many faults of each kind have been done. */
+  Map<Mishap, Integer> faults();
+
+  /** Leaves what would explain a breach as it is. */
+  void freeze();
+
+  @Override
+  void close();
+}

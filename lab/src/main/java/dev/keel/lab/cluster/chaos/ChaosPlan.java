@@ -1,0 +1,26 @@
+package dev.keel.lab.cluster.chaos;
+
+import dev.keel.protocol.cluster.Address;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a run is to do.
+ *
+ * @param length for how long there are faults, not counting the healing and checking of each round
+ * @param eachOnce whether to go on for longer, if need be, until each of {@code mishaps} has been
+ *     done
+ * @param slack multiplies the deadlines for progress
+ * @param servers all the brokers of a cluster that runs already, or none to start {@code brokers}
+ * @param home the directory that holds {@code bin/keel}
+ */
+public record ChaosPlan(
+    long seed,
+    Duration length,
+    int brokers,
+    List<Mishap> mishaps,
+    boolean eachOnce,
+    int slack,
+    List<Address> servers,
+    Path home) {}

@@ -1,0 +1,123 @@
+package dev.keel.lab.cluster.chaos;
+
+import dev.keel.lab.benchmark.fleet.FleetServer;
+import dev.keel.lab.benchmark.fleet.Namespaces;
+import dev.keel.lab.benchmark.fleet.ServerFleet;
+import dev.keel.lab.benchmark.keel.KeelSystem;
+import dev.keel.lab.benchmark.system.SystemOperator;
+import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.protocol.cluster.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Brokers that are started on this machine, and harmed by a {@link ChaosNemesis}. */
+final class LocalCluster implements ChaosCluster {
+  /**
+   * So that damage that nobody reads, and a broker that stays away, are dealt with within a round.
+   */
+  private static final String[] HASTE = {
+    "--scrub-rate", String.valueOf(ChaosDiskFaults.SCRUB_MIB_PER_SECOND), "--lost-after", "10s"
+  };
+
+  private static final long LONGEST_LOG_BYTES = 64 << 20;
+
+  private final ServerFleet fleet;
+  private final boolean cuttable;
+  private final boolean eachOnce;
+  private final ChaosNemesis nemesis;
+
+  private LocalCluster(
+      ServerFleet fleet, ChaosPlan plan, List<Mishap> mishaps, Consumer<String> narrator) {
+    this.fleet = fleet;
+    this.cuttable = Mishap.needCuts(mishaps);
+    this.eachOnce = plan.eachOnce();
+    this.nemesis =
+        new ChaosNemesis(
+            fleet, mishaps, new RandomChoices(new SplittableRandom(plan.seed())), narrator);
+  }
+
+  static LocalCluster start(ChaosPlan plan, Path directory, Consumer<String> narrator) {
+    List<Mishap> mishaps = possible(plan.mishaps(), narrator);
+    if (mishaps.isEmpty()) {
+      throw new IllegalStateException("None of those faults can be done on this machine.");
+    }
+    KeelSystem keel = new KeelSystem(plan.home(), HASTE);
+    ServerFleet fleet =
+        ServerFleet.start(keel, plan.brokers(), Mishap.needCuts(mishaps), directory);
+    try (SystemOperator operator = keel.operate(fleet.addresses())) {
+      operator.awaitCluster();
+    } catch (RuntimeException e) {
+      fleet.close();
+      throw e;
+    }
+    return new LocalCluster(fleet, plan, mishaps, narrator);
+  }
+
+  @Override
+  public List<Address> brokers() {
+    return fleet.addresses().stream().map(Address::parse).toList();
+  }
+
+  @Override
+  public Address door(ClientZone clientZone, Address broker) {
+    return cuttable
+        ? new Address(fleet.namespaces().door(broker.host(), clientZone.door()), broker.port())
+        : broker;
+  }
+
+  @Override
+  public List<String> exits() {
+    return fleet.unexpectedExits();
+  }
+
+  @Override
+  public void suffer(Duration length, RoundContext context) {
+    fleet.machines().stream().map(FleetServer::log).forEach(LocalCluster::emptyIfLong);
+    context
+        .log()
+        .serving(BrokerProcesses.names(IntStream.range(0, brokers().size()).boxed().toList()));
+    nemesis.strikeFor(length, eachOnce, context);
+  }
+
+  @Override
+  public Map<Mishap, Integer> faults() {
+    return nemesis.done();
+  }
+
+  @Override
+  public void freeze() {
+    fleet.machines().forEach(machine -> machine.serverProcess().kill());
+  }
+
+  @Override
+  public void close() {
+    fleet.close();
+  }
+
+  private static List<Mishap> possible(List<Mishap> wanted, Consumer<String> narrator) {
+    Optional<String> obstacle = Mishap.needCuts(wanted) ? Namespaces.obstacle() : Optional.empty();
+    obstacle.ifPresent(why -> narrator.accept("Going without partitions. " + why));
+    return wanted.stream()
+        .filter(mishap -> obstacle.isEmpty() || mishap.part() != Mishap.Part.NETWORK)
+        .toList();
+  }
+
+  private static void emptyIfLong(Path log) {
+    try {
+      if (Files.size(log) > LONGEST_LOG_BYTES) {
+        Files.writeString(log, "");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

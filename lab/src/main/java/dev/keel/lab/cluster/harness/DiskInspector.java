@@ -1,0 +1,60 @@
+package dev.keel.lab.cluster.harness;
+
+import dev.keel.broker.identity.DataDirectory;
+import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.identity.WatermarkFiles;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.World;
+import dev.keel.storage.Storage;
+import dev.keel.storage.StorageSettings;
+import dev.keel.storage.format.DamageException;
+import java.util.List;
+
+/** Looks at a copy of a broker's disk as its next start would, and changes nothing. */
+final class DiskInspector {
+  private DiskInspector() {}
+
+  /**
+   * Whether the disk is damaged in a way that a start sees, or is behind a mark on the witness's
+   * disk.
+   */
+  static boolean isFoundOut(SimBroker broker, SimBroker witness, StorageSettings storage) {
+    Machine table = new World(0).addMachine("table");
+    table.drive().restore(broker.machine().drive().copy());
+    Host host = table.start();
+    Loop loop = host.newLoop("autopsy");
+    DataDirectory directory = DataDirectory.claim(table.disk(), broker.id(), loop.random());
+    try {
+      var unused =
+          Storage.open(
+              host,
+              table.disk(),
+              loop,
+              loop,
+              storage,
+              units -> directory.begin(units, loop.random()));
+    } catch (DamageException seenByItself) {
+      return true;
+    }
+    DiskIdentity identity = directory.identity();
+    return identity.isNew()
+        || new WatermarkFiles(witness.machine().disk())
+            .watermarks().stream()
+                .filter(watermark -> watermark.disk().equals(identity.disk()))
+                .anyMatch(identity::isBehind);
+  }
+
+  static List<BrokerId> rosterOf(SimBroker broker) {
+    World world = new World(0);
+    Machine table = world.addMachine("table");
+    table.drive().restore(broker.machine().drive().copy());
+    ClusterMap map =
+        DataDirectory.claim(table.disk(), broker.id(), world.random()).identity().map();
+    return map == null ? List.of() : map.roster().stream().map(Broker::id).toList();
+  }
+}

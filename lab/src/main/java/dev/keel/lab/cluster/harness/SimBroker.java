@@ -1,0 +1,129 @@
+package dev.keel.lab.cluster.harness;
+
+import dev.keel.broker.BrokerNode;
+import dev.keel.broker.BrokerSettings;
+import dev.keel.broker.ProcessSupervisor;
+import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.runtime.DiskFullException;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One broker of a {@link SimCluster}, and the machine that it runs on. */
+public final class SimBroker {
+  public static final Duration LOST_AFTER = Duration.ofSeconds(10);
+
+  /** Stands by one process, and does nothing once another has taken its place. */
+  private final class Life implements ProcessSupervisor {
+    @Override
+    public void stop(String reason) {
+      throw new AssertionError(id() + " had to stop: " + reason);
+    }
+
+    @Override
+    public void restart() {
+      machine.pause();
+      world.after(
+          Duration.ZERO,
+          () -> {
+            if (equals(life) && machine.isRunning()) {
+              SimBroker.this.restart();
+            }
+          });
+    }
+  }
+
+  private final World world;
+  private final Machine machine;
+  private final BrokerSettings settings;
+  private @Nullable BrokerNode node;
+  private @Nullable Life life;
+
+  SimBroker(World world, String name, List<Address> seeds, StorageSettings storage) {
+    Address address = addressOf(name);
+    this.world = world;
+    this.machine = world.addMachine(name);
+    this.settings =
+        new BrokerSettings(
+            new BrokerId(name),
+            address,
+            address,
+            new Address(address.host(), address.port() + 1),
+            seeds,
+            LOST_AFTER,
+            storage);
+  }
+
+  static Address addressOf(String name) {
+    return new Address(name, 7400);
+  }
+
+  public BrokerId id() {
+    return settings.id();
+  }
+
+  public Address address() {
+    return settings.advertised();
+  }
+
+  /** For killing, pausing and the like. */
+  public Machine machine() {
+    return machine;
+  }
+
+  /** Starts a process on whatever the disk holds. */
+  public void start() {
+    life = new Life();
+    try {
+      node = BrokerNode.start(machine.start(), machine.disk(), settings, life);
+    } catch (DiskQuarantinedException damaged) {
+      restart();
+    } catch (DiskFullException full) {
+      node = null;
+      machine.kill();
+      machine.start().newLoop("waiting").schedule(BrokerNode.DISK_FULL_RETRY_DELAY, life::restart);
+    }
+  }
+
+  /** Does as SIGTERM does: the process ends by itself, once it has handed its work over. */
+  public void stop() {
+    if (node == null) {
+      machine.kill();
+    } else {
+      node.handOver(machine::kill);
+    }
+  }
+
+  /**
+   * Whether this broker, which is stopped, will not go on under its identity if its next start
+   * reaches {@code witness}.
+   */
+  public boolean isFoundOutBy(SimBroker witness) {
+    return DiskInspector.isFoundOut(this, witness, settings.storage());
+  }
+
+  /** Whether the map on another broker's disk names this one. */
+  public boolean isOnTheRosterOf(SimBroker other) {
+    return DiskInspector.rosterOf(other).contains(id());
+  }
+
+  /** How often it has set its files aside, on the disk that it has now. */
+  public long timesSetAside() {
+    return machine.disk().list().stream().filter(file -> file.endsWith(".disowned")).count();
+  }
+
+  public void restart() {
+    machine.kill();
+    start();
+  }
+
+  @Override
+  public String toString() {
+    return id().toString();
+  }
+}

@@ -1,0 +1,252 @@
+package dev.keel.lab.cluster.harness;
+
+import dev.keel.client.KeelClient;
+import dev.keel.client.admin.Admin;
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.produce.Producer;
+import dev.keel.client.read.Page;
+import dev.keel.client.read.ReadRecord;
+import dev.keel.client.read.Reader;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.VnodeStatus;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * A cluster that has been formed and is serving, and the words that stories about it are told in.
+ */
+public final class SimCluster {
+  private static final int VNODES = 4;
+
+  private final World world;
+  private final List<SimBroker> brokers = new ArrayList<>();
+  private final List<Address> seeds = new ArrayList<>();
+  private final StorageSettings storage;
+  private final KeelClient operator;
+  private int clients;
+
+  /** Three brokers, whose storage is so small that every story rolls journals and sorts files. */
+  public SimCluster(long seed) {
+    this(seed, 3, StorageSettings.TINY);
+  }
+
+  public SimCluster(long seed, int brokerCount, StorageSettings storage) {
+    this(new World(seed), brokerCount, VNODES, storage);
+  }
+
+  public SimCluster(World world, int brokerCount, int vnodes, StorageSettings storage) {
+    this.world = world;
+    this.storage = storage;
+    for (int i = 0; i < brokerCount; i++) {
+      seeds.add(SimBroker.addressOf("broker-" + i));
+    }
+    seeds.forEach(address -> addMachine(address.host()));
+    brokers.forEach(SimBroker::start);
+    operator = newClient().keel();
+    runFor(Duration.ofSeconds(2));
+    await(admin().initCluster(brokerCount, vnodes, ClusterMap.DEFAULT_MAX_RECORD_BYTES));
+    awaitStatus(ClusterStatus::isServing);
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public StorageSettings storage() {
+    return storage;
+  }
+
+  public List<Address> seeds() {
+    return List.copyOf(seeds);
+  }
+
+  public List<SimBroker> brokers() {
+    return List.copyOf(brokers);
+  }
+
+  /** Starts one more broker, on an empty disk. It joins by itself. */
+  public SimBroker addBroker() {
+    SimBroker broker = addMachine("broker-" + brokers.size());
+    broker.start();
+    return broker;
+  }
+
+  public boolean isNewcomer(SimBroker broker) {
+    return !seeds.contains(broker.address());
+  }
+
+  private SimBroker addMachine(String name) {
+    brokers.add(new SimBroker(world, name, seeds, storage));
+    return brokers.getLast();
+  }
+
+  /** A client that no fault is aimed at. */
+  public KeelClient client() {
+    return operator;
+  }
+
+  public Admin admin() {
+    return operator.admin();
+  }
+
+  public SimClient newClient() {
+    Machine machine = world.addMachine("client-" + clients++);
+    Host host = machine.start();
+    Loop loop = host.newLoop("client");
+    return new SimClient(machine, loop, host.network(), KeelClient.on(loop, host.network(), seeds));
+  }
+
+  public void runFor(Duration duration) {
+    world.runFor(duration);
+  }
+
+  public void runUntil(BooleanSupplier condition) {
+    world.runUntil(condition, Duration.ofMinutes(2));
+  }
+
+  /** Runs until the future completes, and gives its value or throws its {@link KeelException}. */
+  public <T> T await(CompletableFuture<T> future) {
+    runUntil(future::isDone);
+    if (future.isCompletedExceptionally()
+        && future.exceptionNow() instanceof KeelException failed) {
+      throw new KeelException(failed.failure());
+    }
+    return future.join();
+  }
+
+  /** Runs until the future fails, and says why it did. */
+  public Failure awaitFailure(CompletableFuture<?> future) {
+    try {
+      throw new AssertionError("Expected a failure, but got " + await(future));
+    } catch (KeelException e) {
+      return e.failure();
+    }
+  }
+
+  /** Asks again and again, until the answer passes a test. */
+  public <T> T awaitAnswer(Supplier<CompletableFuture<T>> question, Predicate<T> test) {
+    Duration deadline = world.now().plusMinutes(5);
+    while (true) {
+      CompletableFuture<T> answer = question.get();
+      runUntil(answer::isDone);
+      if (!answer.isCompletedExceptionally() && test.test(answer.join())) {
+        return answer.join();
+      }
+      if (world.now().compareTo(deadline) > 0) {
+        throw new AssertionError("The answer stayed " + await(answer));
+      }
+      runFor(Duration.ofMillis(100));
+    }
+  }
+
+  public ClusterStatus awaitStatus(Predicate<ClusterStatus> test) {
+    return awaitAnswer(admin()::clusterStatus, test);
+  }
+
+  public TopicDescription createTopic(String topic) {
+    return createTopic(topic, TopicSettings.DEFAULT);
+  }
+
+  public TopicDescription createTopic(String topic, TopicSettings settings) {
+    return await(admin().createTopic(topic, settings));
+  }
+
+  public TopicDescription describe(String topic) {
+    return await(admin().describeTopic(topic));
+  }
+
+  public SimBroker coordinatorOf(String group) {
+    return leaderFor(group);
+  }
+
+  /** The leader of the vnode that owns the topic or group of this name. */
+  public SimBroker leaderFor(String name) {
+    ClusterStatus status = awaitStatus(ClusterStatus::isServing);
+    VnodeId vnode = status.view().map().ring().ownerOf(name);
+    return withDisk(
+        status.vnodes().stream()
+            .map(VnodeStatus::leader)
+            .filter(hint -> hint.vnode().equals(vnode))
+            .findFirst()
+            .orElseThrow()
+            .leader());
+  }
+
+  /** The writer of the topic's first range. */
+  public SimBroker writerOf(String topic) {
+    return withDisk(describe(topic).ranges().getFirst().placement().writer());
+  }
+
+  public SimBroker withDisk(DiskId disk) {
+    BrokerId id = await(admin().view()).nameOf(disk).orElseThrow();
+    return brokers.stream().filter(broker -> broker.id().equals(id)).findFirst().orElseThrow();
+  }
+
+  public List<SimBroker> othersThan(SimBroker broker) {
+    return brokers.stream().filter(other -> !other.equals(broker)).toList();
+  }
+
+  /** Cuts a broker off from the other brokers. Clients still reach it. */
+  public void isolate(SimBroker broker) {
+    world.partition(
+        List.of(broker.machine()), othersThan(broker).stream().map(SimBroker::machine).toList());
+  }
+
+  /** Stops a broker now, and wakes it after {@code duration}. */
+  public void pause(SimBroker broker, Duration duration) {
+    broker.machine().pause();
+    world.after(duration, broker.machine()::resume);
+  }
+
+  /** Publishes values, each under the key that is its first letter, and waits for them all. */
+  public void publish(String topic, String... values) {
+    try (Producer producer = operator.producer()) {
+      Arrays.stream(values)
+          .map(value -> producer.send(topic, value.substring(0, 1), value))
+          .toList()
+          .forEach(this::await);
+    }
+  }
+
+  /** Reads all that is there, from a start. */
+  public Page read(String topic, Start start) {
+    try (Reader reader = await(operator.read(topic, start))) {
+      List<ReadRecord> records = new ArrayList<>();
+      while (true) {
+        Page page = await(reader.poll(Integer.MAX_VALUE, Duration.ofSeconds(2)));
+        if (page.records().isEmpty()) {
+          return new Page(records, page.cursor());
+        }
+        records.addAll(page.records());
+      }
+    }
+  }
+
+  public List<String> readValues(String topic, Start start) {
+    return valuesOf(read(topic, start).records());
+  }
+
+  public static List<String> valuesOf(List<ReadRecord> records) {
+    return records.stream().map(record -> record.value().toUtf8()).toList();
+  }
+}

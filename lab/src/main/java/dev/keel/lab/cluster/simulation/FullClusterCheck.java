@@ -1,0 +1,98 @@
+package dev.keel.lab.cluster.simulation;
+
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.simulator.Drive;
+import dev.keel.storage.format.FileKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Shows that a full cluster can be emptied. The storm fills one disk at a time and soon gives the
+ * room back, so it cannot. This makes more metadata than the reserve's usual size, fills every disk
+ * for good, restarts every broker, and demands that a deletion frees its topic's space.
+ */
+final class FullClusterCheck {
+  private static final String BULK = "bulk";
+  private static final String VALUE = "x".repeat(1_000);
+  private static final int RECORDS = 100;
+  private static final int TOPICS = 1_500;
+  private static final int TOPICS_AT_ONCE = 100;
+  private static final int ATTEMPTS = 10;
+
+  private final SimCluster cluster;
+  private final List<SimBroker> brokers;
+
+  FullClusterCheck(SimCluster cluster) {
+    this.cluster = cluster;
+    this.brokers = cluster.brokers().stream().filter(each -> each.machine().isRunning()).toList();
+  }
+
+  void run() {
+    cluster.createTopic(BULK);
+    for (int i = 0; i < RECORDS; i++) {
+      cluster.publish(BULK, VALUE);
+    }
+    makeMetadata();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    for (SimBroker broker : brokers) {
+      Drive drive = broker.machine().drive();
+      drive.limitTo(drive.usedBytes());
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+    brokers.forEach(broker -> broker.machine().cutPower());
+    brokers.forEach(SimBroker::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    long heldBytes = sortedBytes();
+    delete();
+    for (int second = 0; sortedBytes() >= heldBytes - (long) RECORDS * VALUE.length(); second++) {
+      if (second == 60) {
+        throw new AssertionError("A deletion frees nothing in a full cluster.");
+      }
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private void makeMetadata() {
+    String prefix = "t".repeat(190);
+    for (int first = 0; first < TOPICS; first += TOPICS_AT_ONCE) {
+      IntStream.range(first, first + TOPICS_AT_ONCE)
+          .mapToObj(i -> cluster.admin().createTopic(prefix + i, TopicSettings.DEFAULT))
+          .toList()
+          .forEach(cluster::await);
+    }
+  }
+
+  private void delete() {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        cluster.await(cluster.admin().deleteTopic(BULK));
+        return;
+      } catch (KeelException e) {
+        if (e.code() == ErrorCode.NO_SUCH_TOPIC && attempt > 1) {
+          return;
+        }
+        if (attempt == ATTEMPTS) {
+          throw new AssertionError("A full cluster deletes no topic: " + e.getMessage(), e);
+        }
+      }
+    }
+  }
+
+  private long sortedBytes() {
+    return brokers.stream().mapToLong(FullClusterCheck::sortedBytes).sum();
+  }
+
+  private static long sortedBytes(SimBroker broker) {
+    return broker.machine().disk().list().stream()
+        .filter(FileKind.SORTED::owns)
+        .mapToLong(broker.machine().drive()::sizeOf)
+        .sum();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.keel.lab.cluster.simulation;
+
+import dev.keel.lab.checker.History;
+import dev.keel.lab.checker.Verdict;
+import dev.keel.lab.checker.recording.HistoryRecorder;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.simulation.faults.ClientHosts;
+import dev.keel.lab.cluster.simulation.faults.RunLog;
+import dev.keel.lab.cluster.simulation.faults.SimNemesis;
+import dev.keel.lab.cluster.traffic.HostClients;
+import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.lab.cluster.traffic.Traffic;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One seed's run: a storm, then healing, then the demand that everything is there and moves on. */
+public final class Simulation {
+  private static final Duration GLANCE = Duration.ofMillis(20);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int SEEDS_PER_FULL_DISK_DRILL = 50;
+
+  private final long seed;
+  private final SeedPlan scenario;
+  private final World world;
+  private final HistoryRecorder recorder;
+  private final RunLog runLog;
+
+  /** {@code timeline} is told of each fault and each phase, as it comes. */
+  public Simulation(long seed, Consumer<String> timeline) {
+    this.seed = seed;
+    this.world = new World(seed);
+    this.scenario = SeedPlan.draw(new RandomChoices(world.random()));
+    this.recorder = new HistoryRecorder(() -> world.now().toNanos());
+    this.runLog = new RunLog(timeline);
+  }
+
+  public World world() {
+    return world;
+  }
+
+  /** All that was recorded, whether or not the run got to its end. */
+  public History history() {
+    return recorder.history();
+  }
+
+  public SimulationReport run() {
+    List<SimulationReport.Breach> breaches = new ArrayList<>();
+    try {
+      SimCluster cluster = play();
+      Verdict verdict = history().check();
+      verdict.reached().forEach((reached, times) -> runLog.count("reached", reached, times));
+      verdict
+          .violations()
+          .forEach(
+              found ->
+                  breaches.add(
+                      new SimulationReport.Breach(
+                          seed, found.promise() + ": " + found.evidence(), null)));
+      if (seed % SEEDS_PER_FULL_DISK_DRILL == 0) {
+        runLog.note("filling every disk");
+        new FullClusterCheck(cluster).run();
+      } else {
+        new MajorityLoss(cluster, runLog).play();
+      }
+    } catch (RuntimeException | AssertionError e) {
+      breaches.add(new SimulationReport.Breach(seed, String.valueOf(e.getMessage()), e));
+    }
+    return new SimulationReport(1, world.now(), world.traceHash(), breaches, runLog.counts());
+  }
+
+  private SimCluster play() {
+    runLog.note(scenario.toString());
+    SimCluster cluster =
+        new SimCluster(
+            world, scenario.brokers(), scenario.vnodes(), scenario.hardwareProfile().storage());
+    scenario.hardwareProfile().impose(cluster);
+    ClientHosts clientHosts = new ClientHosts(cluster, recorder, scenario.mix());
+    Traffic traffic = clientHosts.traffic();
+    await("the topics exist", traffic.createTopics());
+    recorder.faults().serving(cluster.brokers().stream().map(SimBroker::toString).toList());
+
+    traffic.begin();
+    scenario.sites().forEach(clientHosts::open);
+    SimNemesis nemesis =
+        new SimNemesis(cluster, clientHosts, recorder.faults(), runLog, scenario.nemesisProfile());
+    nemesis.begin();
+    world.runFor(scenario.storm());
+
+    BooleanSupplier faultsHavePassed = nemesis.relent();
+    await("the operator is done", traffic.calm());
+    await("the faults have passed", faultsHavePassed);
+    await(
+        "every produce is answered",
+        () -> clientHosts.hostClients().stream().allMatch(HostClients::isIdle));
+    awaitRepairs(cluster);
+    nemesis.concede();
+    recorder.faults().healed(scenario.mix().groups());
+    await("every group has billed all", traffic.drain());
+    await(
+        "every reader has read all",
+        () -> clientHosts.hostClients().stream().allMatch(HostClients::hasReadAll));
+    await("the audit has read all", traffic.audit());
+    runLog.note("comparing the copies");
+    scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster)::inspect);
+    return cluster;
+  }
+
+  private void awaitRepairs(SimCluster cluster) {
+    runLog.note("waiting until every replica is whole");
+    cluster.awaitStatus(status -> status.isServing() && status.underReplicated() == 0);
+  }
+
+  private void await(String what, BooleanSupplier condition) {
+    runLog.note("waiting until " + what);
+    Duration deadline = world.now().plus(PATIENCE);
+    while (!condition.getAsBoolean()) {
+      if (world.now().compareTo(deadline) > 0) {
+        throw new AssertionError("Still waiting, after " + PATIENCE + ", until " + what + ".");
+      }
+      world.runFor(GLANCE);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.keel.lab.cluster.simulation;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What some runs came to.
+ *
+ * @param traceHash the sum of the runs' hashes, so that their order does not matter
+ * @param counts of the faults, the ambushes and the hard cases reached, each as {@code KIND.NAME}
+ */
+public record SimulationReport(
+    long runs,
+    Duration simulated,
+    long traceHash,
+    List<Breach> breaches,
+    SortedMap<String, Long> counts) {
+  static final SimulationReport NONE =
+      new SimulationReport(0, Duration.ZERO, 0, List.of(), Collections.emptySortedMap());
+
+  /** A broken promise; or a crash or a wait without end, with what was thrown. */
+  public record Breach(long seed, String evidence, @Nullable Throwable thrown) {
+    public String replayCommand() {
+      return "bin/keel-lab simulate --seed " + seed + " --timeline";
+    }
+
+    @Override
+    public String toString() {
+      return "Seed " + seed + ": " + evidence + "\n  Replay it with: " + replayCommand();
+    }
+  }
+
+  SimulationReport plus(SimulationReport other) {
+    SortedMap<String, Long> sums = new TreeMap<>(counts);
+    other.counts.forEach((name, count) -> sums.merge(name, count, Long::sum));
+    return new SimulationReport(
+        runs + other.runs,
+        simulated.plus(other.simulated),
+        traceHash + other.traceHash,
+        Stream.concat(breaches.stream(), other.breaches.stream())
+            .sorted(Comparator.comparingLong(Breach::seed))
+            .toList(),
+        sums);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.keel.lab.cluster.simulation.faults;
+
+import dev.keel.lab.cluster.traffic.RandomChoices;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The taste of one run's nemesis.
+ *
+ * @param faults those that it uses, some perhaps more than once, to make them likelier
+ * @param triggers those that it lies in wait for
+ * @param gap the mean time between its blows, not counting those that follow up
+ */
+public record NemesisProfile(
+    FaultPacing faultPacing, List<Fault> faults, List<FaultTrigger> triggers, Duration gap) {
+  private static final List<Fault> LOSSES =
+      List.of(Fault.KILL, Fault.GRACEFUL_STOP, Fault.POWER_CUT, Fault.PAUSE, Fault.ISOLATION);
+  private static final List<Fault> STAPLES =
+      List.of(
+          Fault.KILL,
+          Fault.POWER_CUT,
+          Fault.FORGETFUL_MAJORITY,
+          Fault.PAUSE,
+          Fault.PARTITION,
+          Fault.CUT_PAIR);
+
+  /** A run with few kinds of fault repeats and combines them, as one with all kinds seldom does. */
+  public static NemesisProfile draw(RandomChoices random) {
+    List<FaultTrigger> triggers = someOf(List.of(FaultTrigger.values()), 1, random);
+    if (random.oneIn(6)) {
+      return new NemesisProfile(FaultPacing.GENTLE, LOSSES, triggers, Duration.ofMillis(500));
+    }
+    List<Fault> faults = new ArrayList<>(someOf(List.of(Fault.values()), 2, random));
+    faults.addAll(random.some(random.from(1, 2), STAPLES));
+    return new NemesisProfile(
+        random.oneIn(4) ? FaultPacing.STUBBORN : FaultPacing.HASTY,
+        List.copyOf(faults),
+        triggers,
+        random.millis(700, 6_000));
+  }
+
+  private static <T> List<T> someOf(List<T> all, int least, RandomChoices random) {
+    return random.some(random.scale(least, all.size()), all);
+  }
+}

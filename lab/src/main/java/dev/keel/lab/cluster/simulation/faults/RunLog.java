@@ -1,0 +1,32 @@
+package dev.keel.lab.cluster.simulation.faults;
+
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** What a run did: a count of each kind of thing, and for a replay, a line about each. */
+public final class RunLog {
+  private final SortedMap<String, Long> counts = new TreeMap<>();
+  private final Consumer<String> reader;
+
+  public RunLog(Consumer<String> reader) {
+    this.reader = reader;
+  }
+
+  public void note(String line) {
+    reader.accept(line);
+  }
+
+  public void count(String kind, Enum<?> which, long times) {
+    counts.merge(nameOf(kind, which), times, Long::sum);
+  }
+
+  public static String nameOf(String kind, Enum<?> which) {
+    return kind + "." + which.name().toLowerCase(Locale.ROOT);
+  }
+
+  public SortedMap<String, Long> counts() {
+    return counts;
+  }
+}

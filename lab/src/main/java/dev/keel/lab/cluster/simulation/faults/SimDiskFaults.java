@@ -1,0 +1,186 @@
+package dev.keel.lab.cluster.simulation.faults;
+
+import dev.keel.lab.checker.FaultEffect;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.simulator.Drive;
+import dev.keel.simulator.Machine;
+import dev.keel.storage.format.FileKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Disks that fill up, rot, go back in time or are lost, and brokers that come and go for good. */
+final class SimDiskFaults {
+  private static final int MOST_NEWCOMERS = 2;
+
+  private final FaultContext context;
+  private final RandomChoices random;
+  private final SimCrashFaults simCrashFaults;
+  private final QuietPeriod quietPeriod;
+  private final DiskDamageLimit diskDamageLimit;
+  private int newcomers;
+
+  SimDiskFaults(
+      FaultContext context,
+      SimCrashFaults simCrashFaults,
+      QuietPeriod quietPeriod,
+      DiskDamageLimit diskDamageLimit) {
+    this.context = context;
+    this.random = context.random();
+    this.simCrashFaults = simCrashFaults;
+    this.quietPeriod = quietPeriod;
+    this.diskDamageLimit = diskDamageLimit;
+  }
+
+  /** A neighbour takes all the room, or so much that the broker's own writes soon do. */
+  void fill(SimBroker victim) {
+    Machine machine = victim.machine();
+    Drive drive = machine.drive();
+    long headroom = context.cluster().storage().headroomBytes();
+    long left =
+        random.oneIn(2) ? random.scale(1, (int) headroom) - 1 : headroom + random.scale(1, 200_000);
+    context
+        .activeFaults()
+        .begin(FaultEffect.DISK, machine, left + " bytes left")
+        .undoneBy(drive::removeLimit)
+        .endAfter(random.millis(500, 10_000));
+    drive.limitTo(drive.usedBytes() + left);
+  }
+
+  /** Half the time it waits for a disk that another is copying from, which may be the only one. */
+  void wipe(SimBroker victim) {
+    if (random.oneIn(2)) {
+      wipeNow(victim);
+    } else {
+      wipeNextSource();
+    }
+  }
+
+  void wipeNextSource() {
+    context.ambush(
+        seen -> seen.asks(DataRequest.ReadCopy.class),
+        Duration.ofSeconds(10),
+        seen -> context.world().after(Duration.ZERO, () -> wipeSource(seen.sent().to())));
+  }
+
+  private void wipeSource(String name) {
+    if (diskDamageLimit.isRepaired() && !context.activeFaults().areOver()) {
+      context.brokerNamed(name).ifPresent(this::wipeNow);
+    }
+  }
+
+  private void wipeNow(SimBroker victim) {
+    diskDamageLimit.begin(victim);
+    simCrashFaults.cutPower(victim);
+    context.runLog().note("wipe " + victim);
+    victim.machine().wipe();
+    diskDamageLimit.awaitRepair();
+  }
+
+  /** Loses a broker for good, and starts another if too few would be left. */
+  void destroy(SimBroker victim) {
+    diskDamageLimit.begin(victim);
+    simCrashFaults.destroy(victim);
+    if (context.brokers().size() < 3 || random.oneIn(3)) {
+      addBroker();
+    }
+    diskDamageLimit.awaitRepair();
+  }
+
+  boolean hasRoomForNewcomer() {
+    return newcomers < MOST_NEWCOMERS;
+  }
+
+  void addBroker() {
+    newcomers++;
+    context.brokers().add(context.cluster().addBroker());
+    String name = context.brokers().getLast().toString();
+    context.runLog().note("add " + name);
+    context.log().serving(List.of(name));
+  }
+
+  /** Takes a copy now, and puts it back some time after the broker has flushed more. */
+  void rollBack(SimBroker victim) {
+    diskDamageLimit.begin(victim);
+    Drive drive = victim.machine().drive();
+    Drive.Copy copy = drive.copy();
+    context.runLog().note("copy the disk of " + victim);
+    quietPeriod.callFor(
+        random.millis(100, 5_000),
+        () -> {
+          context.runLog().note("roll back " + victim);
+          drive.restore(copy);
+          simCrashFaults.start(victim);
+          diskDamageLimit.awaitRepair();
+        });
+  }
+
+  void flipBit(SimBroker victim) {
+    damage(victim, "flip a bit", Drive::flipSomeBit);
+  }
+
+  void truncate(SimBroker victim) {
+    damage(victim, "truncate", Drive::truncateSomeFile);
+  }
+
+  boolean mayLoseJournalTail(SimBroker victim) {
+    return diskDamageLimit.isRepaired() && victim.machine().isRunning();
+  }
+
+  /** Kills the broker, truncates or zeroes the end of its journal, and starts it again at once. */
+  void loseJournalTail(SimBroker victim) {
+    diskDamageLimit.begin(victim);
+    Machine machine = victim.machine();
+    Drive drive = machine.drive();
+    machine.kill();
+    FileKind.JOURNAL.numbers(machine.disk()).reversed().stream()
+        .map(FileKind.JOURNAL::fileName)
+        .filter(file -> drive.filledBytesOf(file) > FileKind.HEADER_BYTES)
+        .findFirst()
+        .ifPresent(file -> loseTail(victim, file));
+    simCrashFaults.start(victim);
+    diskDamageLimit.awaitRepair();
+  }
+
+  private void loseTail(SimBroker victim, String file) {
+    Drive drive = victim.machine().drive();
+    long filled = drive.filledBytesOf(file);
+    long kept = filled - random.scale(1, (int) filled - FileKind.HEADER_BYTES);
+    context.runLog().note("lose all after byte " + kept + " of " + file + " of " + victim);
+    if (random.oneIn(2)) {
+      drive.truncate(file, kept);
+    } else {
+      drive.zeroTail(file, kept);
+    }
+  }
+
+  private void damage(
+      SimBroker victim, String what, BiFunction<Drive, Predicate<String>, Optional<String>> how) {
+    diskDamageLimit.begin(victim);
+    Machine machine = victim.machine();
+    Consumer<Predicate<String>> deed =
+        eligible -> {
+          Optional<String> file = how.apply(machine.drive(), eligible);
+          context.runLog().note(what + " in " + file.orElse("nothing") + " of " + victim);
+          diskDamageLimit.awaitDiscovery(() -> file.filter(machine.drive()::has).isEmpty());
+        };
+    Predicate<String> isJournal = FileKind.JOURNAL::owns;
+    switch (random.from(1, 3)) {
+      case 1 -> deed.accept(FileKind.SORTED::owns);
+      case 2 -> deed.accept(isJournal.negate());
+      default -> {
+        // A machine that is down may have lost its flush watermark to a power cut.
+        deed.accept(machine.isRunning() ? isJournal : FileKind.SORTED::owns);
+        if (machine.isRunning() && random.oneIn(2)) {
+          machine.kill();
+          simCrashFaults.start(victim);
+        }
+      }
+    }
+  }
+}

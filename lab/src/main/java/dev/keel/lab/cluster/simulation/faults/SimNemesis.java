@@ -1,0 +1,154 @@
+package dev.keel.lab.cluster.simulation.faults;
+
+import dev.keel.lab.checker.recording.FaultLog;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.Transmission;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Decides when to strike, and at whom. */
+public final class SimNemesis {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+  private static final Duration CALM = Duration.ofMillis(5_500);
+
+  private final FaultContext context;
+  private final NemesisProfile nemesisProfile;
+  private final RandomChoices random;
+  private final QuietPeriod quietPeriod;
+  private final DiskDamageLimit diskDamageLimit;
+  private final FaultDispatcher faultDispatcher;
+  private SimBroker lastVictim;
+
+  public SimNemesis(
+      SimCluster cluster,
+      ClientHosts clientHosts,
+      FaultLog log,
+      RunLog runLog,
+      NemesisProfile nemesisProfile) {
+    World world = cluster.world();
+    this.random = new RandomChoices(world.random());
+    this.context =
+        new FaultContext(
+            cluster,
+            new ArrayList<>(cluster.brokers()),
+            clientHosts,
+            random,
+            new ActiveFaults(
+                world, () -> nemesisProfile.faultPacing().drawDuration(random), log, runLog),
+            new MessageObserver(world),
+            log,
+            runLog);
+    this.nemesisProfile = nemesisProfile;
+    this.quietPeriod = new QuietPeriod(context);
+    this.diskDamageLimit = new DiskDamageLimit(context);
+    this.faultDispatcher = new FaultDispatcher(context, quietPeriod, diskDamageLimit);
+    this.lastVictim = cluster.brokers().getFirst();
+  }
+
+  public void begin() {
+    context.world().after(random.gap(nemesisProfile.gap()), this::act);
+  }
+
+  /** Ends every fault, and says when the last effects of them have passed. */
+  public BooleanSupplier relent() {
+    context.activeFaults().conclude();
+    return () -> context.activeFaults().havePassed() && !quietPeriod.isCalled();
+  }
+
+  /** Takes note that the cluster has healed. */
+  public void concede() {
+    diskDamageLimit.checkThatNoSoundDiskWasDisowned();
+    diskDamageLimit.close();
+  }
+
+  private void act() {
+    if (context.activeFaults().areOver()) {
+      return;
+    }
+    if (random.oneIn(2)) {
+      lieInWait();
+    } else {
+      // One broker's run of bad luck finds what scattered faults do not.
+      SimBroker victim = random.oneIn(3) ? lastVictim : random.any(context.brokers());
+      strike(victim, random.any(context.brokersOtherThan(victim.machine())));
+    }
+    if (nemesisProfile.faultPacing() == FaultPacing.GENTLE) {
+      context
+          .world()
+          .after(
+              LONGEST_WAIT.plusMillis(100),
+              () ->
+                  context.when(
+                      context.activeFaults()::havePassed,
+                      () -> context.world().after(CALM, this::begin)));
+    } else {
+      begin();
+    }
+  }
+
+  private void strike(SimBroker victim, Machine other) {
+    Fault fault = random.any(nemesisProfile.faults());
+    if (context.activeFaults().areOver()
+        || !context.brokers().contains(victim)
+        || !faultDispatcher.permits(fault)) {
+      return;
+    }
+    lastVictim = victim;
+    faultDispatcher.strike(fault, victim, other);
+    context.runLog().count("faults", fault, 1);
+    if (random.oneIn(2)) {
+      context.clientHosts().burst();
+    }
+    if (random.oneIn(5)) {
+      context.clientHosts().traffic().reshape();
+    }
+    // What a fault sets off, a seal or an election or a repair, is the best time for the next.
+    if (nemesisProfile.faultPacing() != FaultPacing.GENTLE && random.oneIn(2)) {
+      lieInWait();
+    }
+  }
+
+  private void lieInWait() {
+    FaultTrigger trigger = random.any(nemesisProfile.triggers());
+    context.ambush(trigger::isAt, LONGEST_WAIT, seen -> pounce(trigger, seen.sent()));
+    if (random.oneIn(2)) {
+      context.clientHosts().burst();
+    }
+  }
+
+  /**
+   * The blow falls on either end: with the frame still on its way, just after it, or a flush later.
+   */
+  private void pounce(FaultTrigger trigger, Transmission sent) {
+    List<String> ends = random.some(2, List.of(sent.from(), sent.to()));
+    List<SimBroker> brokers =
+        ends.stream().flatMap(end -> context.brokerNamed(end).stream()).toList();
+    if (brokers.isEmpty()) {
+      return;
+    }
+    SimBroker victim = brokers.getFirst();
+    Machine other =
+        brokers.getLast().equals(victim)
+            ? random.any(context.brokersOtherThan(victim.machine()))
+            : brokers.getLast().machine();
+    Duration delay = random.oneIn(2) ? random.micros(1, 100) : random.micros(100, 30_000);
+    boolean letsArrive = !random.oneIn(4);
+    context.runLog().count("ambushes", trigger, 1);
+    context
+        .runLog()
+        .note(
+            "ambush in " + delay + " at " + trigger + " from " + sent.from() + " to " + sent.to());
+    Runnable blow = () -> context.world().after(delay, () -> strike(victim, other));
+    if (letsArrive) {
+      sent.onArrival(blow);
+    } else {
+      blow.run();
+    }
+  }
+}

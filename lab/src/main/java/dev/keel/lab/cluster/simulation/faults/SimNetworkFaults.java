@@ -1,0 +1,265 @@
+package dev.keel.lab.cluster.simulation.faults;
+
+import dev.keel.lab.checker.FaultEffect;
+import dev.keel.lab.checker.recording.FaultLog;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.protocol.wire.BetweenBrokers;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.Transmission;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Paths that are cut, lossy or slow, and frames that come late or twice. */
+final class SimNetworkFaults {
+  private record Route(Machine from, Machine to) {}
+
+  private final FaultContext context;
+  private final World world;
+  private final ActiveFaults activeFaults;
+  private final RandomChoices random;
+
+  /** How many faults in force cut each route. */
+  private final Map<Route, Integer> cuts = new HashMap<>();
+
+  private int partitions;
+
+  SimNetworkFaults(FaultContext context) {
+    this.context = context;
+    this.world = context.world();
+    this.activeFaults = context.activeFaults();
+    this.random = context.random();
+  }
+
+  /** Cuts off {@code size} brokers. */
+  void partition(Machine victim, int size) {
+    List<Machine> brokers =
+        concat(random.some(size - 1, context.brokersOtherThan(victim)), List.of(victim));
+    cutOff(brokers, false).endSometime();
+  }
+
+  /** Unless all clients stay with these brokers, each is kept to one side or reaches both. */
+  ActiveFaults.Episode cutOff(List<Machine> brokers, boolean withAllClients) {
+    List<Machine> near = new ArrayList<>(brokers);
+    List<Machine> far = new ArrayList<>(context.brokerMachines());
+    far.removeAll(near);
+    for (Machine site : context.clientHosts().machines()) {
+      if (withAllClients) {
+        near.add(site);
+      } else if (random.oneIn(2)) {
+        (random.oneIn(2) ? near : far).add(site);
+      }
+    }
+    ActiveFaults.Episode episode =
+        activeFaults.begin(FaultEffect.CUT_OFF, near, "partition between " + far + " and");
+    List<Route> routes = concat(between(near, far), between(far, near));
+    routes.forEach(this::cut);
+    FaultLog.Entry complete =
+        context.log().partition(List.of(countedAgainst(far, near), countedAgainst(near, far)));
+    partitions++;
+    return episode
+        .undoneBy(complete::end)
+        .undoneBy(() -> partitions--)
+        .undoneBy(() -> mend(routes));
+  }
+
+  /** A broker that was added now would be on neither side. */
+  boolean isPartitioned() {
+    return partitions > 0;
+  }
+
+  void partitionOneWay(Machine victim) {
+    List<Machine> one = List.of(victim);
+    List<Machine> others = context.brokersOtherThan(victim);
+    boolean deaf = random.oneIn(2);
+    hinder(one, deaf ? "deaf" : "dumb", deaf ? between(others, one) : between(one, others));
+  }
+
+  void cutPair(Machine a, Machine b) {
+    boolean oneWay = random.oneIn(3);
+    hinder(
+        List.of(a, b),
+        oneWay ? "cut one way" : "cut",
+        oneWay ? List.of(new Route(a, b)) : List.of(new Route(a, b), new Route(b, a)));
+  }
+
+  void tangle() {
+    List<Machine> all = context.brokerMachines();
+    int odds = random.from(2, 6);
+    List<Route> routes = between(all, all).stream().filter(route -> random.oneIn(odds)).toList();
+    hinder(
+        all,
+        "cuts " + routes.stream().map(route -> route.from() + ">" + route.to()).toList() + " among",
+        routes);
+  }
+
+  void breakConnections(Machine a, Machine b) {
+    ActiveFaults.Episode episode =
+        activeFaults.begin(FaultEffect.HINDERED, List.of(a, b), "broken connections");
+    world.breakConnections(a, b);
+    episode.end();
+  }
+
+  void losePackets(Machine victim) {
+    double share = random.scale(1, 30) / 100.0;
+    List<Machine> others = everyoneBut(victim);
+    Consumer<Double> lose =
+        lost ->
+            others.forEach(
+                other -> {
+                  world.losePackets(victim, other, lost);
+                  world.losePackets(other, victim, lost);
+                });
+    lingering(
+        victim,
+        "loses " + share + " of packets",
+        World.MAX_RETRANSMISSION_DELAY,
+        () -> lose.accept(0.0));
+    lose.accept(share);
+  }
+
+  void slowDown(Machine victim) {
+    Duration most = random.millis(2, 400);
+    List<Machine> others = everyoneBut(victim);
+    lingering(
+        victim,
+        "frames take " + most,
+        most,
+        () -> others.forEach(other -> world.restoreLatency(victim, other)));
+    others.forEach(other -> world.setLatency(victim, other, Duration.ZERO, most));
+  }
+
+  void holdFrames(Machine victim) {
+    int odds = random.scale(3, 100);
+    Runnable stop =
+        listenTo(
+            victim,
+            seen -> {
+              if (random.oneIn(odds)) {
+                seen.sent().hold(random.millis(2, 2_000));
+              }
+            });
+    lingering(victim, "holds one frame in " + odds, Duration.ofSeconds(2), stop);
+  }
+
+  void holdFramesAt(FaultTrigger trigger) {
+    Runnable stop =
+        context
+            .messageObserver()
+            .listen(
+                seen -> {
+                  if (trigger.isAt(seen)) {
+                    seen.sent().hold(random.millis(20, 1_000));
+                  }
+                });
+    activeFaults
+        .begin(FaultEffect.HINDERED, context.brokerMachines(), "late at " + trigger)
+        .undoneBy(stop)
+        .lingering(Duration.ofSeconds(1))
+        .endAfter(random.millis(2_000, 20_000));
+  }
+
+  /**
+   * Every request must be safe to send again. Of clients' requests, only produces and commits that
+   * were ok are repeated: the history would have no word for what any other then did.
+   */
+  void repeatRequests(Machine victim) {
+    Runnable stop =
+        listenTo(
+            victim,
+            seen -> {
+              Transmission call = seen.call();
+              boolean fit =
+                  seen.concerns(BetweenBrokers.class)
+                      || seen.concerns(DataRequest.Produce.class)
+                      || seen.concerns(GroupRequest.Commit.class);
+              if (call != null && fit && random.oneIn(3)) {
+                world.after(random.millis(1, 5_000), call::repeat);
+              }
+            });
+    lingering(victim, "repeats requests", Duration.ofSeconds(5), stop);
+  }
+
+  /**
+   * A side's hosts, but for newcomers that the other side has not heard of, and so cannot count.
+   * They are left out only down to a tie, and never against a lone broker, which must refuse
+   * whoever is missing.
+   */
+  private List<String> countedAgainst(List<Machine> other, List<Machine> side) {
+    List<SimBroker> counters = context.brokersOn(other);
+    List<SimBroker> counted = context.brokersOn(side);
+    List<String> hosts = new ArrayList<>(ActiveFaults.hostsOf(side));
+    counted.stream()
+        .filter(broker -> counters.size() > 1 && context.cluster().isNewcomer(broker))
+        .filter(newcomer -> !counters.stream().allMatch(newcomer::isOnTheRosterOf))
+        .limit(Math.max(0, counted.size() - counters.size()))
+        .forEach(stranger -> hosts.remove(stranger.toString()));
+    return hosts;
+  }
+
+  private void lingering(Machine victim, String what, Duration aftermath, Runnable stop) {
+    Duration duration = random.millis(500, 8_000);
+    activeFaults
+        .begin(FaultEffect.HINDERED, victim, what)
+        .undoneBy(stop)
+        .lingering(aftermath)
+        .endAfter(duration);
+  }
+
+  private Runnable listenTo(Machine victim, Consumer<ObservedMessage> listener) {
+    return context
+        .messageObserver()
+        .listen(
+            seen -> {
+              if (seen.sent().from().equals(victim.name())
+                  != seen.sent().to().equals(victim.name())) {
+                listener.accept(seen);
+              }
+            });
+  }
+
+  private List<Machine> everyoneBut(Machine victim) {
+    return concat(context.brokersOtherThan(victim), context.clientHosts().machines());
+  }
+
+  private void hinder(List<Machine> victims, String what, List<Route> routes) {
+    activeFaults
+        .begin(FaultEffect.HINDERED, victims, what)
+        .undoneBy(() -> mend(routes))
+        .endSometime();
+    routes.forEach(this::cut);
+  }
+
+  private void cut(Route route) {
+    cuts.merge(route, 1, Integer::sum);
+    world.cut(route.from(), route.to());
+  }
+
+  private void mend(List<Route> routes) {
+    for (Route route : routes) {
+      if (cuts.merge(route, -1, Integer::sum) == 0) {
+        world.restorePath(route.from(), route.to());
+      }
+    }
+  }
+
+  private static List<Route> between(List<Machine> senders, List<Machine> receivers) {
+    return senders.stream()
+        .flatMap(
+            from ->
+                receivers.stream().filter(to -> !to.equals(from)).map(to -> new Route(from, to)))
+        .toList();
+  }
+
+  private static <T> List<T> concat(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.keel.lab.cluster.traffic;
+
+import dev.keel.client.produce.ProducerOptions;
+import dev.keel.lab.checker.recording.HistoryRecorder;
+import dev.keel.lab.checker.recording.MemberCalls;
+import dev.keel.lab.checker.recording.RecordedMember;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The clients of one station, for as long as its process lives. */
+public final class HostClients {
+  private final ClientProcess clientProcess;
+  private final List<BurstProducer> feeds = new ArrayList<>();
+  private final List<SerialProducer> serialProducers = new ArrayList<>();
+  private final List<RandomReader> randomReaders = new ArrayList<>();
+
+  HostClients(TrafficContext context, ClientProcess clientProcess, List<ClientRole> roles) {
+    this.clientProcess = clientProcess;
+    clientProcess.loop.execute(() -> roles.forEach(role -> play(context, role)));
+  }
+
+  /** Has each feed send a few records at once. */
+  public void burst() {
+    clientProcess.loop.execute(
+        () -> feeds.forEach(feed -> feed.burst(clientProcess.random.from(2, 10))));
+  }
+
+  /** Whether every record that was sent has had its answer. */
+  public boolean isIdle() {
+    return feeds.stream().allMatch(BurstProducer::isIdle)
+        && serialProducers.stream().allMatch(SerialProducer::isIdle);
+  }
+
+  /** Whether each reader has got to the end. */
+  public boolean hasReadAll() {
+    return randomReaders.stream().allMatch(RandomReader::isDone);
+  }
+
+  private void bill(
+      TrafficContext context, int group, HistoryRecorder recorder, MemberCalls calls) {
+    GroupContext team = context.teams.get(group);
+    TokenMember.join(
+        context,
+        clientProcess,
+        team,
+        new RawConnections(clientProcess),
+        () -> RecordedMember.join(recorder, calls, team.group, context.lasting),
+        null);
+  }
+
+  private void play(TrafficContext context, ClientRole role) {
+    switch (role) {
+      case ClientRole.Feeding(Duration timeout) -> {
+        feeds.add(
+            new BurstProducer(
+                context, clientProcess, ProducerOptions.DEFAULT.withTimeout(timeout)));
+        feeds.getLast().run();
+      }
+      case ClientRole.Posting(ExternalPublisher externalPublisher, boolean named) -> {
+        serialProducers.add(new SerialProducer(context, clientProcess, externalPublisher, named));
+        serialProducers.getLast().run();
+      }
+      case ClientRole.Billing(int group) ->
+          new LibraryMember(context, clientProcess, context.teams.get(group)).join();
+      case ClientRole.BillingByToken(int group) ->
+          bill(
+              context,
+              group,
+              clientProcess.recorder,
+              new MemberCalls.Native(clientProcess.keel.groupCalls()));
+      case ClientRole.BillingThrough(int group, MemberCalls calls) ->
+          bill(context, group, clientProcess.probes, calls);
+      case ClientRole.Browsing() -> {
+        randomReaders.add(new RandomReader(context, clientProcess));
+        randomReaders.getLast().browse();
+      }
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.keel.lab.cluster.traffic;
+
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.DiskId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A station's bare lines, one to each broker that it has probed. */
+final class RawConnections {
+  private final ClientProcess clientProcess;
+  private final Map<Address, RawConnection> lines = new HashMap<>();
+
+  RawConnections(ClientProcess clientProcess) {
+    this.clientProcess = clientProcess;
+  }
+
+  RawConnection to(Address address) {
+    return lines.computeIfAbsent(
+        address,
+        unused -> new RawConnection(clientProcess.loop, clientProcess.network, address, null));
+  }
+
+  /** Goes on only if the station's client knows where the disk is. */
+  void find(DiskId disk, Consumer<Address> next) {
+    clientProcess.look(
+        clientProcess.keel.admin().view(), view -> view.addressOf(disk).ifPresent(next));
+  }
+}

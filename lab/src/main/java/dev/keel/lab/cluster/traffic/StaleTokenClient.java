@@ -1,0 +1,217 @@
+package dev.keel.lab.cluster.traffic;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.lab.checker.Operation;
+import dev.keel.lab.checker.recording.HistoryRecorder;
+import dev.keel.lab.checker.recording.PollResult;
+import dev.keel.lab.checker.recording.RecordedMember;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.group.OwnedKeys;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.GroupRequest;
+import dev.keel.protocol.wire.Notice;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers a member's tokens with the routes that went with them, and goes on using both. Its
+ * requests wait in a paused broker's queue, and reach one that is cut off from its peers.
+ */
+final class StaleTokenClient {
+  private static final int MEMORIES = 2;
+  private static final Duration GAP = Duration.ofMillis(400);
+
+  /** What was true at one moment. */
+  private static final class Memory {
+    final FencingToken token;
+    final Address coordinator;
+    @Nullable PollResult received;
+    @Nullable Segment segment;
+    boolean lingering;
+
+    Memory(FencingToken token, Address coordinator) {
+      this.token = token;
+      this.coordinator = coordinator;
+    }
+  }
+
+  private final TrafficContext context;
+  private final ClientProcess clientProcess;
+  private final RawConnections rawConnections;
+  private final MemberRef memberRef;
+  private final String group;
+  private final String name;
+  private final Deque<Memory> memories = new ArrayDeque<>();
+  private boolean retired;
+
+  StaleTokenClient(
+      TrafficContext context,
+      ClientProcess clientProcess,
+      RawConnections rawConnections,
+      RecordedMember member) {
+    this.context = context;
+    this.clientProcess = clientProcess;
+    this.rawConnections = rawConnections;
+    this.memberRef = member.memberRef();
+    this.group = memberRef.group().value();
+    this.name = member.name();
+  }
+
+  void retire() {
+    retired = true;
+  }
+
+  void prowl() {
+    if (!retired && !context.calm) {
+      tryAll();
+      clientProcess.loop.schedule(clientProcess.random.gap(GAP), this::prowl);
+    }
+  }
+
+  /** Learns the present token and coordinator. */
+  void lookAround() {
+    clientProcess.look(
+        clientProcess.keel.admin().describeGroup(group),
+        status ->
+            rawConnections.find(
+                status.description().coordinator(), at -> remember(status.description(), at)));
+  }
+
+  /** A cursor is fit for the tokens of its own generation and later ones. */
+  void note(PollResult received) {
+    Generation issued = requireNonNull(received.cursor().issuer()).generation();
+    memories.stream()
+        .filter(memory -> !issued.isAfter(memory.token.generation()))
+        .forEach(memory -> memory.received = received);
+    if (clientProcess.random.oneIn(10)) {
+      lookAround();
+    }
+  }
+
+  void tryAll() {
+    if (context.calm) {
+      return;
+    }
+    for (Memory memory : memories) {
+      switch (clientProcess.random.from(1, 3)) {
+        case 1 -> describe(memory);
+        case 2 -> commit(memory);
+        default -> fetch(memory);
+      }
+    }
+  }
+
+  private void remember(GroupDescription description, Address coordinator) {
+    if (memories.isEmpty() || description.token().isAfter(memories.getLast().token)) {
+      if (memories.size() == MEMORIES) {
+        memories.removeFirst();
+      }
+      memories.add(new Memory(description.token(), coordinator));
+    }
+    Memory memory = memories.getLast();
+    description.members().stream()
+        .filter(member -> member.id().equals(memberRef.member()))
+        .forEach(member -> findSegment(memory, clientProcess.random.any(member.ownedKeys())));
+  }
+
+  private void findSegment(Memory memory, OwnedKeys holding) {
+    clientProcess.look(
+        clientProcess.keel.admin().describeTopic(holding.topic().value()),
+        topic ->
+            topic.ranges().stream()
+                .filter(segment -> holding.holdsAll(KeySet.of(segment.keys())))
+                .findFirst()
+                .ifPresent(
+                    segment -> {
+                      memory.segment = segment;
+                      rawConnections.find(
+                          segment.placement().writer(),
+                          writer -> linger(memory, holding.topic(), segment, writer));
+                    }));
+  }
+
+  /** Keeps one stream open for each token, from about where the member is. */
+  private void linger(Memory memory, TopicName topic, Segment segment, Address writer) {
+    if (memory.lingering || context.calm) {
+      return;
+    }
+    memory.lingering = true;
+    StepFunction reached =
+        memory.received == null
+            ? null
+            : memory.received.cursor().positions().get(segment.id().topic());
+    long from = reached == null ? segment.start() : Math.max(segment.start(), reached.lowest());
+    var staleTokenStream =
+        new StaleTokenStream(
+            clientProcess.probes, topic, new Notice.Subscribe.MemberToken(memberRef, memory.token));
+    clientProcess.then(
+        staleTokenStream.follow(rawConnections.to(writer), segment, from),
+        ended -> memory.lingering = false);
+  }
+
+  private void describe(Memory memory) {
+    clientProcess.abandon(
+        clientProcess.probes.record(
+            "onlooker",
+            () ->
+                rawConnections
+                    .to(memory.coordinator)
+                    .call(new GroupRequest.DescribeGroup(memberRef.group())),
+            (call, answer) ->
+                new Operation.Ask(
+                    call, group, answer.map(HistoryRecorder::standing).orElse(null))));
+  }
+
+  /** The same cursor may be sent many times, and long after later ones. */
+  private void commit(Memory memory) {
+    PollResult received = memory.received;
+    if (received != null) {
+      var commit =
+          new GroupRequest.Commit(
+              memberRef.group(), memberRef.member(), memory.token, received.cursor(), false);
+      clientProcess.abandon(
+          clientProcess.probes.record(
+              received.cursorRef().client(),
+              () -> rawConnections.to(memory.coordinator).call(commit),
+              (call, done) ->
+                  new Operation.Commit(call, group, memory.token, received.cursorRef())));
+    }
+  }
+
+  private void fetch(Memory memory) {
+    Segment segment = memory.segment;
+    if (segment != null) {
+      rawConnections.find(
+          segment.placement().writer(), writer -> fetch(memory.token, segment, writer));
+    }
+  }
+
+  /** What it is given is dropped: only whether it was served counts. */
+  private void fetch(FencingToken token, Segment segment, Address writer) {
+    clientProcess.abandon(
+        clientProcess.probes.record(
+            name,
+            () ->
+                rawConnections
+                    .to(writer)
+                    .peek(
+                        segment,
+                        segment.keys(),
+                        SegmentLocation.OPEN,
+                        new Notice.Subscribe.MemberToken(memberRef, token)),
+            (call, done) ->
+                new Operation.Fetch(call, group, token, token.generation(), List.of())));
+  }
+}

@@ -1,0 +1,140 @@
+package dev.keel.lab.cluster.traffic;
+
+import dev.keel.client.produce.ProducerOptions;
+import dev.keel.lab.checker.AppRecord;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicSettings;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * A run's traffic, from first to last. Take its steps in order. Each gives a condition, and the
+ * next must wait until that holds.
+ */
+public final class Traffic {
+  /** Some records, and the condition that every group has billed them. */
+  public record Sweep(List<AppRecord> events, BooleanSupplier acknowledged, BooleanSupplier billed)
+      implements BooleanSupplier {
+    @Override
+    public boolean getAsBoolean() {
+      return billed.getAsBoolean();
+    }
+  }
+
+  private final TrafficContext context;
+  private final ClientProcess office;
+  private final RandomOperator operator;
+  private final RecreatedTopic recreatedTopic;
+  private final RecreatedGroup recreatedGroup;
+
+  /** The {@code office} is where the operator and the auditor work. No fault may end it. */
+  public Traffic(TrafficMix mix, ClientProcess office) {
+    this.context = new TrafficContext(mix);
+    this.office = office;
+    this.operator = new RandomOperator(context, office);
+    this.recreatedTopic = new RecreatedTopic(context, office);
+    this.recreatedGroup = new RecreatedGroup(context, office);
+  }
+
+  public BooleanSupplier createTopics() {
+    return forEachTopic(
+        (topic, settings) ->
+            office.recorder.retain(
+                topic, settings, () -> office.keel.admin().createTopic(topic, settings)));
+  }
+
+  /** Sets the operator to work. */
+  public void begin() {
+    office.loop.execute(operator::run);
+    if (context.mix.deletes()) {
+      office.loop.execute(recreatedTopic::run);
+      office.loop.execute(recreatedGroup::run);
+    }
+  }
+
+  /** Sets a station to work, at any time from now on. */
+  public HostClients staff(ClientProcess clientProcess, List<ClientRole> roles) {
+    return new HostClients(context, clientProcess, roles);
+  }
+
+  /** Has the operator split or merge something now. */
+  public void reshape() {
+    office.loop.execute(operator::reshape);
+  }
+
+  /** Ends all writing, and retention. Wait for each shift to be idle too. */
+  public BooleanSupplier calm() {
+    context.calm = true;
+    BooleanSupplier retained = forEachTopic(this::keepAll);
+    return () -> retained.getAsBoolean() && recreatedTopic.isIdle() && recreatedGroup.isIdle();
+  }
+
+  /** Sends a record of each key of each lasting topic, at any time. */
+  public Sweep sweep() {
+    BurstProducer feed = new BurstProducer(context, office, ProducerOptions.DEFAULT);
+    Bytes value = Bytes.utf8("sweep " + office.recorder.now());
+    List<AppRecord> events = new ArrayList<>();
+    for (String topic : context.lasting) {
+      for (int key = 0; key < context.mix.recordContents().keys(); key++) {
+        NewRecord record = new NewRecord(context.mix.recordContents().key(key), value, Map.of());
+        events.add(office.recorder.eventOf(topic, record));
+        office.loop.execute(() -> feed.send(topic, record));
+      }
+    }
+    return new Sweep(
+        events,
+        feed::wasAllAcknowledged,
+        () ->
+            feed.isIdle()
+                && context.teams.stream().allMatch(team -> team.billed.containsAll(events)));
+  }
+
+  /**
+   * Sweeps for the last time. Each group must bill those records, and each shift's readers read
+   * them.
+   */
+  public Sweep drain() {
+    Sweep last = sweep();
+    context.lastWords.addAll(last.events());
+    return last;
+  }
+
+  public BooleanSupplier audit() {
+    context.over = true;
+    return new FinalRead(context, office)::isDone;
+  }
+
+  private CompletableFuture<Result<TopicDescription>> keepAll(
+      String topic, TopicSettings settings) {
+    TopicSettings kept = settings.withRetention(TopicSettings.UNLIMITED, TopicSettings.UNLIMITED);
+    return office.recorder.retain(
+        topic, kept, () -> office.keel.admin().alterTopic(topic, old -> kept));
+  }
+
+  private BooleanSupplier forEachTopic(
+      BiFunction<String, TopicSettings, CompletableFuture<Result<TopicDescription>>> call) {
+    Set<String> waiting = new HashSet<>(context.lasting);
+    context
+        .mix
+        .topics()
+        .forEach(
+            (topic, settings) ->
+                office.loop.execute(
+                    () -> insist(() -> call.apply(topic, settings), () -> waiting.remove(topic))));
+    return waiting::isEmpty;
+  }
+
+  private <T> void insist(Supplier<CompletableFuture<Result<T>>> call, Runnable done) {
+    office.then(call.get(), answer -> done.run(), () -> insist(call, done));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.keel.lab.cluster.traffic;
+
+import dev.keel.lab.checker.AppRecord;
+import dev.keel.lab.cluster.traffic.SavedCursors.Bookmark;
+import dev.keel.protocol.record.NewRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What all the clients of a run have in common. */
+final class TrafficContext {
+
+  final TrafficMix mix;
+  final List<String> lasting;
+
+  /** The lasting topics, and the one that is deleted and made again. */
+  final List<String> inUse;
+
+  final List<GroupContext> teams;
+
+  /** Cursors that readers saved. */
+  final SavedCursors saved = new SavedCursors();
+
+  /** Cursors that groups were seen to have committed. */
+  final SavedCursors glimpsed = new SavedCursors();
+
+  /** The last cursor that a reader saved in the topic that is deleted and made again. */
+  @Nullable Bookmark ofRecreatedTopic;
+
+  /** One last record for each key of each lasting topic, sent when all else is over. */
+  final List<AppRecord> lastWords = new ArrayList<>();
+
+  /** Nothing new is begun, and members stay and commit. */
+  boolean calm;
+
+  /** Members and readers are done too. */
+  boolean over;
+
+  private long records;
+
+  TrafficContext(TrafficMix mix) {
+    this.mix = mix;
+    this.lasting = List.copyOf(mix.topics().keySet());
+    this.inUse = new ArrayList<>(lasting);
+    this.teams = mix.groups().stream().map(GroupContext::new).toList();
+  }
+
+  /** A record unlike every other. */
+  NewRecord anyRecord(RandomChoices random) {
+    return mix.recordContents().anyRecord(records++, random);
+  }
+
+  void mark(SavedCursors kind, Bookmark bookmark, RandomChoices random) {
+    if (!lasting.contains(bookmark.topic())) {
+      ofRecreatedTopic = bookmark;
+    } else if (!calm) {
+      kind.mark(bookmark, random);
+    }
+  }
+
+  List<Bookmark> bookmarks() {
+    return Stream.concat(saved.sample().stream(), glimpsed.sample().stream()).toList();
+  }
+
+  boolean hasLastWordsOf(String topic, Set<AppRecord> received) {
+    return !lastWords.isEmpty()
+        && lastWords.stream()
+            .allMatch(word -> !word.key().topic().equals(topic) || received.contains(word));
+  }
+}

@@ -1,0 +1,28 @@
+package dev.keel.lab.cluster.traffic;
+
+import dev.keel.protocol.topic.TopicSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * What the traffic is made of.
+ *
+ * @param topics those that last to the end, with their first settings
+ * @param burstGap the mean time between one feed's bursts
+ * @param choreGap the mean time between the operator's splits, merges and descriptions
+ * @param pollsInAStay how long a member stays, on average, before it leaves and joins again
+ * @param deletes whether one more topic, and one more group, are deleted and made again
+ */
+public record TrafficMix(
+    SequencedMap<String, TopicSettings> topics,
+    RecordContents recordContents,
+    List<String> groups,
+    Duration burstGap,
+    Duration choreGap,
+    int pollsInAStay,
+    boolean deletes) {
+  public String recreatedTopic() {
+    return topics.firstEntry().getKey() + "-recreated";
+  }
+}

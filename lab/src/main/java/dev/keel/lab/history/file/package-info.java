@@ -1,5 +1,0 @@
-/** A history as text, one JSON object on each line, which a client in any language can write. */
-@NullMarked
-package dev.keel.lab.history.file;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Whole clusters, with their clients, on one thread from a seed. The code under test is the real
- * code.
- */
-@NullMarked
-package dev.keel.lab.sim;
-
-import org.jspecify.annotations.NullMarked;

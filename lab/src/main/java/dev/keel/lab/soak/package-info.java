@@ -1,8 +1,0 @@
-/**
- * A long run with retention on, which shows whether brokers grow. It borrows a workload's cast and
- * schedule, but records nothing and so checks no promise: that is left to the chaos run.
- */
-@NullMarked
-package dev.keel.lab.soak;
-
-import org.jspecify.annotations.NullMarked;

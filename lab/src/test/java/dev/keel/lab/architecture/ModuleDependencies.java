@@ -1,0 +1,47 @@
+package dev.keel.lab.architecture;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.lang.ArchCondition;
+import com.tngtech.archunit.lang.ConditionEvents;
+import com.tngtech.archunit.lang.SimpleConditionEvent;
+import java.util.Map;
+import java.util.Set;
+
+/** Which modules may use which. Maven alone would let each use all that those below it use. */
+final class ModuleDependencies extends ArchCondition<JavaClass> {
+  private static final String ROOT = "dev.keel.";
+  private static final Map<String, Set<String>> MAY_USE =
+      Map.of(
+          "protocol", Set.of(),
+          "runtime", Set.of("protocol"),
+          "simulator", Set.of("protocol", "runtime"),
+          "storage", Set.of("protocol", "runtime"),
+          "broker", Set.of("protocol", "runtime", "storage"),
+          "client", Set.of("protocol", "runtime"),
+          "gateway", Set.of("protocol", "runtime", "client"),
+          "cli", Set.of("protocol", "runtime", "storage", "broker", "client", "gateway"));
+
+  ModuleDependencies() {
+    super("use only the modules below their own");
+  }
+
+  @Override
+  public void check(JavaClass type, ConditionEvents events) {
+    for (var dependency : type.getDirectDependenciesFromSelf()) {
+      JavaClass target = dependency.getTargetClass().getBaseComponentType();
+      if (target.getName().startsWith(ROOT) && !mayUse(moduleOf(type), moduleOf(target))) {
+        events.add(SimpleConditionEvent.violated(dependency, dependency.getDescription()));
+      }
+    }
+  }
+
+  private static boolean mayUse(String user, String used) {
+    return user.equals(used)
+        || user.equals("lab")
+        || MAY_USE.getOrDefault(user, Set.of()).contains(used);
+  }
+
+  private static String moduleOf(JavaClass type) {
+    return type.getName().substring(ROOT.length()).replaceFirst("\\..*", "");
+  }
+}

@@ -1,0 +1,102 @@
+package dev.keel.lab.cluster.process.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.cli.terminal.Deadline;
+import dev.keel.client.KeelClient;
+import dev.keel.client.produce.Producer;
+import dev.keel.client.read.Reader;
+import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.topic.TopicSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator puts back yesterday's copy of one broker's directory, and does nothing more. */
+class RestoredDirectoryIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  @AutoClose private final DevClusterFixture cluster = DevClusterFixture.start();
+  @AutoClose private final KeelClient client = KeelClient.connect(cluster.servers());
+
+  @Test
+  void theBrokerSetsItAsideAndIsRebuiltWithinTheSameProcess(@TempDir Path backup)
+      throws IOException {
+    Path data = cluster.brokers().getFirst().data();
+    client.admin().createTopic("arrivals", TopicSettings.DEFAULT).join();
+    publish("a1");
+    cluster.kill(0);
+    copy(data, backup);
+    cluster.restart(0);
+    cluster.kill(1);
+    publish("a2");
+    cluster.kill(0);
+    cluster.restart(1);
+    for (Path file : filesIn(data)) {
+      Files.delete(file);
+    }
+    copy(backup, data);
+
+    cluster.restart(0);
+
+    await(() -> cluster.logs().contains("has set its files aside as aside-1.*"));
+    assertThat(data.resolve("aside-1.identity")).exists();
+    await(
+        () ->
+            client
+                .admin()
+                .clusterStatus()
+                .handle((status, failure) -> status != null && status.underReplicated() == 0)
+                .join());
+    cluster.kill(2);
+    publish("a3");
+    assertThat(readAll(3)).containsExactly("a1", "a2", "a3");
+  }
+
+  private void publish(String value) {
+    try (Producer producer = client.producer()) {
+      producer.send("arrivals", "a", value).join();
+    }
+  }
+
+  private List<String> readAll(int count) {
+    List<String> values = new ArrayList<>();
+    try (Reader reader = client.read("arrivals", Start.EARLIEST).join()) {
+      await(
+          () -> {
+            reader
+                .poll(10, Duration.ofSeconds(1))
+                .join()
+                .records()
+                .forEach(record -> values.add(record.value().toUtf8()));
+            return values.size() >= count;
+          });
+    }
+    return values;
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(Deadline.after(PATIENCE).await(condition)).as(cluster::logs).isTrue();
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    for (Path file : filesIn(from)) {
+      Files.copy(file, to.resolve(file.getFileName()));
+    }
+  }
+
+  private static List<Path> filesIn(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.keel.lab.cluster.process.scaling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.KeelClient;
+import dev.keel.client.admin.Admin;
+import dev.keel.client.group.GroupCalls;
+import dev.keel.client.produce.Producer;
+import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.topic.TopicSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Topics and groups cost a broker no thread and no open file. */
+@EnabledOnOs(OS.LINUX)
+class ManyStreamsIT {
+  private static final int TOPICS = 20_000;
+  private static final int GROUPS = 60_000;
+  private static final int IN_FLIGHT = 500;
+
+  @Test
+  void threeBrokersHoldAllOfTidewatersTopicsAndGroups() throws IOException {
+    try (DevClusterFixture cluster = DevClusterFixture.start();
+        KeelClient client = KeelClient.connect(cluster.servers())) {
+      Admin admin = client.admin();
+      GroupCalls groups = client.groupCalls();
+      Producer producer = client.producer();
+
+      make(TOPICS, "topics", i -> admin.createTopic(topic(i), TopicSettings.DEFAULT));
+      make(GROUPS, "groups", i -> groups.join("group-" + i, List.of(topic(i)), Start.EARLIEST));
+      make(TOPICS, "first records", i -> producer.send(topic(i), "ship-7", "docked"));
+
+      assertThat(admin.listTopics().join()).hasSize(TOPICS);
+      assertThat(admin.listGroups().join()).hasSize(GROUPS);
+      for (DevClusterFixture.Broker broker : cluster.brokers()) {
+        long threads = count(broker, "task");
+        long files = count(broker, "fd");
+        System.out.printf("%s has %d threads and %d open files%n", broker.id(), threads, files);
+        assertThat(threads).as("threads").isLessThan(60);
+        assertThat(files).as("open files").isLessThan(TOPICS / 50);
+      }
+    }
+  }
+
+  private static String topic(int number) {
+    return "topic-" + number % TOPICS;
+  }
+
+  private static void make(int count, String what, IntFunction<CompletableFuture<?>> call) {
+    long began = System.nanoTime();
+    Deque<CompletableFuture<?>> inFlight = new ArrayDeque<>();
+    for (int i = 0; i < count; i++) {
+      if (inFlight.size() == IN_FLIGHT) {
+        inFlight.removeFirst().join();
+      }
+      inFlight.add(call.apply(i));
+    }
+    inFlight.forEach(CompletableFuture::join);
+    System.out.printf("Made %d %s in %.1f s%n", count, what, (System.nanoTime() - began) / 1e9);
+  }
+
+  private static long count(DevClusterFixture.Broker broker, String directory) throws IOException {
+    try (Stream<Path> entries = Files.list(Path.of("/proc", "" + broker.pid(), directory))) {
+      return entries.count();
+    }
+  }
+}

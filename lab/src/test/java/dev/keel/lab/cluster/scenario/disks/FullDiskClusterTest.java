@@ -1,0 +1,204 @@
+package dev.keel.lab.cluster.scenario.disks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.produce.Producer;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.simulator.Drive;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FullDiskClusterTest {
+  private static final String VALUE = "x".repeat(2_000);
+
+  @Test
+  void whenNoBrokerHasRoomProducersAreToldAndAllElseGoesOn() {
+    var cluster = new SimCluster(1);
+    cluster.createTopic("kept");
+    cluster.createTopic("bulk");
+    cluster.publish("kept", "a1");
+    cluster.brokers().forEach(broker -> broker.machine().drive().limitTo(2 << 20));
+
+    int taken = fill(cluster, "bulk");
+
+    assertThat(cluster.readValues("bulk", Start.EARLIEST)).hasSizeBetween(taken, taken + 1);
+    assertCommitsGoThrough(cluster, "kept");
+    cluster.await(cluster.admin().deleteTopic("bulk"));
+    cluster.publish("kept", "a2");
+    assertThat(cluster.readValues("kept", Start.EARLIEST)).containsExactly("a1", "a2");
+  }
+
+  @Test
+  void retentionMakesRoomOnFullDisks() {
+    var cluster = new SimCluster(1);
+    cluster.createTopic("bulk", TopicSettings.DEFAULT.withSegments(64 << 10, 3_600_000));
+    cluster.brokers().forEach(broker -> broker.machine().drive().limitTo(2 << 20));
+    fill(cluster, "bulk");
+
+    cluster.await(cluster.admin().alterTopic("bulk", settings -> settings.withRetention(1_000, 0)));
+
+    cluster.publish("bulk", "a1");
+  }
+
+  @Test
+  void aFullWriterHasItsWorkTakenAwayAndIsFilledInOnceItHasRoom() {
+    var cluster = new SimCluster(1);
+    cluster.createTopic("arrivals");
+    SimBroker full = cluster.writerOf("arrivals");
+    var feeds = new KeyedLoad(cluster, "arrivals", 3, 8).at(200);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    fillToTheLastByte(full);
+    cluster.runFor(Duration.ofSeconds(5));
+    long heldBytes = sortedBytes(full);
+    cluster.await(cluster.admin().split("arrivals", Bytes.EMPTY));
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(cluster.writerOf("arrivals")).isNotEqualTo(full);
+    assertThat(sortedBytes(full)).as("as follower and filler").isLessThanOrEqualTo(heldBytes);
+
+    full.machine().drive().removeLimit();
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+    feeds.audit();
+    assertThat(feeds.longestWait()).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void aFullWriterRefusesThoughItsFollowersHaveRoom() {
+    var cluster = new SimCluster(1);
+    Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
+    var probe = new RawClient(cluster);
+    cluster.publish("arrivals", "a1");
+    fillToTheLastByte(cluster.writerOf("arrivals"));
+
+    for (int sequence = 1; ; sequence++) {
+      var answer = probe.produce(segment, 0, sequence, VALUE);
+      cluster.runUntil(answer::isDone);
+      if (answer.isCompletedExceptionally()) {
+        assertThat(cluster.awaitFailure(answer))
+            .extracting(Failure::code, Failure::outcome)
+            .containsExactly(ErrorCode.DISK_FULL, Outcome.REFUSED);
+        return;
+      }
+    }
+  }
+
+  @Test
+  void aWriterWhoseFollowersAreFullRefusesToo() {
+    var cluster = new SimCluster(1);
+    cluster.createTopic("bulk");
+    List<SimBroker> followers = cluster.othersThan(cluster.writerOf("bulk"));
+    cluster.publish("bulk", "a1");
+    followers.forEach(FullDiskClusterTest::fillToTheLastByte);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(fill(cluster, "bulk")).isZero();
+    assertThat(cluster.describe("bulk").sealedSegments()).isLessThan(3);
+
+    followers.getFirst().machine().drive().removeLimit();
+    cluster.publish("bulk", "a2");
+  }
+
+  @Test
+  void fullReplicasStillHelpASealSoThatATopicCanBeDeleted() {
+    var cluster = new SimCluster(1);
+    cluster.createTopic("bulk");
+    SimBroker writer = cluster.writerOf("bulk");
+    SimBroker laggard = cluster.othersThan(writer).getFirst();
+    cluster.publish("bulk", "a1");
+    laggard.machine().kill();
+    cluster.publish("bulk", "a2");
+    writer.machine().kill();
+    cluster.brokers().forEach(FullDiskClusterTest::fillToTheLastByte);
+    laggard.start();
+
+    assertThat(cluster.readValues("bulk", Start.EARLIEST)).containsExactly("a1", "a2");
+    cluster.await(cluster.admin().deleteTopic("bulk"));
+  }
+
+  @Test
+  void aClusterStartsOnDisksThatOthersHaveFilledAndRecoversByItself() {
+    var cluster = new SimCluster(1);
+    cluster.createTopic("arrivals");
+    var feeds = new KeyedLoad(cluster, "arrivals", 3, 8).at(200);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    for (int life = 0; life < 3; life++) {
+      cluster.brokers().forEach(broker -> broker.machine().cutPower());
+      cluster.brokers().forEach(FullDiskClusterTest::fillToTheLastByte);
+      cluster.brokers().forEach(SimBroker::start);
+      cluster.runFor(Duration.ofSeconds(3));
+    }
+    assertCommitsGoThrough(cluster, "arrivals");
+
+    cluster.brokers().forEach(broker -> broker.machine().drive().removeLimit());
+    cluster.runFor(Duration.ofSeconds(5));
+    feeds.audit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome(int roomBytes) {
+    var cluster = new SimCluster(1);
+    SimBroker wiped = cluster.brokers().getFirst();
+    wiped.machine().wipe();
+    wiped.machine().drive().limitTo(roomBytes);
+
+    wiped.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    wiped.machine().drive().removeLimit();
+
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+  }
+
+  private static void fillToTheLastByte(SimBroker broker) {
+    Drive drive = broker.machine().drive();
+    drive.limitTo(drive.usedBytes());
+  }
+
+  private static long sortedBytes(SimBroker broker) {
+    return broker.machine().disk().list().stream()
+        .filter(name -> name.startsWith("sorted"))
+        .mapToLong(broker.machine().drive()::sizeOf)
+        .sum();
+  }
+
+  /** Publishes until a record fails, which must be for want of room, and says how many did not. */
+  private static int fill(SimCluster cluster, String topic) {
+    try (Producer producer = cluster.client().producer()) {
+      for (int taken = 0; taken < 10_000; taken++) {
+        try {
+          cluster.await(producer.send(topic, "k", VALUE));
+        } catch (KeelException e) {
+          assertThat(e.failure().code()).isEqualTo(ErrorCode.DISK_FULL);
+          return taken;
+        }
+      }
+    }
+    throw new AssertionError("The disks never filled.");
+  }
+
+  private static void assertCommitsGoThrough(SimCluster cluster, String topic) {
+    try (GroupConsumer member =
+        cluster.await(cluster.client().join("billing", List.of(topic), Start.EARLIEST))) {
+      Delivery delivery = cluster.await(member.poll(10, Duration.ofSeconds(10)));
+      assertThat(delivery.records()).isNotEmpty();
+      cluster.await(member.commit(delivery.cursor()));
+    }
+  }
+}

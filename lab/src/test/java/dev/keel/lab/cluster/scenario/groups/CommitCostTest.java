@@ -1,0 +1,117 @@
+package dev.keel.lab.cluster.scenario.groups;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.GroupConsumer;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One vnode takes 500 commits a second, from members that each commit every two. */
+class CommitCostTest {
+  private static final int GROUPS = 1_000;
+  private static final Duration PERIOD = ofSeconds(2);
+
+  private final SimCluster cluster = new SimCluster(new World(1), 3, 1, StorageSettings.DEFAULT);
+  private long raftFrames;
+  private long commits;
+
+  @BeforeEach
+  void commitSteadily() {
+    cluster.createTopic("arrivals");
+    IntStream.range(0, GROUPS)
+        .mapToObj(i -> cluster.client().join("group-" + i, List.of("arrivals"), Start.EARLIEST))
+        .toList()
+        .forEach(joining -> commitAfter(somePartOf(PERIOD), cluster.await(joining)));
+    runForAPeriod();
+    runForAPeriod();
+  }
+
+  @Test
+  void aCommitCostsLessThanHalfARaftMessage() {
+    cluster
+        .world()
+        .tap(sent -> raftFrames += Frame.CODEC.decode(sent.frame()) instanceof Notice.Raft ? 1 : 0);
+    commits = 0;
+
+    runForAPeriod();
+
+    System.out.printf("%d commits took %d Raft messages.%n", commits, raftFrames);
+    assertThat(commits).isGreaterThan(GROUPS * 9 / 10).isGreaterThan(2 * raftFrames);
+  }
+
+  @Test
+  void aMemberThatCommitsEveryBatchIsNotHeldWithTheCrowd() {
+    cluster.createTopic("alarms");
+    var member = cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
+    Duration spent = Duration.ZERO;
+
+    for (int i = 0; i < 100; i++) {
+      cluster.publish("alarms", "alarm");
+      Delivery batch = cluster.await(member.poll(1, PERIOD));
+      Duration before = cluster.world().now();
+      cluster.await(member.commit(batch.cursor()));
+      spent = spent.plus(cluster.world().now().minus(before));
+    }
+
+    assertThat(spent.dividedBy(100)).isLessThan(ofMillis(5));
+  }
+
+  @Test
+  void norIsOneWhoseKeysAnotherIsWaitingFor() {
+    cluster.createTopic("alarms", TopicSettings.DEFAULT.withMinRanges(2));
+    var member = cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
+    for (int i = 0; i < 5; i++) {
+      runForAPeriod();
+      cluster.publish("alarms", "a", "b", "c", "d", "e", "f", "g", "h");
+      cluster.runFor(ofMillis(100));
+      cluster.await(member.poll(100, PERIOD));
+      var newcomer =
+          cluster.await(cluster.client().join("pager", List.of("alarms"), Start.EARLIEST));
+      Delivery last = cluster.await(member.poll(100, PERIOD));
+      assertThat(last.revoking()).isTrue();
+
+      Duration before = cluster.world().now();
+      cluster.await(member.commit(last.cursor()));
+
+      assertThat(cluster.world().now().minus(before)).isLessThan(ofMillis(8));
+      newcomer.close();
+    }
+  }
+
+  private void runForAPeriod() {
+    cluster.publish("arrivals", "ship");
+    cluster.runFor(PERIOD);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A commit that fails is not counted.
+  private void commitAfter(Duration delay, GroupConsumer member) {
+    cluster
+        .world()
+        .after(
+            delay,
+            () -> {
+              member
+                  .poll(10, Duration.ZERO)
+                  .thenCompose(batch -> member.commit(batch.cursor()))
+                  .thenRun(() -> commits++);
+              commitAfter(PERIOD, member);
+            });
+  }
+
+  private Duration somePartOf(Duration whole) {
+    return Duration.ofNanos(cluster.world().random().nextLong(whole.toNanos()));
+  }
+}

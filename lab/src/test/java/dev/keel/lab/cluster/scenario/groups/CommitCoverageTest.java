@@ -1,0 +1,226 @@
+package dev.keel.lab.cluster.scenario.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.FetchRequest;
+import dev.keel.client.group.GroupCalls;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicSettings;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An ok commit covers all that was handed out under its cursor, and a refusal is certain. */
+class CommitCoverageTest {
+  private static final List<String> ARRIVALS = List.of("arrivals");
+  private static final String[] ALPHABET = "a b c d e f g h i j k l m n o p".split(" ");
+
+  private final SimCluster cluster = new SimCluster(3);
+  private final GroupCalls calls = cluster.client().groupCalls();
+
+  @BeforeEach
+  void publish() {
+    cluster.createTopic("arrivals", TopicSettings.DEFAULT.withMinRanges(4));
+    cluster.publish("arrivals", ALPHABET);
+  }
+
+  @Test
+  void aCursorThatRanAheadOfAReleaseIsRefusedAndItsRecordsComeAgain() {
+    MemberRef first = join();
+    Cursor ahead = fetch(first);
+    MemberRef second = join();
+    cluster.await(commit(first, null, true));
+
+    assertFails(commit(first, ahead, false), "REFUSED NOT_OWNER");
+    assertFails(fetchFrom(first, ahead), "REFUSED NOT_OWNER");
+    assertThat(recordsFor(first) + recordsFor(second)).isEqualTo(ALPHABET.length);
+  }
+
+  @Test
+  void itStaysRefusedWhenTheKeysComeBackCommittedByAnother() {
+    MemberRef first = join();
+    Cursor ahead = fetch(first);
+    MemberRef second = join();
+    cluster.await(commit(first, null, true));
+    cluster.await(commit(second, fetch(second), false));
+    cluster.await(calls.leave(second));
+
+    assertFails(commit(first, ahead, false), "REFUSED NOT_OWNER");
+  }
+
+  @Test
+  void theResendOfACommitThatReleasedIsOkUnderANewTerm() {
+    MemberRef first = join();
+    Cursor cursor = fetch(first);
+    join();
+    cluster.await(commit(first, cursor, true));
+    cluster.brokers().forEach(SimBroker::restart);
+
+    cluster.await(commit(first, cursor, true));
+
+    assertThat(cluster.await(fetchFrom(first, cursor)).records()).isEmpty();
+  }
+
+  @Test
+  void theResendOfACommitIsNotRefusedOnceItsMemberHasExpired() {
+    MemberRef gone = join();
+    FencingToken token = tokenOf(gone);
+    Cursor cursor = fetch(gone);
+    cluster.await(commit(gone, cursor, false));
+    cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(2));
+
+    assertFails(calls.commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
+    assertFails(otherGateway().commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
+    MemberRef again = join();
+    assertFails(commit(again, cursor, false), "UNKNOWN NOT_OWNER");
+    assertThat(cluster.await(fetchFrom(again, cursor)).records()).isEmpty();
+  }
+
+  @Test
+  void aCursorThatItsMemberNeverCommittedIsRefusedThoughASuccessorHasPassedIt() {
+    MemberRef gone = join();
+    FencingToken token = tokenOf(gone);
+    Cursor cursor = fetch(gone);
+    cluster.await(calls.leave(gone));
+    MemberRef again = join();
+    cluster.await(commit(again, fetch(again), false));
+
+    assertFails(calls.commit(gone, token, cursor, false), "REFUSED UNKNOWN_MEMBER");
+    assertFails(commit(again, cursor, false), "REFUSED NOT_OWNER");
+    assertFails(fetchFrom(again, cursor), "REFUSED NOT_OWNER");
+  }
+
+  @Test
+  void aHandoverThatIsForgottenIsNotTakenForTheMembersOwnCommit() {
+    MemberRef first = join();
+    Cursor ahead = fetch(first);
+    MemberRef second = join();
+    cluster.await(commit(first, null, true));
+    cluster.await(commit(second, fetch(second), false));
+    for (int i = 0; i < 15; i++) {
+      cluster.await(calls.leave(second));
+      second = join();
+      cluster.await(commit(first, null, true));
+    }
+
+    assertFails(commit(first, ahead, false), "UNKNOWN NOT_OWNER");
+  }
+
+  @Test
+  void theLibraryTellsAResendFromAFirstAttemptOnceItHasLostItsPlace() {
+    var client = cluster.newClient();
+    var member = cluster.await(client.keel().join("billing", ARRIVALS, Start.EARLIEST));
+    Cursor committed = cluster.await(member.poll(4, Duration.ofSeconds(1))).cursor();
+    Cursor inHand = cluster.await(member.poll(4, Duration.ofSeconds(1))).cursor();
+    cluster.await(member.commit(committed));
+
+    client.machine().pause();
+    cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(2));
+    client.machine().resume();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertFails(member.commit(committed), "UNKNOWN UNKNOWN_MEMBER");
+    assertFails(member.commit(inHand), "REFUSED UNKNOWN_MEMBER");
+  }
+
+  @Test
+  void theLibraryCommitsACursorThatMovedOverNoRecordsOfTheKeysThatItReleased() {
+    cluster.createTopic("quiet");
+    var early = cluster.await(cluster.client().join("audit", List.of("quiet"), Start.EARLIEST));
+    cluster.await(early.leave());
+    cluster.publish("quiet", "a1", "a2");
+    cluster.await(cluster.admin().alterTopic("quiet", old -> old.withRetention(1000, 0)));
+    cluster.await(cluster.admin().split("quiet", Bytes.utf8("a")));
+    cluster.runFor(Duration.ofSeconds(30));
+    var member = cluster.await(cluster.client().join("audit", List.of("quiet"), Start.EARLIEST));
+    cluster.await(member.skipExpired());
+    Delivery empty = cluster.await(member.poll(100, Duration.ofSeconds(1)));
+    var other = cluster.await(cluster.client().join("audit", List.of("quiet"), Start.EARLIEST));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(empty.records()).isEmpty();
+    assertThat(
+            cluster.await(other.assignment()).orElseThrow().topics().getFirst().ownedKeys().keys())
+        .isNotEqualTo(KeySet.NONE);
+    cluster.await(member.commit(empty.cursor()));
+  }
+
+  @Test
+  void aCursorFromTheFutureMovesNoGroup() {
+    MemberRef memberRef = join();
+    Cursor real = fetch(memberRef);
+    Map<TopicId, StepFunction> positions = new HashMap<>(real.positions());
+    positions.replaceAll((topic, steps) -> steps.map(position -> position + 1));
+    Cursor forged = new Cursor(positions, real.issuer());
+
+    assertFails(fetchFrom(memberRef, forged), "REFUSED INVALID_CURSOR");
+    assertFails(commit(memberRef, forged, false), "REFUSED INVALID_CURSOR");
+    assertFails(calls.join("audit", ARRIVALS, Start.from(forged)), "REFUSED INVALID_CURSOR");
+    cluster.await(otherGateway().commit(memberRef, tokenOf(memberRef), real, false));
+  }
+
+  @Test
+  void norDoesItThroughTheLibrary() {
+    var member = cluster.await(cluster.client().join("billing", ARRIVALS, Start.EARLIEST));
+    Cursor real = cluster.await(member.poll(100, Duration.ofSeconds(1))).cursor();
+    Map<TopicId, StepFunction> positions = new HashMap<>(real.positions());
+    positions.replaceAll((topic, steps) -> steps.raisedTo(1000));
+
+    assertFails(member.commit(new Cursor(positions, real.issuer())), "REFUSED INVALID_CURSOR");
+  }
+
+  private void assertFails(CompletableFuture<?> call, String expected) {
+    Failure failure = cluster.awaitFailure(call);
+    assertThat(failure.outcome() + " " + failure.code()).isEqualTo(expected);
+  }
+
+  private GroupCalls otherGateway() {
+    return cluster.newClient().keel().groupCalls();
+  }
+
+  private MemberRef join() {
+    var joined = cluster.await(calls.join("billing", ARRIVALS, Start.EARLIEST));
+    return new MemberRef(new GroupName("billing"), joined.member());
+  }
+
+  private FencingToken tokenOf(MemberRef memberRef) {
+    return cluster.await(calls.heartbeat(memberRef)).token();
+  }
+
+  private CompletableFuture<Done> commit(
+      MemberRef memberRef, @Nullable Cursor cursor, boolean release) {
+    return calls.commit(memberRef, tokenOf(memberRef), cursor, release);
+  }
+
+  private CompletableFuture<Delivery> fetchFrom(MemberRef memberRef, @Nullable Cursor cursor) {
+    return calls.fetch(
+        new FetchRequest(memberRef, tokenOf(memberRef), cursor, 100, Duration.ZERO, false));
+  }
+
+  private Cursor fetch(MemberRef memberRef) {
+    return cluster.await(fetchFrom(memberRef, null)).cursor();
+  }
+
+  private int recordsFor(MemberRef memberRef) {
+    return cluster.await(fetchFrom(memberRef, null)).records().size();
+  }
+}

@@ -1,0 +1,140 @@
+package dev.keel.lab.cluster.scenario.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.group.GroupConsumer;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A cursor that stands lower for some keys than for others expires only if it missed a record. */
+class CursorExpiryTest {
+  private static final String TOPIC = "arrivals";
+  private static final Duration A_WHILE = Duration.ofSeconds(5);
+  private static final String LEFT = keyIn(KeyRange.ALL.halves().getFirst());
+  private static final String RIGHT = keyIn(KeyRange.ALL.halves().getLast());
+
+  private final SimCluster cluster = new SimCluster(6);
+  private final TopicId id = cluster.createTopic(TOPIC).id();
+
+  @Test
+  void aGroupThatCommittedEveryRecordOfAParentSegmentReadsOn() {
+    cluster.publish(TOPIC, LEFT + 1, LEFT + 2);
+    cluster.await(cluster.admin().split(TOPIC, Bytes.EMPTY));
+    List<GroupConsumer> members = List.of(join(Start.EARLIEST), join(Start.EARLIEST));
+    cluster.runFor(A_WHILE);
+    for (GroupConsumer member : members) {
+      var delivery = cluster.await(member.poll(10, Duration.ofSeconds(1)));
+      if (!delivery.records().isEmpty()) {
+        cluster.await(member.commit(delivery.cursor()));
+      }
+    }
+    Cursor committed = cluster.await(cluster.admin().describeGroup("billing")).committed();
+    assertThat(committed).isEqualTo(cursorAt(2, 0));
+
+    expireAll();
+    cluster.publish(TOPIC, RIGHT + 1);
+
+    assertThat(cluster.readValues(TOPIC, Start.from(committed))).containsExactly(RIGHT + 1);
+  }
+
+  /** The right half's one record lies several reads before the segment's end. */
+  @Test
+  void eachHalfOfAMergedRangeExpiresJustBelowItsOwnLastRecord() {
+    cluster.await(cluster.admin().split(TOPIC, Bytes.EMPTY));
+    cluster.await(cluster.admin().merge(TOPIC, Bytes.EMPTY));
+    cluster.publish(TOPIC, RIGHT + 1);
+    IntStream.range(0, 6).forEach(i -> cluster.publish(TOPIC, LEFT + " ".repeat(500_000)));
+
+    expireAll();
+
+    assertThat(cluster.readValues(TOPIC, Start.from(cursorAt(7, 1)))).isEmpty();
+    assertExpired(cursorAt(7, 0));
+    assertExpired(cursorAt(6, 1));
+  }
+
+  @Test
+  void aSegmentThatNoReplicaCanReadIsDroppedAfterAMinute() {
+    SimCluster large = new SimCluster(6, 9, StorageSettings.DEFAULT);
+    String topic =
+        IntStream.range(0, 100)
+            .mapToObj(i -> large.createTopic("topic-" + i).name().value())
+            .filter(
+                name ->
+                    Collections.disjoint(segmentReplicas(large, name), vnodeReplicas(large, name)))
+            .findFirst()
+            .orElseThrow();
+    List<SimBroker> holders = segmentReplicas(large, topic).stream().map(large::withDisk).toList();
+    large.publish(topic, LEFT + 1);
+    large.await(large.admin().split(topic, Bytes.EMPTY));
+    large.await(
+        large.admin().alterTopic(topic, old -> old.withRetention(5000, TopicSettings.UNLIMITED)));
+
+    holders.forEach(holder -> holder.machine().kill());
+
+    large.runFor(Duration.ofSeconds(50));
+    assertThat(large.describe(topic).sealedSegments()).isOne();
+    large.runFor(Duration.ofSeconds(40));
+    assertThat(large.describe(topic).sealedSegments()).isZero();
+  }
+
+  private static List<DiskId> segmentReplicas(SimCluster cluster, String topic) {
+    return cluster.describe(topic).ranges().getFirst().placement().replicas();
+  }
+
+  private static List<DiskId> vnodeReplicas(SimCluster cluster, String topic) {
+    ClusterMap map = cluster.await(cluster.admin().view()).map();
+    return map.replicasOf(map.ring().ownerOf(topic));
+  }
+
+  private void expireAll() {
+    cluster.await(
+        cluster.admin().alterTopic(TOPIC, old -> old.withRetention(5000, TopicSettings.UNLIMITED)));
+    cluster.runFor(Duration.ofSeconds(12));
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEmpty();
+  }
+
+  private void assertExpired(Cursor cursor) {
+    var reader = cluster.await(cluster.client().read(TOPIC, Start.from(cursor)));
+    assertThat(cluster.awaitFailure(reader.poll(10, A_WHILE)).code())
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  private Cursor cursorAt(long left, long right) {
+    List<KeyRange> halves = KeyRange.ALL.halves();
+    return new Cursor(
+        Map.of(
+            id,
+            StepFunction.over(halves.getFirst(), left)
+                .max(StepFunction.over(halves.getLast(), right))),
+        null);
+  }
+
+  private GroupConsumer join(Start start) {
+    return cluster.await(cluster.client().join("billing", List.of(TOPIC), start));
+  }
+
+  private static String keyIn(KeyRange range) {
+    return Stream.of("a", "b", "c", "d", "e", "f")
+        .filter(key -> range.contains(KeyRange.hash(Bytes.utf8(key))))
+        .findFirst()
+        .orElseThrow();
+  }
+}

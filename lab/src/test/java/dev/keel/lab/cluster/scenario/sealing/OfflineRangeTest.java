@@ -1,0 +1,287 @@
+package dev.keel.lab.cluster.scenario.sealing;
+
+import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.admin.Admin;
+import dev.keel.client.group.Delivery;
+import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.produce.Producer;
+import dev.keel.client.read.Page;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.OfflineRange;
+import dev.keel.protocol.topic.Revival;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Two of a range's three replicas are lost, while every Raft group keeps its majority. */
+class OfflineRangeTest {
+  private static final Duration A_WHILE = Duration.ofSeconds(3);
+  private static final String GROUP = "billing";
+
+  private final SimCluster cluster = new SimCluster(new World(3), 12, 3, StorageSettings.DEFAULT);
+  private final Admin admin = cluster.admin();
+  private final ClusterMap map = cluster.await(admin.view()).map();
+
+  /** Key "a" is in the range that goes offline, and {@link #healthyKey} in the other. */
+  private final String topic =
+      IntStream.range(0, 100)
+          .mapToObj(
+              i -> cluster.createTopic("arrivals-" + i, TopicSettings.DEFAULT.withMinRanges(2)))
+          .filter(this::canLoseOnlyTheRangeOfA)
+          .findFirst()
+          .orElseThrow()
+          .name()
+          .value();
+
+  private final Segment segment = segmentOfA(cluster.describe(topic));
+  private final List<SimBroker> replicas =
+      segment.placement().replicas().stream().map(cluster::withDisk).toList();
+  private final List<SimBroker> doomed = replicas.subList(0, 2);
+  private final SimBroker survivor = replicas.getLast();
+  private final String healthyKey =
+      Stream.of("b", "c", "d", "e", "f", "g", "h")
+          .filter(key -> !segment.keys().contains(KeyRange.hash(Bytes.utf8(key))))
+          .findFirst()
+          .orElseThrow();
+
+  @Test
+  void aTopicThatTheGroupNoLongerReadsDoesNotHoldItUp() {
+    holdAPermitAndLeave();
+    doomed.forEach(broker -> broker.machine().wipe());
+    doomed.forEach(SimBroker::start);
+    awaitOffline();
+    cluster.createTopic("departures");
+    cluster.publish("departures", "a1");
+
+    assertThat(valuesOf(poll(join("departures")).records())).containsExactly("a1");
+  }
+
+  @Test
+  void theOtherKeysAreDeliveredAndCommittedThroughNewGenerationsAndSegments() {
+    holdAPermitAndLeave();
+    lose(doomed);
+    GroupConsumer member = join(topic);
+    Producer producer = cluster.client().producer();
+    var stuck = producer.send(topic, "a", "a1");
+
+    for (String value : List.of("first", "second", "third")) {
+      cluster.await(admin.split(topic, Bytes.utf8(healthyKey)));
+      Duration sent = cluster.world().now();
+      cluster.await(producer.send(topic, healthyKey, value));
+      Delivery delivery = poll(member);
+      assertThat(valuesOf(delivery.records())).containsExactly(value);
+      assertThat(cluster.world().now().minus(sent)).isLessThan(A_WHILE);
+      cluster.await(member.commit(delivery.cursor()));
+    }
+    assertThat(stuck).isNotDone();
+  }
+
+  @Test
+  void itsBuddyIsNotHeldUpByAMergeThatHadBegun() {
+    cluster.await(admin.alterTopic(topic, settings -> settings.withMinRanges(1)));
+    doomed.forEach(broker -> broker.machine().kill());
+    var unused = admin.merge(topic, Bytes.utf8("a"));
+    awaitOffline();
+
+    cluster.publish(topic, healthyKey);
+
+    assertThat(cluster.describe(topic).ranges()).hasSize(2);
+  }
+
+  @Test
+  void itsGroupAndTopicCanBeDescribedAndDeleted() {
+    cluster.publish(topic, "a1", healthyKey);
+    holdAPermitAndLeave();
+    lose(doomed);
+
+    assertThat(cluster.await(admin.describeGroup(GROUP)).lag().records()).isEqualTo(1);
+    cluster.await(admin.deleteGroup(GROUP));
+    cluster.await(admin.deleteTopic(topic));
+
+    assertThat(cluster.await(admin.listGroups())).isEmpty();
+    assertThat(cluster.await(admin.listTopics())).doesNotContain(topic);
+  }
+
+  @Test
+  void aRevivalIsRefusedUnlessAMajorityIsLost() {
+    cluster.publish(topic, "a1");
+    assertThat(cluster.awaitFailure(admin.reviveTopic(topic)).code()).isEqualTo(ErrorCode.CONFLICT);
+
+    TopicDescription described = cluster.describe(topic);
+    var claimed = new OfflineRange(segment.id(), segment.keys(), List.of());
+    var request = new TopicRequest.Revive(described.name(), described.id(), List.of(claimed));
+    assertThat(
+            cluster
+                .awaitFailure(new RawClient(cluster).send(cluster.leaderFor(topic), request))
+                .code())
+        .isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void nothingIsGivenUpWithoutTheCommand() {
+    publishWithoutTheSurvivor();
+    lose(doomed);
+    cluster.runFor(SimBroker.LOST_AFTER);
+
+    doomed.getFirst().start();
+    cluster.awaitStatus(status -> status.isServing() && !status.offlineTopics().contains(topic));
+    cluster.publish(topic, "a4");
+
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a2", "a3", "a4");
+  }
+
+  @Test
+  void cursorsBeyondTheSurvivingCopySkipNoNewRecord() {
+    publishWithoutTheSurvivor();
+    Page before = cluster.read(topic, Start.EARLIEST);
+    GroupConsumer member = join(topic);
+    Delivery delivery = poll(member);
+    assertThat(valuesOf(delivery.records())).containsExactly("a1", "a2", "a3");
+    cluster.await(member.commit(delivery.cursor()));
+    lose(doomed);
+
+    Revival revival = cluster.await(admin.reviveTopic(topic));
+    cluster.publish(topic, "a4");
+
+    long lastKept = before.records().getFirst().timestampMillis();
+    assertThat(revival.ranges()).containsExactly(new Revival.Kept(segment.keys(), 1, lastKept));
+    assertThat(cluster.describe(topic).offline()).isEmpty();
+    assertThat(cluster.readValues(topic, new Start.From(before.cursor()))).containsExactly("a4");
+    assertThat(valuesOf(poll(member).records())).containsExactly("a4");
+    assertThat(cluster.await(admin.describeGroup(GROUP)).lag().records()).isEqualTo(1);
+  }
+
+  @Test
+  void replicasThatReturnWithLongerCopiesChangeNothing() {
+    publishWithoutTheSurvivor();
+    lose(doomed);
+    cluster.await(admin.reviveTopic(topic));
+    cluster.publish(topic, "a4");
+
+    doomed.forEach(SimBroker::start);
+    cluster.awaitStatus(
+        status -> status.view().map().lost().isEmpty() && status.underReplicated() == 0);
+
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a4");
+    for (SimBroker returned : doomed) {
+      assertThat(cluster.await(new RawClient(cluster).read(returned, segment, 1)).next())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aWriterThatWasOnlyCutOffAcknowledgesNothingWhenItReturns() {
+    cluster.publish(topic, "a1");
+    RawClient stale = new RawClient(cluster);
+    List<Machine> minority = doomed.stream().map(SimBroker::machine).toList();
+    List<Machine> rest =
+        cluster.brokers().stream()
+            .map(SimBroker::machine)
+            .filter(each -> !minority.contains(each))
+            .toList();
+    cluster.world().partition(minority, rest);
+    awaitOffline();
+    cluster.await(admin.reviveTopic(topic));
+
+    // Neither the survivor nor the topic's leader can tell it of the seal.
+    List<Machine> informed = List.of(survivor.machine(), cluster.leaderFor(topic).machine());
+    cluster.world().heal();
+    cluster.world().partition(minority, informed);
+    cluster.runFor(A_WHILE);
+
+    assertThat(cluster.awaitFailure(stale.produce(segment, 0, 1, "a2")).code())
+        .isEqualTo(ErrorCode.MOVED);
+  }
+
+  @Test
+  void withNoReplicaToFenceOnlyTheCommandEndsTheSegment() {
+    cluster.publish(topic, "a1");
+    doomed.forEach(broker -> broker.machine().cutPower());
+    survivor.machine().pause();
+    cluster.runFor(A_WHILE);
+    doomed.forEach(broker -> broker.machine().wipe());
+    doomed.forEach(SimBroker::start);
+    awaitOffline();
+    assertThat(cluster.describe(topic).offline().getFirst().survivors()).hasSize(1);
+
+    assertThat(cluster.awaitFailure(admin.deleteTopic(topic)).isRefusal()).isFalse();
+    cluster.runFor(SimBroker.LOST_AFTER);
+    assertThat(cluster.awaitFailure(admin.deleteTopic(topic)).code()).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(cluster.await(admin.reviveTopic(topic)).ranges())
+        .contains(new Revival.Kept(segment.keys(), 0, 0));
+    cluster.publish(topic, "a2");
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a2");
+  }
+
+  /** All three replicas have a1, and only the doomed have a2 and a3. */
+  private void publishWithoutTheSurvivor() {
+    cluster.publish(topic, "a1");
+    cluster.runFor(Duration.ofMillis(100));
+    cluster.world().partition(List.of(doomed.getFirst().machine()), List.of(survivor.machine()));
+    cluster.publish(topic, "a2", "a3");
+  }
+
+  private void lose(List<SimBroker> brokers) {
+    brokers.forEach(broker -> broker.machine().cutPower());
+    awaitOffline();
+    cluster.world().heal();
+  }
+
+  private void awaitOffline() {
+    cluster.awaitStatus(status -> status.offlineTopics().contains(topic));
+  }
+
+  /** The group's next generation then has to revoke its permits in the topic. */
+  private void holdAPermitAndLeave() {
+    GroupConsumer member = join(topic);
+    poll(member);
+    cluster.await(member.leave());
+  }
+
+  private GroupConsumer join(String read) {
+    return cluster.await(cluster.client().join(GROUP, List.of(read), Start.EARLIEST));
+  }
+
+  private Delivery poll(GroupConsumer member) {
+    return cluster.await(member.poll(10, A_WHILE));
+  }
+
+  private boolean canLoseOnlyTheRangeOfA(TopicDescription candidate) {
+    Segment ofA = segmentOfA(candidate);
+    List<DiskId> lost = ofA.placement().replicas();
+    return Stream.concat(
+            map.replicaSets().values().stream().map(ReplicaSet::disks),
+            candidate.ranges().stream()
+                .filter(range -> !range.equals(ofA))
+                .map(range -> range.placement().replicas()))
+        .allMatch(disks -> 2 * disks.stream().filter(lost::contains).count() < disks.size());
+  }
+
+  private static Segment segmentOfA(TopicDescription described) {
+    KeyRange keys = described.rangeOf(Bytes.utf8("a"));
+    return described.ranges().stream()
+        .filter(range -> range.keys().equals(keys))
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,162 @@
+package dev.keel.lab.cluster.scenario.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.admin.ClusterStatus;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.cluster.Boot;
+import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
+import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.simulator.Drive;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A writer comes back with records beyond the end at which its followers sealed the segment. */
+class OrphanedTailTest {
+  private static final Duration WHILE = Duration.ofSeconds(5);
+
+  private final SimCluster cluster = new SimCluster(3, 3, StorageSettings.DEFAULT);
+  private final Segment segment = cluster.createTopic("arrivals").ranges().getFirst();
+  private final SimBroker writer = cluster.writerOf("arrivals");
+  private final SimBroker follower = cluster.othersThan(writer).getFirst();
+  private final SimBroker bystander = cluster.othersThan(writer).getLast();
+  private final RawClient peer = RawClient.posingAsBroker(cluster);
+
+  @Test
+  void acknowledgedRecordsThatALateRollbackSealedOutAreReportedUntilTheyAreDiscarded() {
+    cluster.publish("arrivals", "a1");
+
+    OrphanedTail tail = sealOutByRollback("a2", "a3");
+
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a4");
+    assertThat(export(tail)).containsExactly("a2", "a3");
+    cluster.await(cluster.admin().discardOrphans(tail));
+    assertThat(status().orphanedTails()).isEmpty();
+    assertThat(cluster.awaitFailure(cluster.admin().readOrphans(tail, tail.from())).code())
+        .isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void theyAreKeptThoughTheSegmentWasSealedEmpty() {
+    OrphanedTail tail = sealOutByRollback("a2");
+
+    assertThat(export(tail)).containsExactly("a2");
+    cluster.await(cluster.admin().discardOrphans(tail));
+    assertWriterDeletesItsCopy();
+  }
+
+  @Test
+  void retentionSparesThem() {
+    cluster.publish("arrivals", "a1");
+    OrphanedTail tail = sealOutByRollback("a2");
+
+    cluster.await(cluster.admin().alterTopic("arrivals", OrphanedTailTest::withShortRetention));
+    cluster.awaitAnswer(
+        () -> cluster.admin().describeTopic("arrivals"), topic -> topic.sealedSegments() == 0);
+    cluster.runFor(WHILE);
+
+    assertThat(export(tail)).containsExactly("a2");
+    cluster.await(cluster.admin().discardOrphans(tail));
+    assertWriterDeletesItsCopy();
+  }
+
+  @Test
+  void theyGoWithTheirTopic() {
+    sealOutByRollback("a2");
+
+    cluster.await(cluster.admin().deleteTopic("arrivals"));
+
+    assertThat(status().orphanedTails()).isEmpty();
+    assertWriterDeletesItsCopy();
+  }
+
+  @Test
+  void theUnacknowledgedTailOfAFailedWriterRaisesNoAlarmEvenIfAPeerIsLostLater() {
+    assertThat(cluster.readValues("arrivals", Start.EARLIEST)).isEmpty();
+    cluster.isolate(writer);
+    var unacknowledged = peer.produce(segment, 0, 1, "a1");
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(cluster.await(readWritersCopy()).batches()).hasSize(1);
+    assertThat(unacknowledged).isNotDone();
+    writer.machine().kill();
+    cluster.publish("arrivals", "a2");
+    cluster.world().heal();
+
+    writer.start();
+    for (int look = 0; look < 50; look++) {
+      assertThat(status().orphanedTails()).isEmpty();
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    follower.machine().kill();
+    follower.machine().wipe();
+    follower.start();
+    cluster.runFor(WHILE);
+
+    assertThat(status().orphanedTails()).isEmpty();
+    assertWriterDeletesItsCopy();
+  }
+
+  @Test
+  void aReplicaThatIsBehindAMarkFailsTheAudit() {
+    var unmatched = new FlushWatermark(segment.placement().writer(), new Boot(1), 1);
+
+    var answer = peer.send(writer, new CheckWatermarks(List.of(unmatched)));
+
+    assertThat(cluster.awaitFailure(answer).code()).isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  /** The follower acknowledges the values, is restored from before them, and helps to seal. */
+  private OrphanedTail sealOutByRollback(String... values) {
+    bystander.machine().kill();
+    cluster.runFor(WHILE);
+    Drive.Copy backup = follower.machine().drive().copy();
+    cluster.publish("arrivals", values);
+    cluster.runFor(Duration.ofSeconds(1));
+    writer.machine().kill();
+    follower.machine().drive().restore(backup);
+    follower.start();
+    bystander.start();
+    cluster.awaitStatus(ClusterStatus::isServing);
+    cluster.publish("arrivals", "a4");
+    writer.start();
+    cluster.runUntil(() -> follower.timesSetAside() == 1);
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+    cluster.runFor(WHILE);
+
+    List<OrphanedTail> tails = status().orphanedTails();
+    assertThat(tails).extracting(OrphanedTail::records).containsExactly((long) values.length);
+    return tails.getFirst();
+  }
+
+  private static TopicSettings withShortRetention(TopicSettings settings) {
+    return settings.withRetention(1_000, TopicSettings.UNLIMITED);
+  }
+
+  private List<String> export(OrphanedTail tail) {
+    return SimCluster.valuesOf(cluster.await(cluster.admin().readOrphans(tail, tail.from())));
+  }
+
+  private ClusterStatus status() {
+    return cluster.awaitStatus(ClusterStatus::isServing);
+  }
+
+  private CompletableFuture<ReadCopy.Batches> readWritersCopy() {
+    return peer.sendAfresh(writer, new ReadCopy(segment.id(), 0, 1, 1 << 20, true));
+  }
+
+  private void assertWriterDeletesItsCopy() {
+    cluster.runFor(WHILE);
+    assertThat(cluster.awaitFailure(readWritersCopy()).code()).isEqualTo(ErrorCode.MOVED);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.keel.lab.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.lab.checker.CoverageCase;
+import dev.keel.lab.cluster.simulation.faults.Fault;
+import dev.keel.lab.cluster.simulation.faults.FaultTrigger;
+import dev.keel.lab.cluster.simulation.faults.RunLog;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** More seeds are run by {@code bin/keel-lab simulate}. */
+class SimulationTest {
+  private static final int SEEDS = 300;
+
+  private static SimulationReport run(LongStream seeds) {
+    return new SeedRunner(seeds, (one, total) -> {})
+        .run(Runtime.getRuntime().availableProcessors());
+  }
+
+  @Test
+  void promisesHoldThroughEveryFaultAtEveryMoment() {
+    SimulationReport report = run(LongStream.range(0, SEEDS));
+
+    assertThat(report.breaches()).isEmpty();
+    assertThat(report.counts())
+        .containsKeys(names("faults", Fault.values()))
+        .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
+        .containsKeys(names("ambushes", FaultTrigger.values()))
+        .containsKeys(
+            names(
+                "reached",
+                CoverageCase.UNKNOWN_PRODUCE_STORED,
+                CoverageCase.UNKNOWN_PRODUCE_DROPPED,
+                CoverageCase.UNKNOWN_COMMIT,
+                CoverageCase.STALE_TERM_REFUSED,
+                CoverageCase.STALE_GENERATION_REFUSED,
+                CoverageCase.LEFT_MEMBER_REFUSED,
+                CoverageCase.FETCH_OVERTAKEN,
+                CoverageCase.PERMIT_OVERTAKEN,
+                CoverageCase.REDELIVERY,
+                CoverageCase.READER_FROM_TIME,
+                CoverageCase.READER_FROM_LATEST,
+                CoverageCase.GROUP_FROM_TIME,
+                CoverageCase.GROUP_FROM_LATEST,
+                CoverageCase.READ_OF_RECREATED_TOPIC,
+                CoverageCase.GROUP_ACROSS_RECREATED_TOPIC,
+                CoverageCase.FETCH_IN_RECREATED_GROUP,
+                CoverageCase.RESUME_ACROSS_RESHAPE));
+  }
+
+  @Test
+  void aSeedAlwaysGivesTheSameTrace() {
+    assertThat(run(LongStream.range(0, 10)).traceHash())
+        .isEqualTo(run(LongStream.range(0, 10)).traceHash())
+        .isNotEqualTo(run(LongStream.range(1, 11)).traceHash());
+  }
+
+  private static String[] names(String kind, Enum<?>... values) {
+    return Arrays.stream(values).map(value -> RunLog.nameOf(kind, value)).toArray(String[]::new);
+  }
+}
