@@ -74,8 +74,8 @@ public final class BrokerNode {
             identity,
             disk,
             diskLoop,
-            new WatermarkTracker.Talker(controlLoop, storage.raftLogs()::journalUnits),
-            new WatermarkTracker.Talker(dataLoop, storage.segments()::journalUnits));
+            new WatermarkTracker.LoopProgress(controlLoop, storage.raftLogs()::journalUnits),
+            new WatermarkTracker.LoopProgress(dataLoop, storage.segments()::journalUnits));
     var addresses =
         new Membership.Addresses(settings.advertised(), settings.http(), settings.seeds());
     var proof = new MajorityProof();
@@ -86,7 +86,7 @@ public final class BrokerNode {
                   new Membership(
                       controlLoop,
                       host.network(),
-                      new Membership.Home(identity, disk, diskLoop, watermarkTracker),
+                      new Membership.LocalDisk(identity, disk, diskLoop, watermarkTracker),
                       addresses,
                       proof,
                       wrong -> supervisor.stop(wrong.message()),
@@ -179,14 +179,14 @@ public final class BrokerNode {
       if (!damage.isCertain()) {
         throw damage;
       }
-      directory.disown(requireNonNull(damage.getMessage()));
+      directory.quarantine(requireNonNull(damage.getMessage()));
       throw new DiskQuarantinedException(damage);
     }
   }
 
   /** It blocks the control loop, which has nothing more that it may rightly do. */
   private void quarantine(String reason) {
-    directory.disown(reason);
+    directory.quarantine(reason);
     controlLoop.execute(supervisor::restart);
   }
 

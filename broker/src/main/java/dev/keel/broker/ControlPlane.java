@@ -174,7 +174,8 @@ final class ControlPlane implements RpcHandler {
           moveReplica
               .replyTo(done)
               .complete(
-                  raft.order(moveReplica.group(), moveReplica.move()).map(ReplicaMove.Report::new));
+                  raft.moveReplica(moveReplica.group(), moveReplica.move())
+                      .map(ReplicaMove.Report::new));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
       case Heartbeat heartbeat -> vnodes.onHeartbeat(heartbeat, reply, heartbeat.replyTo(done));

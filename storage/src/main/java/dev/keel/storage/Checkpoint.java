@@ -62,8 +62,8 @@ record Checkpoint(
   /** Takes the place of the last checkpoint, durably and in one step. Returns its size. */
   long write(Disk disk, ByteBuffer buffer) {
     long bytes;
-    String draft = FileKind.CHECKPOINT.draftName(0);
-    try (DiskFile file = disk.open(draft)) {
+    String temporary = FileKind.CHECKPOINT.temporaryName(0);
+    try (DiskFile file = disk.open(temporary)) {
       file.truncate(0);
       ChunkWriter out = new ChunkWriter(file, 0, buffer);
       FileKind.CHECKPOINT.writeHeader(out, sortedUnits);
@@ -75,19 +75,19 @@ record Checkpoint(
       out.flush();
       bytes = out.offset();
     } catch (DiskFullException e) {
-      disk.delete(draft);
+      disk.delete(temporary);
       throw e;
     }
-    disk.rename(draft, NAME);
+    disk.rename(temporary, NAME);
     disk.flushDirectory();
     return bytes;
   }
 
   /** Deletes what a crash left half made or half deleted. */
-  void deleteStrays(Disk disk) {
+  void deleteUnreferencedFiles(Disk disk) {
     Set<String> needed = new HashSet<>(List.of(NAME));
     fileSet.files().forEach(file -> needed.add(file.name()));
-    fileSet.annexes().forEach(retainedFile -> needed.add(retainedFile.name()));
+    fileSet.retainedFiles().forEach(retainedFile -> needed.add(retainedFile.name()));
     FileKind.JOURNAL.numbers(disk).stream()
         .filter(number -> number >= keepFrom.number())
         .forEach(number -> needed.add(FileKind.JOURNAL.fileName(number)));

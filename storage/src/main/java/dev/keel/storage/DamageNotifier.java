@@ -12,22 +12,22 @@ import java.util.function.LongConsumer;
  * before they do, and any loop may raise an alarm.
  */
 final class DamageNotifier {
-  private final List<Consumer<DamagedRegion>> aboutRecords = new ArrayList<>();
-  private final List<LongConsumer> aboutJournal = new ArrayList<>();
+  private final List<Consumer<DamagedRegion>> sortedFileListeners = new ArrayList<>();
+  private final List<LongConsumer> journalFileListeners = new ArrayList<>();
 
   void onSortedFile(Loop loop, Consumer<DamagedRegion> listener) {
-    aboutRecords.add(damage -> loop.execute(() -> listener.accept(damage)));
+    sortedFileListeners.add(damage -> loop.execute(() -> listener.accept(damage)));
   }
 
   void onJournalFile(Loop loop, LongConsumer listener) {
-    aboutJournal.add(number -> loop.execute(() -> listener.accept(number)));
+    journalFileListeners.add(number -> loop.execute(() -> listener.accept(number)));
   }
 
-  void sortedFile(DamagedRegion damage) {
-    aboutRecords.forEach(listener -> listener.accept(damage));
+  void reportSortedFile(DamagedRegion damage) {
+    sortedFileListeners.forEach(listener -> listener.accept(damage));
   }
 
-  void journalFile(long number) {
-    aboutJournal.forEach(listener -> listener.accept(number));
+  void reportJournalFile(long number) {
+    journalFileListeners.forEach(listener -> listener.accept(number));
   }
 }

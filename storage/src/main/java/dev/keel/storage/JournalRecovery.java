@@ -25,7 +25,7 @@ final class JournalRecovery {
   private final LocalSegments localSegments;
   private final ChangeEncoder encoder;
   private final JournalTrimmer trimmer;
-  private final Map<VnodeId, List<Bytes>> ledgers =
+  private final Map<VnodeId, List<Bytes>> raftLogs =
       new TreeMap<>(Comparator.comparingInt(VnodeId::value));
 
   JournalRecovery(
@@ -39,11 +39,11 @@ final class JournalRecovery {
     this.trimmer = trimmer;
   }
 
-  Map<VnodeId, List<Bytes>> ledgers() {
-    return ledgers;
+  Map<VnodeId, List<Bytes>> raftLogs() {
+    return raftLogs;
   }
 
-  void replay(JournalReplay.Found unit) {
+  void replay(JournalReplay.ReplayedUnit unit) {
     List<JournalEntry> entries = new ArrayList<>();
     for (ByteBuffer in = unit.entries(); in.hasRemaining(); ) {
       if (RaftLogWrite.isNextIn(in)) {
@@ -53,16 +53,16 @@ final class JournalRecovery {
         replay(change, ChunkReader.getBytes(in, change.recordBytes()), unit.number() < sortedUnits);
       }
     }
-    entries.addAll(encoder.cut());
-    trimmer.note(new JournalUnit(unit.file(), unit.number(), entries));
+    entries.addAll(encoder.takeEntries());
+    trimmer.track(new JournalUnit(unit.file(), unit.number(), entries));
   }
 
   private RaftLogWrite replay(RaftLogWrite write) {
     if (write.replaces()) {
-      ledgers.remove(write.ledger());
+      raftLogs.remove(write.group());
     }
     if (!write.records().isEmpty()) {
-      ledgers.computeIfAbsent(write.ledger(), absent -> new ArrayList<>()).addAll(write.records());
+      raftLogs.computeIfAbsent(write.group(), absent -> new ArrayList<>()).addAll(write.records());
     }
     return write;
   }

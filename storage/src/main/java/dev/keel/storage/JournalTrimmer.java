@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  */
 final class JournalTrimmer implements Journal.Observer {
   /** The part of one file that must hold records before an idle journal is worth emptying. */
-  private static final int WORTH_EMPTYING_DIVISOR = 32;
+  private static final int WORTH_TRIMMING_DIVISOR = 32;
 
   /** The disk is measured each time that the journal has taken this part of its headroom. */
   private static final int MEASURE_DIVISOR = 64;
@@ -38,9 +38,9 @@ final class JournalTrimmer implements Journal.Observer {
   private final StorageSettings settings;
   private final WriteBufferSorter sorter;
   private final Scrubber scrubber;
-  private final Consumer<VnodeId> askToReplace;
+  private final Consumer<VnodeId> requestRewrite;
   private final MetadataHeadroom metadata;
-  private final RaftLogIndex ledgers = new RaftLogIndex();
+  private final RaftLogIndex raftLogs = new RaftLogIndex();
 
   /** Each file that is still needed, and the number after that of its last unit. */
   private final Map<JournalFileStart, Long> endUnits = new LinkedHashMap<>();
@@ -48,7 +48,7 @@ final class JournalTrimmer implements Journal.Observer {
   /** The addresses on the tape up to which changes are flushed, and are with the sorter. */
   private long flushedEnd;
 
-  private long handedEnd;
+  private long submittedEnd;
   private long unmeasuredBytes;
   private long replacedBytesInFile;
   private long units;
@@ -56,10 +56,10 @@ final class JournalTrimmer implements Journal.Observer {
   private JournalFileStart newest;
   private JournalFileStart keptFrom;
 
-  private long emptiedBelow;
-  private long appendedBytesSinceEmptied;
-  private boolean deletedSinceEmptied;
-  private long writtenBytesSinceEmptied;
+  private long trimBelowFile;
+  private long appendedBytesSinceTrim;
+  private boolean deletedSinceTrim;
+  private long writtenBytesSinceTrim;
   private boolean appendedSinceTick;
   private boolean wasBusy;
   private boolean checkpointOwed;
@@ -71,26 +71,26 @@ final class JournalTrimmer implements Journal.Observer {
       WriteBufferSorter sorter,
       Scrubber scrubber,
       MetadataHeadroom metadata,
-      Consumer<VnodeId> askToReplace) {
+      Consumer<VnodeId> requestRewrite) {
     this.settings = settings;
     this.disk = disk;
     this.sorter = sorter;
     this.scrubber = scrubber;
     this.metadata = metadata;
-    this.askToReplace = askToReplace;
+    this.requestRewrite = requestRewrite;
     this.newest = keptFrom;
     this.keptFrom = keptFrom;
   }
 
   /** Takes note of a unit, and does nothing about it yet. */
-  void note(JournalUnit unit) {
+  void track(JournalUnit unit) {
     newest = unit.file();
     units = unit.number() + 1;
     endUnits.put(newest, units);
     for (JournalEntry entry : unit.entries()) {
       switch (entry) {
-        case RaftLogWrite write -> noteLedger(write);
-        case ChangeBatch changes -> noteChanges(changes);
+        case RaftLogWrite write -> trackRaftLogWrite(write);
+        case ChangeBatch changes -> trackChanges(changes);
       }
     }
   }
@@ -99,21 +99,21 @@ final class JournalTrimmer implements Journal.Observer {
   public void onFlushed(JournalUnit unit) {
     if (unit.file().number() != map.number()) {
       if (map.isWorthKeeping()) {
-        handOver(true, Optional.of(map));
+        submitToSorter(true, Optional.of(map));
       }
       map = new JournalFileMap(unit.file().number());
       replacedBytesInFile = 0;
     }
     map.add(unit);
-    note(unit);
+    track(unit);
     if (unit.number() == unit.file().unit()
         || unit.entries().stream().anyMatch(e -> e instanceof RaftLogWrite w && w.replaces())) {
-      askForOldLedgers();
+      requestOldRaftLogRewrites();
     }
     // While emptying, each file goes as soon as it can, and so makes room for the next ledgers.
-    boolean fileEmptied = keptFrom.number() < Math.min(emptiedBelow, keepFrom().number());
-    if (fileEmptied || flushedEnd - handedEnd >= sortBytes()) {
-      handOver(!fileEmptied, Optional.empty());
+    boolean fileTrimmable = keptFrom.number() < Math.min(trimBelowFile, keepFrom().number());
+    if (fileTrimmable || flushedEnd - submittedEnd >= sortBytes()) {
+      submitToSorter(!fileTrimmable, Optional.empty());
     }
   }
 
@@ -122,14 +122,14 @@ final class JournalTrimmer implements Journal.Observer {
     if (unmeasuredBytes >= settings.headroomBytes() / MEASURE_DIVISOR) {
       unmeasuredBytes = 0;
       sorter.measureSoon();
-      if (needsRoom()) {
-        empty(journal);
+      if (needsFreeSpace()) {
+        trimAll(journal);
       }
     }
   }
 
   @Override
-  public boolean awaitsFile() {
+  public boolean mustRollWhenFull() {
     // A file is freed only whole, so one must not take in many large ledgers.
     return map.isWorthKeeping() || replacedBytesInFile >= settings.journal().fileBytes();
   }
@@ -139,8 +139,8 @@ final class JournalTrimmer implements Journal.Observer {
     if (file == map.number()) {
       map.onDamaged();
     }
-    if (file >= emptiedBelow) {
-      empty(journal);
+    if (file >= trimBelowFile) {
+      trimAll(journal);
     }
   }
 
@@ -148,60 +148,60 @@ final class JournalTrimmer implements Journal.Observer {
   void tick(Journal journal) {
     // One more after the last records lets the sorter see that it is idle, and free its spares.
     boolean justIdle = wasBusy && !appendedSinceTick;
-    if (justIdle || checkpointOwed || flushedEnd > handedEnd || !keepFrom().equals(keptFrom)) {
-      handOver(false, Optional.empty());
+    if (justIdle || checkpointOwed || flushedEnd > submittedEnd || !keepFrom().equals(keptFrom)) {
+      submitToSorter(false, Optional.empty());
     }
-    if (isWorthEmptying()) {
-      empty(journal);
+    if (isWorthTrimming()) {
+      trimAll(journal);
     } else {
-      askForOldLedgers();
+      requestOldRaftLogRewrites();
     }
     appendedSinceTick = false;
-    List<JournalScrub.Filled> filled = new ArrayList<>();
-    endUnits.forEach((file, endUnit) -> filled.add(new JournalScrub.Filled(file, endUnit)));
+    List<JournalScrub.FlushedFile> filled = new ArrayList<>();
+    endUnits.forEach((file, endUnit) -> filled.add(new JournalScrub.FlushedFile(file, endUnit)));
     scrubber.expectInJournal(filled);
   }
 
-  private boolean isWorthEmptying() {
-    long worthBytes = settings.journal().fileBytes() / WORTH_EMPTYING_DIVISOR;
-    return (!appendedSinceTick && deletedSinceEmptied && appendedBytesSinceEmptied >= worthBytes)
-        || needsRoom();
+  private boolean isWorthTrimming() {
+    long worthBytes = settings.journal().fileBytes() / WORTH_TRIMMING_DIVISOR;
+    return (!appendedSinceTick && deletedSinceTrim && appendedBytesSinceTrim >= worthBytes)
+        || needsFreeSpace();
   }
 
   /**
    * On a full disk, Raft can go on for ever only if its old entries give way to its new ones, and
    * that must begin while there is still room to write every ledger again.
    */
-  private boolean needsRoom() {
+  private boolean needsFreeSpace() {
     long freeBytes = disk.freeBytes();
-    long garbageBytes = writtenBytesSinceEmptied - ledgers.baseBytes();
-    return freeBytes < settings.headroomBytes() + ledgers.bytes()
-        && garbageBytes > Math.min(freeBytes, ledgers.baseBytes()) / GARBAGE_DIVISOR;
+    long garbageBytes = writtenBytesSinceTrim - raftLogs.baseBytes();
+    return freeBytes < settings.headroomBytes() + raftLogs.bytes()
+        && garbageBytes > Math.min(freeBytes, raftLogs.baseBytes()) / GARBAGE_DIVISOR;
   }
 
-  private void empty(Journal journal) {
-    OptionalLong fresh = journal.startAfresh();
+  private void trimAll(Journal journal) {
+    OptionalLong fresh = journal.rollNow();
     if (fresh.isPresent()) {
-      emptiedBelow = fresh.getAsLong();
-      appendedBytesSinceEmptied = 0;
-      deletedSinceEmptied = false;
-      writtenBytesSinceEmptied = 0;
+      trimBelowFile = fresh.getAsLong();
+      appendedBytesSinceTrim = 0;
+      deletedSinceTrim = false;
+      writtenBytesSinceTrim = 0;
     }
   }
 
-  private void noteLedger(RaftLogWrite write) {
-    ledgers.note(write, newest);
+  private void trackRaftLogWrite(RaftLogWrite write) {
+    raftLogs.track(write, newest);
     replacedBytesInFile += write.replaces() ? write.sizeBytes() : 0;
-    metadata.setLedgerBytes(ledgers.bytes(), ledgers.largestBytes());
-    writtenBytesSinceEmptied += write.sizeBytes();
+    metadata.setRaftLogBytes(raftLogs.bytes(), raftLogs.largestBytes());
+    writtenBytesSinceTrim += write.sizeBytes();
     unmeasuredBytes += write.sizeBytes();
   }
 
-  private void noteChanges(ChangeBatch changes) {
-    writtenBytesSinceEmptied += Math.max(changes.sizeBytes(), changes.appendedBytes());
-    appendedBytesSinceEmptied += changes.appendedBytes();
+  private void trackChanges(ChangeBatch changes) {
+    writtenBytesSinceTrim += Math.max(changes.sizeBytes(), changes.appendedBytes());
+    appendedBytesSinceTrim += changes.appendedBytes();
     appendedSinceTick |= changes.appendedBytes() > 0;
-    deletedSinceEmptied |= changes.deletes();
+    deletedSinceTrim |= changes.deletes();
     unmeasuredBytes += changes.sizeBytes();
     flushedEnd = changes.to();
   }
@@ -210,11 +210,11 @@ final class JournalTrimmer implements Journal.Observer {
    * Asks for a file's worth at a time, oldest first, so that a restart loses little of the work.
    * Large ledgers lengthen the journal, or their own copies would make them old again at once.
    */
-  private void askForOldLedgers() {
+  private void requestOldRaftLogRewrites() {
     int fileBytes = settings.journal().fileBytes();
-    long filesKept = settings.journal().filesKept() + 2 * ledgers.baseBytes() / fileBytes;
-    long oldest = Math.max(emptiedBelow, newest.number() - filesKept + 1);
-    ledgers.nextToReplace(oldest, fileBytes).forEach(askToReplace);
+    long filesKept = settings.journal().filesKept() + 2 * raftLogs.baseBytes() / fileBytes;
+    long oldest = Math.max(trimBelowFile, newest.number() - filesKept + 1);
+    raftLogs.nextToRewrite(oldest, fileBytes).forEach(requestRewrite);
   }
 
   /** A file can be kept only when it is finished, which is worth waiting for. */
@@ -224,16 +224,16 @@ final class JournalTrimmer implements Journal.Observer {
         : settings.sortBytes();
   }
 
-  private void handOver(boolean checkpointMayWait, Optional<JournalFileMap> finished) {
+  private void submitToSorter(boolean checkpointMayWait, Optional<JournalFileMap> finished) {
     keptFrom = keepFrom();
     endUnits.keySet().removeIf(file -> file.number() < keptFrom.number());
-    wasBusy = flushedEnd > handedEnd;
+    wasBusy = flushedEnd > submittedEnd;
     checkpointOwed = checkpointMayWait;
-    handedEnd = flushedEnd;
-    sorter.submit(handedEnd, units, keptFrom, checkpointMayWait, finished);
+    submittedEnd = flushedEnd;
+    sorter.submit(submittedEnd, units, keptFrom, checkpointMayWait, finished);
   }
 
   private JournalFileStart keepFrom() {
-    return ledgers.oldestStart().orElse(newest);
+    return raftLogs.oldestStart().orElse(newest);
   }
 }

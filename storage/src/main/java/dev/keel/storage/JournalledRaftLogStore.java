@@ -26,7 +26,7 @@ final class JournalledRaftLogStore implements RaftLogStore {
       long recoveredUnits,
       RaftLogRewriteRequests requests,
       Map<VnodeId, List<Bytes>> recovered) {
-    this.appender = new JournalAppender(control, journal, recoveredUnits, this::cut);
+    this.appender = new JournalAppender(control, journal, recoveredUnits, this::takeEntries);
     this.requests = requests;
     this.recovered = recovered;
   }
@@ -39,15 +39,15 @@ final class JournalledRaftLogStore implements RaftLogStore {
   }
 
   @Override
-  public void append(VnodeId ledger, Bytes record) {
-    write(new RaftLogWrite(ledger, false, List.of(record)));
+  public void append(VnodeId group, Bytes record) {
+    write(new RaftLogWrite(group, false, List.of(record)));
   }
 
   @Override
-  public void replace(VnodeId ledger, List<Bytes> records) {
-    write(new RaftLogWrite(ledger, true, List.copyOf(records)));
-    requests.onReplacing(ledger);
-    appender.afterFlush(() -> requests.onReplaced(ledger));
+  public void replace(VnodeId group, List<Bytes> records) {
+    write(new RaftLogWrite(group, true, List.copyOf(records)));
+    requests.onReplacing(group);
+    appender.afterFlush(() -> requests.onReplaced(group));
   }
 
   @Override
@@ -61,8 +61,8 @@ final class JournalledRaftLogStore implements RaftLogStore {
   }
 
   @Override
-  public void onReplaceWanted(Consumer<VnodeId> owner) {
-    requests.sendTo(owner);
+  public void onRewriteRequested(Consumer<VnodeId> owner) {
+    requests.setOwner(owner);
   }
 
   private void write(RaftLogWrite write) {
@@ -70,7 +70,7 @@ final class JournalledRaftLogStore implements RaftLogStore {
     appender.onWrite();
   }
 
-  private List<JournalEntry> cut() {
+  private List<JournalEntry> takeEntries() {
     List<JournalEntry> entries = List.copyOf(written);
     written.clear();
     return entries;

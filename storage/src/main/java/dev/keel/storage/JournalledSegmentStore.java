@@ -29,7 +29,7 @@ final class JournalledSegmentStore implements SegmentStore {
 
   @Override
   public void append(SegmentId segment, Batch batch) {
-    make(new SegmentChange.Append(segment, BatchHeader.of(batch)), batch.records());
+    applyAndJournal(new SegmentChange.Append(segment, BatchHeader.of(batch)), batch.records());
   }
 
   @Override
@@ -64,7 +64,7 @@ final class JournalledSegmentStore implements SegmentStore {
 
   @Override
   public void fence(SegmentId segment) {
-    make(new SegmentChange.Advance(segment, CopyState.FENCED));
+    applyAndJournal(new SegmentChange.Advance(segment, CopyState.FENCED));
   }
 
   @Override
@@ -73,18 +73,18 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
-  public void settle(SegmentId segment) {
-    make(new SegmentChange.Advance(segment, CopyState.SETTLED));
+  public void markComplete(SegmentId segment) {
+    applyAndJournal(new SegmentChange.Advance(segment, CopyState.COMPLETE));
   }
 
   @Override
   public void delete(SegmentId segment) {
-    make(new SegmentChange.Advance(segment, CopyState.DELETED));
+    applyAndJournal(new SegmentChange.Advance(segment, CopyState.DELETED));
   }
 
   @Override
   public void deleteBelow(SegmentId lowestKept) {
-    make(new SegmentChange.DeleteBelow(lowestKept));
+    applyAndJournal(new SegmentChange.DeleteBelow(lowestKept));
   }
 
   @Override
@@ -110,7 +110,9 @@ final class JournalledSegmentStore implements SegmentStore {
 
   @Override
   public OptionalLong damagedEnd(SegmentId segment) {
-    return localSegments.copy(segment).remains().stream().mapToLong(CopyVersion::end).findAny();
+    return localSegments.copy(segment).damagedVersion().stream()
+        .mapToLong(CopyVersion::end)
+        .findAny();
   }
 
   @Override
@@ -120,18 +122,18 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   /** Has every copy that may have had records there begin again. */
-  void setAside(DamagedRegion damage) {
-    for (SegmentId segment : localSegments.spoiledBy(damage.unreadableSpan())) {
-      make(new SegmentChange.Damaged(segment));
+  void markDamaged(DamagedRegion damage) {
+    for (SegmentId segment : localSegments.segmentsAffectedBy(damage.unreadableSpan())) {
+      applyAndJournal(new SegmentChange.Damaged(segment));
       damageListener.accept(segment);
     }
   }
 
-  private void make(SegmentChange change) {
-    make(change, Bytes.EMPTY);
+  private void applyAndJournal(SegmentChange change) {
+    applyAndJournal(change, Bytes.EMPTY);
   }
 
-  private void make(SegmentChange change, Bytes records) {
+  private void applyAndJournal(SegmentChange change, Bytes records) {
     if (localSegments.apply(change, records)) {
       appender.onWrite();
     }

@@ -72,8 +72,8 @@ final class LocalSegments {
   }
 
   /** The segments whose current editions may have records in a hole. */
-  List<SegmentId> spoiledBy(UnreadableSpan unreadableSpan) {
-    return catalog.editionsTouchedBy(unreadableSpan).stream()
+  List<SegmentId> segmentsAffectedBy(UnreadableSpan unreadableSpan) {
+    return catalog.versionsTouchedBy(unreadableSpan).stream()
         .filter(this::isCurrent)
         .map(CopyVersionId::segment)
         .toList();
@@ -98,7 +98,7 @@ final class LocalSegments {
     if (!catalog.apply(change, dead -> {})) {
       return false;
     }
-    long address = encoder.record(change, records);
+    long address = encoder.encode(change, records);
     if (change instanceof SegmentChange.Append append) {
       writeBufferIndex.add(address, previous);
       freeSpace.onAppended(append.sizeBytes());
@@ -122,13 +122,13 @@ final class LocalSegments {
           fileSet = next;
           writeBufferIndex.onSorted(sortedEnd);
           if (!retired.isEmpty()) {
-            readThreadPool.forget(retired, whenUnused);
+            readThreadPool.closeFiles(retired, whenUnused);
           }
         });
   }
 
   void read(SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done) {
-    CopyVersion version = copy(segment).editionHolding(from).orElse(null);
+    CopyVersion version = copy(segment).versionHolding(from).orElse(null);
     if (version == null) {
       done.refuse(ErrorCode.MOVED, "This broker does not hold that part of the segment.");
       return;
@@ -169,7 +169,7 @@ final class LocalSegments {
             < position;
   }
 
-  private boolean isCurrent(CopyVersionId edition) {
-    return copy(edition.segment()).current().idIn(edition.segment()).equals(edition);
+  private boolean isCurrent(CopyVersionId versionId) {
+    return copy(versionId.segment()).current().idIn(versionId.segment()).equals(versionId);
   }
 }

@@ -12,37 +12,37 @@ import java.util.SequencedMap;
 
 /** The journal file in which each ledger begins, and how large the ledgers are. */
 final class RaftLogIndex {
-  private static final class Ledger {
+  private static final class LogExtent {
     final JournalFileStart start;
     final long baseBytes;
     long bytes;
 
-    Ledger(JournalFileStart start, long baseBytes) {
+    LogExtent(JournalFileStart start, long baseBytes) {
       this.start = start;
       this.baseBytes = baseBytes;
     }
   }
 
   /** Oldest first, since a ledger that is replaced goes to the end. */
-  private final SequencedMap<VnodeId, Ledger> ledgers = new LinkedHashMap<>();
+  private final SequencedMap<VnodeId, LogExtent> logs = new LinkedHashMap<>();
 
   private long bytes;
   private long baseBytes;
   private long largestBytes;
 
-  void note(RaftLogWrite write, JournalFileStart file) {
-    Ledger replaced = write.replaces() ? ledgers.remove(write.ledger()) : null;
+  void track(RaftLogWrite write, JournalFileStart file) {
+    LogExtent replaced = write.replaces() ? logs.remove(write.group()) : null;
     if (replaced != null) {
       bytes -= replaced.bytes;
       baseBytes -= replaced.baseBytes;
-      largestBytes = ledgers.values().stream().mapToLong(each -> each.bytes).max().orElse(0);
+      largestBytes = logs.values().stream().mapToLong(each -> each.bytes).max().orElse(0);
     }
     if (!write.records().isEmpty()) {
       int size = write.sizeBytes();
       long base = write.replaces() ? size : 0;
-      Ledger ledger = ledgers.computeIfAbsent(write.ledger(), absent -> new Ledger(file, base));
-      ledger.bytes += size;
-      largestBytes = Math.max(largestBytes, ledger.bytes);
+      LogExtent log = logs.computeIfAbsent(write.group(), absent -> new LogExtent(file, base));
+      log.bytes += size;
+      largestBytes = Math.max(largestBytes, log.bytes);
       bytes += size;
       baseBytes += base;
     }
@@ -63,20 +63,20 @@ final class RaftLogIndex {
   }
 
   Optional<JournalFileStart> oldestStart() {
-    return Optional.ofNullable(ledgers.firstEntry()).map(oldest -> oldest.getValue().start);
+    return Optional.ofNullable(logs.firstEntry()).map(oldest -> oldest.getValue().start);
   }
 
   /** The oldest of the ledgers that begin below a file, until they make up {@code stepBytes}. */
-  List<VnodeId> nextToReplace(long belowFile, long stepBytes) {
+  List<VnodeId> nextToRewrite(long belowFile, long stepBytes) {
     List<VnodeId> next = new ArrayList<>();
     long chosenBytes = 0;
-    for (Map.Entry<VnodeId, Ledger> entry : ledgers.entrySet()) {
-      Ledger ledger = entry.getValue();
-      if (ledger.start.number() >= belowFile || chosenBytes >= stepBytes) {
+    for (Map.Entry<VnodeId, LogExtent> entry : logs.entrySet()) {
+      LogExtent log = entry.getValue();
+      if (log.start.number() >= belowFile || chosenBytes >= stepBytes) {
         break;
       }
       next.add(entry.getKey());
-      chosenBytes += ledger.bytes;
+      chosenBytes += log.bytes;
     }
     return next;
   }

@@ -14,32 +14,32 @@ final class RaftLogRewriteRequests {
   private final Loop control;
 
   /** Ledgers whose replacement, or deletion, the journal had not seen when it asked. */
-  private final Set<VnodeId> underWay = new HashSet<>();
+  private final Set<VnodeId> inProgress = new HashSet<>();
 
-  private Consumer<VnodeId> owner = ledger -> {};
+  private Consumer<VnodeId> owner = group -> {};
 
   RaftLogRewriteRequests(Loop control) {
     this.control = control;
   }
 
-  void sendTo(Consumer<VnodeId> newOwner) {
+  void setOwner(Consumer<VnodeId> newOwner) {
     owner = newOwner;
   }
 
-  void onReplacing(VnodeId ledger) {
-    underWay.add(ledger);
+  void onReplacing(VnodeId group) {
+    inProgress.add(group);
   }
 
-  void onReplaced(VnodeId ledger) {
-    underWay.remove(ledger);
+  void onReplaced(VnodeId group) {
+    inProgress.remove(group);
   }
 
   /** Any loop may call this. */
-  void ask(VnodeId ledger) {
+  void request(VnodeId group) {
     control.execute(
         () -> {
-          if (!underWay.contains(ledger)) {
-            owner.accept(ledger);
+          if (!inProgress.contains(group)) {
+            owner.accept(group);
           }
         });
   }

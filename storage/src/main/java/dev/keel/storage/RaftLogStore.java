@@ -17,10 +17,10 @@ public interface RaftLogStore {
    */
   Map<VnodeId, List<Bytes>> takeRecovered();
 
-  void append(VnodeId ledger, Bytes record);
+  void append(VnodeId group, Bytes record);
 
   /** Replaces all of a ledger's records, which lets the journal forget them. None deletes it. */
-  void replace(VnodeId ledger, List<Bytes> records);
+  void replace(VnodeId group, List<Bytes> records);
 
   /** Runs {@code task} once all that was written so far is flushed. Tasks keep their order. */
   void afterFlush(Runnable task);
@@ -29,5 +29,5 @@ public interface RaftLogStore {
   long journalUnits();
 
   /** Names who is asked to {@link #replace} a ledger whose old records keep the journal long. */
-  void onReplaceWanted(Consumer<VnodeId> owner);
+  void onRewriteRequested(Consumer<VnodeId> owner);
 }

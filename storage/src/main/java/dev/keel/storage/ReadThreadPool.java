@@ -26,28 +26,28 @@ final class ReadThreadPool {
 
   private static final Logger LOG = LoggerFactory.getLogger(ReadThreadPool.class);
 
-  private static final class Lane {
+  private static final class Worker {
     final Loop loop;
     final SortedFileSetReader reader;
     int pending;
 
-    Lane(Loop loop, SortedFileSetReader reader) {
+    Worker(Loop loop, SortedFileSetReader reader) {
       this.loop = loop;
       this.reader = reader;
     }
   }
 
   private final Loop data;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
 
   ReadThreadPool(
       Host host, Disk disk, Loop data, StorageSettings settings, DamageNotifier damageNotifier) {
     this.data = data;
     for (int i = 0; i < settings.readers(); i++) {
-      lanes.add(
-          new Lane(
+      workers.add(
+          new Worker(
               host.newLoop("reader-" + i),
-              new SortedFileSetReader(disk, settings.sorted(), damageNotifier::sortedFile)));
+              new SortedFileSetReader(disk, settings.sorted(), damageNotifier::reportSortedFile)));
     }
   }
 
@@ -56,34 +56,34 @@ final class ReadThreadPool {
    * that it met.
    */
   <T> void search(Function<SortedFileSetReader, Optional<T>> search, Callback<T> done) {
-    Lane lane = Collections.min(lanes, Comparator.comparingInt(each -> each.pending));
-    lane.pending++;
-    lane.loop.execute(
+    Worker worker = Collections.min(workers, Comparator.comparingInt(each -> each.pending));
+    worker.pending++;
+    worker.loop.execute(
         () -> {
-          Result<T> result = attempt(search, lane.reader);
+          Result<T> result = attempt(search, worker.reader);
           data.execute(
               () -> {
-                lane.pending--;
+                worker.pending--;
                 done.complete(result);
               });
         });
   }
 
   /** Closes files, and runs {@code then} once no search begun so far can be using them. */
-  void forget(List<SortedFile> files, Runnable then) {
-    forget(0, files, then);
+  void closeFiles(List<SortedFile> files, Runnable then) {
+    closeFiles(0, files, then);
   }
 
-  private void forget(int index, List<SortedFile> files, Runnable then) {
-    if (index == lanes.size()) {
+  private void closeFiles(int index, List<SortedFile> files, Runnable then) {
+    if (index == workers.size()) {
       then.run();
       return;
     }
-    Lane lane = lanes.get(index);
-    lane.loop.execute(
+    Worker worker = workers.get(index);
+    worker.loop.execute(
         () -> {
-          files.forEach(lane.reader::forget);
-          forget(index + 1, files, then);
+          files.forEach(worker.reader::close);
+          closeFiles(index + 1, files, then);
         });
   }
 

@@ -12,7 +12,7 @@ final class ScrubSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(ScrubSchedule.class);
 
   /** A shorter pass takes as long as one of this many steps, so that little data costs little. */
-  private static final int FEWEST_STEPS = 256;
+  private static final int MIN_STEPS = 256;
 
   private final Loop loop;
   private final String subject;
@@ -41,7 +41,7 @@ final class ScrubSchedule {
       loop.schedule(pause, () -> step(pass, steps + 1));
     } else {
       LOG.debug("The scrub has been through {}.", subject);
-      loop.schedule(pause.multipliedBy(Math.max(1, FEWEST_STEPS - steps)), this::beginPass);
+      loop.schedule(pause.multipliedBy(Math.max(1, MIN_STEPS - steps)), this::beginPass);
     }
   }
 }

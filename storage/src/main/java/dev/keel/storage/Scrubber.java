@@ -23,7 +23,7 @@ final class Scrubber {
   private final WriteBufferSorter sorter;
   private final JournalFilePreallocator preallocator;
   private final DamageNotifier damageNotifier;
-  private List<JournalScrub.Filled> inJournal = List.of();
+  private List<JournalScrub.FlushedFile> inJournal = List.of();
 
   Scrubber(
       Disk disk,
@@ -40,19 +40,21 @@ final class Scrubber {
 
   /** Any thread may call this. */
   void start(StorageSettings settings) {
-    loop.execute(new ScrubSchedule(loop, settings, "the sorted files", this::beginShelf)::start);
+    loop.execute(
+        new ScrubSchedule(loop, settings, "the sorted files", this::beginSortedFiles)::start);
     loop.execute(
         new ScrubSchedule(loop, settings, "the checkpoint and the journal", this::beginJournal)
             ::start);
   }
 
   /** Says what the next pass should find in the journal. Any loop may call this. */
-  void expectInJournal(List<JournalScrub.Filled> filled) {
+  void expectInJournal(List<JournalScrub.FlushedFile> filled) {
     loop.execute(() -> inJournal = filled);
   }
 
-  private ScrubPass beginShelf() {
-    return new SortedFileScrub(disk, sorter::fileSet, loop.random(), damageNotifier::sortedFile);
+  private ScrubPass beginSortedFiles() {
+    return new SortedFileScrub(
+        disk, sorter::fileSet, loop.random(), damageNotifier::reportSortedFile);
   }
 
   private ScrubPass beginJournal() {
@@ -62,23 +64,23 @@ final class Scrubber {
         preallocator,
         inJournal,
         (number, damage) -> {
-          warnOf(damage);
-          damageNotifier.journalFile(number);
+          logDamage(damage);
+          damageNotifier.reportJournalFile(number);
         });
   }
 
   private void checkCheckpoint() {
     try {
-      if (sorter.hasSaved()) {
+      if (sorter.hasCheckpoint()) {
         Checkpoint.verify(disk);
       }
     } catch (DamageException e) {
-      warnOf(e);
-      sorter.save();
+      logDamage(e);
+      sorter.sortAndCheckpoint();
     }
   }
 
-  private static void warnOf(DamageException damage) {
+  private static void logDamage(DamageException damage) {
     LOG.warn("{} It will be written again from memory.", damage.getMessage());
   }
 }

@@ -60,7 +60,7 @@ public interface SegmentStore {
    * Fences a segment whose end is agreed, and of which the copy holds all that is wanted. It drops
    * the producers from its tally to save memory, and the remains of a damaged copy.
    */
-  void settle(SegmentId segment);
+  void markComplete(SegmentId segment);
 
   /** Fences a segment and deletes its copy. The space comes back in the background. */
   void delete(SegmentId segment);

@@ -64,14 +64,14 @@ public record Storage(
     RaftLogRewriteRequests requests = new RaftLogRewriteRequests(control);
     Scrubber scrubber = new Scrubber(disk, sorterLoop, sorter, preallocator, damageNotifier);
     JournalTrimmer trimmer =
-        new JournalTrimmer(disk, settings, keepFrom, sorter, scrubber, metadata, requests::ask);
+        new JournalTrimmer(disk, settings, keepFrom, sorter, scrubber, metadata, requests::request);
 
     JournalRecovery recovery =
         new JournalRecovery(checkpoint.sortedUnits(), localSegments, encoder, trimmer);
     long flushedUnits = Math.max(checkpoint.sortedUnits(), FlushWatermarkFile.read(disk));
     JournalFileStart next = JournalReplay.run(disk, keepFrom, flushedUnits, recovery::replay);
     recovered.accept(next.unit());
-    checkpoint.deleteStrays(disk);
+    checkpoint.deleteUnreferencedFiles(disk);
 
     var watermark =
         new FlushWatermarkFile(disk, journalLoop, host.newLoop("watermark"), next.unit());
@@ -79,8 +79,8 @@ public record Storage(
         new Journal(disk, journalLoop, settings.journal(), preallocator, next, watermark, trimmer);
     JournalledSegmentStore segments =
         new JournalledSegmentStore(
-            localSegments, new JournalAppender(data, journal, next.unit(), encoder::cut));
-    damageNotifier.onSortedFile(data, segments::setAside);
+            localSegments, new JournalAppender(data, journal, next.unit(), encoder::takeEntries));
+    damageNotifier.onSortedFile(data, segments::markDamaged);
     damageNotifier.onJournalFile(journalLoop, file -> trimmer.onDamaged(file, journal));
     journalLoop.execute(
         () -> {
@@ -91,7 +91,7 @@ public record Storage(
     sorter.start();
     scrubber.start(settings);
     return new Storage(
-        new JournalledRaftLogStore(control, journal, next.unit(), requests, recovery.ledgers()),
+        new JournalledRaftLogStore(control, journal, next.unit(), requests, recovery.raftLogs()),
         segments,
         metadata);
   }

@@ -69,7 +69,7 @@ public record StorageSettings(
     return new WriteBuffer(Math.min(LARGEST_PAGE_BYTES, journal.bufferBytes()));
   }
 
-  public StorageSettings withScrubBytesPerSecond(long pace) {
+  public StorageSettings withScrubBytesPerSecond(long bytesPerSecond) {
     return new StorageSettings(
         journal,
         sorted,
@@ -78,7 +78,7 @@ public record StorageSettings(
         cacheBytes,
         overloadBytes,
         headroomBytes,
-        pace,
+        bytesPerSecond,
         readers);
   }
 }

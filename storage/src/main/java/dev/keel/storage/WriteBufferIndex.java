@@ -24,7 +24,7 @@ final class WriteBufferIndex {
   private static final int WINDOW_APPENDS = 256;
   private static final int ADDRESS = 0;
   private static final int PREVIOUS = 1;
-  private static final int LEAP = 2;
+  private static final int SKIP = 2;
   private static final int LINKS = 3;
 
   private final WriteBuffer writeBuffer;
@@ -54,7 +54,7 @@ final class WriteBufferIndex {
         isKept(previous) && previous / WINDOW_APPENDS == endAppend / WINDOW_APPENDS;
     links.putLong(address);
     links.putLong(previous);
-    links.putLong(sameWindow ? link(previous, LEAP) : previous);
+    links.putLong(sameWindow ? link(previous, SKIP) : previous);
     endAppend++;
     evict();
   }
@@ -71,7 +71,7 @@ final class WriteBufferIndex {
 
   /** Says whether the first batch that is wanted was here. */
   boolean read(CopyVersion version, BatchCollector collector) {
-    Walk walk = new Walk(version, batch -> batch.end() > collector.from());
+    AppendIterator walk = new AppendIterator(version, batch -> batch.end() > collector.from());
     while (walk.hasNext()) {
       long append = walk.next();
       BatchHeader header = header(append);
@@ -86,7 +86,7 @@ final class WriteBufferIndex {
 
   /** The position of the first batch here that passes a test which all later ones pass too. */
   Optional<Long> first(CopyVersion version, Predicate<BatchHeader> test) {
-    Walk walk = new Walk(version, test);
+    AppendIterator walk = new AppendIterator(version, test);
     return walk.hasNext() ? Optional.of(header(walk.next()).position()) : Optional.empty();
   }
 
@@ -117,17 +117,17 @@ final class WriteBufferIndex {
   }
 
   /** An edition's appends from the first that passes a test, though the links all lead back. */
-  private final class Walk {
+  private final class AppendIterator {
     private final Predicate<BatchHeader> test;
 
     /** Appends that are still to come, the earliest on top. There may be others between them. */
     private final Deque<Long> ahead = new ArrayDeque<>();
 
-    private long given = CopyVersion.NO_APPEND;
+    private long lastReturned = CopyVersion.NO_APPEND;
 
-    Walk(CopyVersion version, Predicate<BatchHeader> test) {
+    AppendIterator(CopyVersion version, Predicate<BatchHeader> test) {
       this.test = test;
-      goBack(version.lastAppend(), LEAP);
+      goBack(version.lastAppend(), SKIP);
     }
 
     boolean hasNext() {
@@ -136,12 +136,14 @@ final class WriteBufferIndex {
 
     long next() {
       goBack(link(ahead.element(), PREVIOUS), PREVIOUS);
-      given = ahead.pop();
-      return given;
+      lastReturned = ahead.pop();
+      return lastReturned;
     }
 
     private void goBack(long from, int by) {
-      for (long at = from; at > given && isKept(at) && test.test(header(at)); at = link(at, by)) {
+      for (long at = from;
+          at > lastReturned && isKept(at) && test.test(header(at));
+          at = link(at, by)) {
         ahead.push(at);
       }
     }

@@ -32,19 +32,19 @@ import java.util.Optional;
  */
 final class WriteBufferSorter {
   /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
-  private static final int TIDIED_BYTES_PER_SORTED_BYTE = 4;
+  private static final int COMPACTED_BYTES_PER_SORTED_BYTE = 4;
 
   /** A checkpoint may wait until this many times its size has been sorted. */
   private static final int SORTED_BYTES_PER_CHECKPOINT_BYTE = 16;
 
   /** Tidying flat out would fill the disk's queue, in which the journal's flushes wait too. */
-  private static final int REST_FOR_TIDYING = 3;
+  private static final int COMPACTION_PAUSE_FACTOR = 3;
 
   /** A step that met a stall of the disk, or of the process, is no measure of its work. */
-  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
+  private static final Duration MAX_COMPACTION_PAUSE = Duration.ofSeconds(1);
 
   /** A device may go on trimming a deleted file after the call has returned. */
-  private static final Duration REST_AFTER_DELETING = Duration.ofMillis(100);
+  private static final Duration PAUSE_AFTER_DELETE = Duration.ofMillis(100);
 
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
@@ -62,12 +62,12 @@ final class WriteBufferSorter {
   private final UnsortedBatches unsortedBatches;
   private final ByteBuffer buffer;
   private long appliedEnd;
-  private long savedEnd;
+  private long checkpointedEnd;
   private JournalFileStart keepFrom;
   private long sortedUnits;
-  private long savedUnits;
-  private boolean unsaved;
-  private boolean tidying;
+  private long checkpointedUnits;
+  private boolean retryNeeded;
+  private boolean compacting;
 
   WriteBufferSorter(
       Disk disk,
@@ -93,23 +93,23 @@ final class WriteBufferSorter {
             from.fileSet(),
             catalog,
             this::retire,
-            damageNotifier::sortedFile);
+            damageNotifier::reportSortedFile);
     this.unsortedBatches = new UnsortedBatches(writeBuffer, settings.sorted());
     this.writeBuffer = writeBuffer;
     this.buffer = ByteBuffer.allocateDirect(settings.sorted().bufferBytes());
     this.keepFrom = from.keepFrom();
     this.sortedUnits = from.sortedUnits();
-    this.savedUnits = sortedUnits;
-    from.fileSet().annexes().forEach(this::keep);
-    damageNotifier.onSortedFile(loop, compactor::condemn);
+    this.checkpointedUnits = sortedUnits;
+    from.fileSet().retainedFiles().forEach(this::retain);
+    damageNotifier.onSortedFile(loop, compactor::markDamaged);
   }
 
   /** Takes up any tidying that the last run left undone. Any thread may call this. */
   void start() {
     loop.execute(
         () -> {
-          review();
-          loop.every(PERIOD, this::review);
+          tick();
+          loop.every(PERIOD, this::tick);
         });
   }
 
@@ -135,10 +135,10 @@ final class WriteBufferSorter {
           keepFrom = needed;
           sort(!checkpointMayWait || isCheckpointDue(), finished);
           if (idle) {
-            preallocator.discard();
+            preallocator.deleteReusable();
           }
           keepUpWithDeletions(bytes);
-          beginTidying();
+          beginCompacting();
         });
   }
 
@@ -152,23 +152,23 @@ final class WriteBufferSorter {
   }
 
   /** Whether the disk should hold a checkpoint. */
-  boolean hasSaved() {
-    return savedUnits > 0 && !unsaved;
+  boolean hasCheckpoint() {
+    return checkpointedUnits > 0 && !retryNeeded;
   }
 
   /** Writes what has not been sorted yet, and then a checkpoint. */
-  void save() {
+  void sortAndCheckpoint() {
     sort(true, Optional.empty());
   }
 
   private void sort(boolean withCheckpoint, Optional<JournalFileMap> finished) {
-    unsaved = true;
+    retryNeeded = true;
     long sortedBytes = 0;
     try {
       compactor
           .add(unsortedBatches, finished, buffer)
           .flatMap(SortedFile::retainedFile)
-          .ifPresent(this::keep);
+          .ifPresent(this::retain);
       sortedBytes = unsortedBatches.appendedBytes();
       unsortedBatches.clear();
       if (withCheckpoint) {
@@ -176,19 +176,19 @@ final class WriteBufferSorter {
       } else {
         localSegments.publish(compactor.fileSet(), appliedEnd, List.of(), () -> {});
       }
-      unsaved = false;
+      retryNeeded = false;
     } catch (DiskFullException e) {
-      preallocator.discard();
+      preallocator.deleteReusable();
     }
     localSegments.publishSpace(measure(), sortedBytes);
   }
 
   /** A recovery must hold in memory all that the last checkpoint does not cover. */
   private boolean isCheckpointDue() {
-    long bytes = appliedEnd - savedEnd;
+    long bytes = appliedEnd - checkpointedEnd;
     return bytes >= SORTED_BYTES_PER_CHECKPOINT_BYTE * metadata.checkpointBytes()
         || bytes + settings.sortBytes() >= settings.overloadBytes()
-        || unsaved
+        || retryNeeded
         || measure().isTight();
   }
 
@@ -208,15 +208,15 @@ final class WriteBufferSorter {
 
   private void retire(List<SortedFile> files) {
     retired.addAll(files);
-    save();
+    sortAndCheckpoint();
   }
 
   /** Writes a checkpoint, and lets go of the files that it no longer names. */
   private void checkpoint() {
     metadata.setCheckpointBytes(
         new Checkpoint(keepFrom, sortedUnits, compactor.fileSet(), catalog).write(disk, buffer));
-    savedEnd = appliedEnd;
-    savedUnits = sortedUnits;
+    checkpointedEnd = appliedEnd;
+    checkpointedUnits = sortedUnits;
     List<SortedFile> gone = List.copyOf(retired);
     retired.clear();
     localSegments.publish(
@@ -224,37 +224,38 @@ final class WriteBufferSorter {
     preallocator.releaseBelow(keepFrom.number());
   }
 
-  private void keep(RetainedJournalFile retainedFile) {
-    preallocator.keep(retainedFile.number());
+  private void retain(RetainedJournalFile retainedFile) {
+    preallocator.retain(retainedFile.number());
   }
 
   private void onUnused(List<SortedFile> files) {
     unused.addAll(files);
-    beginTidying();
+    beginCompacting();
   }
 
   private void delete(SortedFile file) {
     disk.delete(file.name());
-    file.retainedFile().ifPresent(retainedFile -> preallocator.giveUp(retainedFile.number()));
+    file.retainedFile()
+        .ifPresent(retainedFile -> preallocator.stopRetaining(retainedFile.number()));
   }
 
-  private void review() {
-    if (unsaved) {
-      save();
+  private void tick() {
+    if (retryNeeded) {
+      sortAndCheckpoint();
     }
     DiskUsage usage = measure();
     if (usage.isTight()) {
-      preallocator.discard();
+      preallocator.deleteReusable();
     }
     localSegments.publishSpace(usage, 0);
-    beginTidying();
+    beginCompacting();
   }
 
   /** A write that has found no room outweighs the device's own figure, which knows of no quota. */
   private DiskUsage measure() {
     long keptBytes =
         settings.headroomBytes() + compactor.fileSet().largestFileBytes() + metadata.bytes();
-    return new DiskUsage(unsaved ? 0 : disk.freeBytes(), keptBytes);
+    return new DiskUsage(retryNeeded ? 0 : disk.freeBytes(), keptBytes);
   }
 
   /**
@@ -262,37 +263,39 @@ final class WriteBufferSorter {
    * full. So while space is waiting to be freed, each sort pays for some of that before the next.
    */
   private void keepUpWithDeletions(long sortedBytes) {
-    long owedBytes = TIDIED_BYTES_PER_SORTED_BYTE * sortedBytes;
+    long owedBytes = COMPACTED_BYTES_PER_SORTED_BYTE * sortedBytes;
     for (long left = owedBytes; left > 0 && !unused.isEmpty(); delete(unused.remove())) {
       left -= unused.element().bytes();
     }
-    while (owedBytes > 0 && compactor.mayFreeSpace(measure()) && compactor.tidy(measure())) {
+    while (owedBytes > 0 && compactor.mayFreeSpace(measure()) && compactor.step(measure())) {
       owedBytes -= settings.sorted().stepBytes();
     }
   }
 
-  private void beginTidying() {
-    if (!tidying) {
-      tidy();
+  private void beginCompacting() {
+    if (!compacting) {
+      compactionStep();
     }
   }
 
   /** Takes one step, and rests before the next unless room is short. */
-  private void tidy() {
+  private void compactionStep() {
     DiskUsage usage = measure();
     long beganNanos = loop.nanoTime();
-    Duration rest;
+    Duration pause;
     if (unused.isEmpty()) {
-      tidying = compactor.tidy(usage);
+      compacting = compactor.step(usage);
       long tookNanos = loop.nanoTime() - beganNanos;
-      rest = Duration.ofNanos(Math.min(REST_FOR_TIDYING * tookNanos, LONGEST_REST.toNanos()));
+      pause =
+          Duration.ofNanos(
+              Math.min(COMPACTION_PAUSE_FACTOR * tookNanos, MAX_COMPACTION_PAUSE.toNanos()));
     } else {
-      tidying = true;
+      compacting = true;
       delete(unused.remove());
-      rest = REST_AFTER_DELETING;
+      pause = PAUSE_AFTER_DELETE;
     }
-    if (tidying) {
-      loop.schedule(usage.isTight() ? Duration.ZERO : rest, this::tidy);
+    if (compacting) {
+      loop.schedule(usage.isTight() ? Duration.ZERO : pause, this::compactionStep);
     }
   }
 }

@@ -33,34 +33,36 @@ class CrashTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void whatWasFlushedSurvivesAndTheRestIsAPrefixOfWholeTurns(long seed) {
-    var rig = new Rig(seed);
-    liveAndCrash(rig, new SegmentTraffic(rig, 100), () -> {});
+    var rig = new StorageFixture(seed);
+    liveAndCrash(rig, new SegmentWorkload(rig, 100), () -> {});
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void theSameHoldsWhileOthersFillTheDevice(long seed) {
-    var rig = new Rig(seed).reserving();
-    liveAndCrash(rig, new SegmentTraffic(rig, 100), () -> othersFillTheDevice(rig));
+    var rig = new StorageFixture(seed).reserving();
+    liveAndCrash(rig, new SegmentWorkload(rig, 100), () -> othersFillTheDevice(rig));
   }
 
   @ParameterizedTest
   @MethodSource("someSeeds")
   void theSameHoldsForAFirehoseWhoseBatchesStayInTheJournalsFiles(long seed) {
-    var rig = new Rig(seed).reserving();
+    var rig = new StorageFixture(seed).reserving();
     liveAndCrash(
-        rig, new SegmentTraffic(rig, 3), seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(rig));
+        rig,
+        new SegmentWorkload(rig, 3),
+        seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(rig));
   }
 
   @ParameterizedTest
   @MethodSource("someSeeds")
   void theSameHoldsWhenWritesAreWidenedToWholeBlocks(long seed) {
-    var rig = new Rig(seed).reserving().through(PaddingDisk::new);
-    var traffic = new SegmentTraffic(rig, seed % 3 == 0 ? 100 : 3);
+    var rig = new StorageFixture(seed).reserving().through(PaddingDisk::new);
+    var traffic = new SegmentWorkload(rig, seed % 3 == 0 ? 100 : 3);
     liveAndCrash(rig, traffic, seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(rig));
   }
 
-  private static void othersFillTheDevice(Rig rig) {
+  private static void othersFillTheDevice(StorageFixture rig) {
     Drive drive = rig.machine.drive();
     RandomGenerator random = rig.world.random();
     if (random.nextInt(20) == 0) {
@@ -68,8 +70,9 @@ class CrashTest {
     }
   }
 
-  private static void liveAndCrash(Rig rig, SegmentTraffic segments, Runnable betweenTurns) {
-    var ledgers = new LedgerTraffic(rig);
+  private static void liveAndCrash(
+      StorageFixture rig, SegmentWorkload segments, Runnable betweenTurns) {
+    var ledgers = new RaftLogWorkload(rig);
     RandomGenerator random = rig.world.random();
 
     for (int life = 0; life < LIVES; life++) {
@@ -109,9 +112,9 @@ class CrashTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aRecoveryDeletesNothingOnTheWordOfACheckpointThatMayYetBeLost(long seed) {
-    var rig = new Rig(seed).start();
+    var rig = new StorageFixture(seed).start();
     Disk disk = rig.machine.disk();
-    SegmentId segment = Rig.segment(1, 1);
+    SegmentId segment = StorageFixture.segment(1, 1);
     List<Batch> batches = rig.fill(List.of(segment), 3, 100);
     rig.cutPowerAndRestart();
     String journal = rig.files(FileKind.JOURNAL).getFirst();
@@ -119,9 +122,9 @@ class CrashTest {
     rig.idle();
     rig.machine.kill();
     // Go back to just after the checkpoint took its name, and before that was flushed.
-    disk.rename(FileKind.CHECKPOINT.fileName(0), FileKind.CHECKPOINT.draftName(0));
+    disk.rename(FileKind.CHECKPOINT.fileName(0), FileKind.CHECKPOINT.temporaryName(0));
     disk.replace(journal, contents);
-    disk.rename(FileKind.CHECKPOINT.draftName(0), FileKind.CHECKPOINT.fileName(0));
+    disk.rename(FileKind.CHECKPOINT.temporaryName(0), FileKind.CHECKPOINT.fileName(0));
 
     rig.boot();
     runAWhile(rig, 5_000);
@@ -130,11 +133,11 @@ class CrashTest {
     assertThat(rig.readOn(segment, 0)).isEqualTo(batches);
   }
 
-  private static void runAWhile(Rig rig, long mostMicros) {
+  private static void runAWhile(StorageFixture rig, long mostMicros) {
     rig.world.runFor(Duration.ofNanos(rig.world.random().nextLong(mostMicros * 1_000)));
   }
 
-  private static void crash(Rig rig) {
+  private static void crash(StorageFixture rig) {
     if (rig.world.random().nextBoolean()) {
       rig.machine.kill();
     } else {

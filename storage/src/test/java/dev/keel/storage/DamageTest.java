@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import static dev.keel.storage.Rig.segment;
+import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.result.ErrorCode;
@@ -23,7 +23,7 @@ class DamageTest {
   private static final List<SegmentId> TEN =
       LongStream.range(0, 10).mapToObj(number -> segment(1, number)).toList();
 
-  private final Rig rig = Rig.unscrubbed(1).start();
+  private final StorageFixture rig = StorageFixture.unscrubbed(1).start();
 
   @Test
   void aFlippedBitFailsOnlyTheReadsThatNeedItsBlock() {
@@ -117,11 +117,11 @@ class DamageTest {
   @Test
   void settlingMendsACopyThatHadMoreThanWasAgreed() {
     List<Batch> batches = fillAndFlipSixth();
-    rig.segments().settle(FIRST);
+    rig.segments().markComplete(FIRST);
     rig.read(FIRST, 5);
 
     rig.mend(FIRST, batches.subList(0, 90));
-    rig.segments().settle(FIRST);
+    rig.segments().markComplete(FIRST);
     rig.flush();
     rig.cutPowerAndRestart();
 

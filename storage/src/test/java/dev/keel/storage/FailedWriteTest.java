@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import static dev.keel.storage.Rig.segment;
+import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.segment.Batch;
@@ -23,7 +23,7 @@ class FailedWriteTest {
   void everyWriteOrFlushThatFailsStopsTheProcessAndLosesNothingAcknowledged() {
     Set<String> places = new TreeSet<>();
     for (int soundCalls = 0; ; soundCalls++) {
-      var rig = new Rig(1).reserving();
+      var rig = new StorageFixture(1).reserving();
       var disk = new FailingDisk(rig.machine.disk(), soundCalls);
       rig.machine.onCrash(
           cause -> Stream.of(cause.getStackTrace()).forEach(at -> places.add(at.getFileName())));
@@ -43,7 +43,7 @@ class FailedWriteTest {
         .contains("Merge.java", "Checkpoint.java", "Reserve.java");
   }
 
-  private static List<Batch> live(Rig rig) {
+  private static List<Batch> live(StorageFixture rig) {
     List<Batch> acknowledged = new ArrayList<>();
     rig.boot();
     for (int round = 0; round < ROUNDS; round++) {

@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import static dev.keel.storage.Rig.segment;
+import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +17,7 @@ class FlushWatermarkTest {
   private static final SegmentId SEGMENT = segment(1, 1);
   private static final Duration BACKGROUND_FSYNC = Duration.ofMillis(200);
 
-  private final Rig rig = new Rig(1).start();
+  private final StorageFixture rig = new StorageFixture(1).start();
   private final Drive drive = rig.machine.drive();
 
   @Test

@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import static dev.keel.storage.Rig.segment;
+import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
@@ -22,7 +22,7 @@ class FullDiskTest {
   private static final List<SegmentId> FIVE =
       LongStream.range(0, 5).mapToObj(topic -> segment(topic + 1, 0)).toList();
 
-  private final Rig rig = new Rig(1).reserving().start();
+  private final StorageFixture rig = new StorageFixture(1).reserving().start();
   private final Drive drive = rig.machine.drive();
   private Bytes ledger = Bytes.EMPTY;
 
@@ -199,7 +199,7 @@ class FullDiskTest {
 
   /** Writes far more than the disk has room for, as a Raft group does that takes snapshots. */
   private void writeLedger(int entries) {
-    rig.raftLogs().onReplaceWanted(id -> rig.raftLogs().replace(id, List.of(ledger)));
+    rig.raftLogs().onRewriteRequested(id -> rig.raftLogs().replace(id, List.of(ledger)));
     for (int i = 0; i < entries; i++) {
       ledger = rig.randomBytes(200);
       rig.raftLogs().append(VnodeId.ROOT, ledger);

@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import static dev.keel.storage.Rig.segment;
+import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +21,7 @@ class JournalTest {
   private static final SegmentId SEGMENT = segment(1, 1);
   private static final VnodeId LEDGER = new VnodeId(1);
 
-  private final Rig rig = new Rig(1).start();
+  private final StorageFixture rig = new StorageFixture(1).start();
 
   @Test
   void waitingWithNothingOutstandingWritesNothing() {
@@ -43,7 +43,7 @@ class JournalTest {
     rig.fill(List.of(SEGMENT), 400, 1_000);
     assertThat(rig.files(FileKind.JOURNAL)).hasSizeGreaterThan(15);
 
-    rig.raftLogs().onReplaceWanted(ledger -> rig.raftLogs().replace(ledger, snapshot));
+    rig.raftLogs().onRewriteRequested(ledger -> rig.raftLogs().replace(ledger, snapshot));
     rig.idle();
 
     assertThat(rig.files(FileKind.JOURNAL)).hasSizeLessThanOrEqualTo(2);

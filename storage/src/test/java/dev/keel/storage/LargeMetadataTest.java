@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import static dev.keel.storage.Rig.segment;
+import static dev.keel.storage.StorageFixture.segment;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,7 +21,7 @@ class LargeMetadataTest {
   private static final int BULK_BYTES = 4 << 20;
   private static final SegmentId BULK = segment(1, 1);
 
-  private final Rig rig = Rig.unscrubbed(1).reserving().start();
+  private final StorageFixture rig = StorageFixture.unscrubbed(1).reserving().start();
   private final Drive drive = rig.machine.drive();
   private int asked;
 
@@ -112,7 +112,7 @@ class LargeMetadataTest {
     rig.idle();
     rig.fillToTheLastByte();
     List<Bytes> snapshot = List.of(rig.randomBytes(2 << 20));
-    rig.raftLogs().onReplaceWanted(vnode -> rig.raftLogs().replace(vnode, snapshot));
+    rig.raftLogs().onRewriteRequested(vnode -> rig.raftLogs().replace(vnode, snapshot));
 
     for (int i = 0; i < 3; i++) {
       rig.raftLogs().replace(new VnodeId(0), snapshot);
@@ -168,7 +168,7 @@ class LargeMetadataTest {
 
   private void answerRequests() {
     rig.raftLogs()
-        .onReplaceWanted(
+        .onRewriteRequested(
             vnode -> {
               asked++;
               snapshot(vnode);

@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import static dev.keel.storage.Rig.segment;
+import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
@@ -30,7 +30,7 @@ class ScrubTest {
     TRUNCATE,
     DELETE;
 
-    void befall(Rig rig, String file, long offset) {
+    void befall(StorageFixture rig, String file, long offset) {
       switch (this) {
         case FLIP -> rig.machine.drive().flipBit(file, offset);
         case TRUNCATE -> rig.machine.drive().truncate(file, offset);
@@ -39,7 +39,7 @@ class ScrubTest {
     }
   }
 
-  private final Rig rig = new Rig(1).start();
+  private final StorageFixture rig = new StorageFixture(1).start();
 
   /** The file has a header, twelve blocks, three pages and a root. */
   @ParameterizedTest
@@ -146,7 +146,7 @@ class ScrubTest {
   }
 
   private List<Batch> writeLedgerAndRecords() {
-    rig.raftLogs().onReplaceWanted(ledger -> rig.raftLogs().replace(ledger, List.of(SNAPSHOT)));
+    rig.raftLogs().onRewriteRequested(ledger -> rig.raftLogs().replace(ledger, List.of(SNAPSHOT)));
     rig.raftLogs().append(VnodeId.ROOT, SNAPSHOT);
     List<Batch> batches = rig.fill(List.of(FIRST), 3, 100);
     rig.idle();

@@ -20,18 +20,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The root's leader, where this broker is it: every change of the map goes through here. */
 final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 
   private final MemberList members;
-  private final ClusterMapStore saved;
+  private final ClusterMapStore mapStore;
   private final GossipProtocol gossipProtocol;
   private RootState state = new RootState();
   private @Nullable Leadership<RootCommand, ClusterMap> leadership;
 
-  ClusterMapWriter(MemberList members, ClusterMapStore saved, GossipProtocol gossipProtocol) {
+  ClusterMapWriter(MemberList members, ClusterMapStore mapStore, GossipProtocol gossipProtocol) {
 
     this.members = members;
-    this.saved = saved;
+    this.mapStore = mapStore;
     this.gossipProtocol = gossipProtocol;
   }
 
@@ -45,7 +45,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   public void lead(Leadership<RootCommand, ClusterMap> won) {
     leadership = won;
     if (state.map() != null) {
-      saved.offer(state.map());
+      mapStore.offer(state.map());
     }
   }
 
@@ -66,30 +66,30 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
    * answer at its address either: a leader that has just started may not have heard of it yet.
    */
   void register(Broker broker, Callback<ClusterMap> done) {
-    ClusterMap map = saved.current();
+    ClusterMap map = mapStore.current();
     if (map == null || leadership == null) {
       done.fail(notLeader());
       return;
     }
-    Broker rival = RootState.rivalOf(broker, map).orElse(null);
-    if (rival == null) {
+    Broker previous = RootState.otherDiskWithIdOf(broker, map).orElse(null);
+    if (previous == null) {
       propose(map, new RootCommand.RegisterBroker(broker, null), done);
       return;
     }
     gossipProtocol.ping(
-        rival,
-        PATIENCE,
+        previous,
+        PING_TIMEOUT,
         reached -> {
-          if (reached || members.isUp(rival.disk())) {
-            done.fail(RootState.nameTaken(broker));
+          if (reached || members.isUp(previous.disk())) {
+            done.fail(RootState.idTaken(broker));
           } else {
-            propose(map, new RootCommand.RegisterBroker(broker, rival.disk()), done);
+            propose(map, new RootCommand.RegisterBroker(broker, previous.disk()), done);
           }
         });
   }
 
-  void revise(ClusterMap next, Callback<ClusterMap> done) {
-    propose(requireNonNull(saved.current()), new RootCommand.ReplaceMap(next), done);
+  void replaceMap(ClusterMap next, Callback<ClusterMap> done) {
+    propose(requireNonNull(mapStore.current()), new RootCommand.ReplaceMap(next), done);
   }
 
   private void propose(ClusterMap map, RootCommand command, Callback<ClusterMap> done) {
@@ -102,7 +102,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
           done.delegateFailure(begun -> propose(begun, command, done)));
     } else {
       leadership.propose(
-          command, done.delegateFailure(next -> saved.offer(next, () -> done.ok(next))));
+          command, done.delegateFailure(next -> mapStore.offer(next, () -> done.ok(next))));
     }
   }
 

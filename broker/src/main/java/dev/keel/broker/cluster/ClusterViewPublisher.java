@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterViewPublisher {
   private final MemberList members;
-  private final ClusterMapStore saved;
+  private final ClusterMapStore mapStore;
   private final MinorityDetector minorityDetector;
   private final StartupRollbackCheck rollbackCheck;
   private final Deferred announcement;
@@ -37,29 +37,29 @@ final class ClusterViewPublisher {
   ClusterViewPublisher(
       Loop loop,
       MemberList members,
-      ClusterMapStore saved,
+      ClusterMapStore mapStore,
       MinorityDetector minorityDetector,
       StartupRollbackCheck rollbackCheck) {
     this.members = members;
-    this.saved = saved;
+    this.mapStore = mapStore;
     this.minorityDetector = minorityDetector;
     this.rollbackCheck = rollbackCheck;
     this.announcement = new Deferred(loop, this::announce);
     members.onChange(this::invalidate);
-    saved.onChange(this::invalidate);
+    mapStore.onChange(this::invalidate);
     minorityDetector.onChange(this::invalidate);
-    rollbackCheck.whenCleared(this::invalidate);
+    rollbackCheck.whenPassed(this::invalidate);
   }
 
   @Nullable ClusterView current() {
-    ClusterMap map = saved.current();
+    ClusterMap map = mapStore.current();
     if (cached == null && map != null) {
       Map<DiskId, BrokerLiveness> liveness = new LinkedHashMap<>();
       members
           .all()
           .forEach(memberState -> liveness.put(memberState.disk(), memberState.liveness()));
 
-      excuseIfManyAreSlow(liveness);
+      ignoreSlownessIfWidespread(liveness);
       cached =
           new ClusterView(
               map,
@@ -78,7 +78,7 @@ final class ClusterViewPublisher {
   /**
    * When over a third are slow, the cause is the load, and moving work about would only add to it.
    */
-  private static void excuseIfManyAreSlow(Map<DiskId, BrokerLiveness> liveness) {
+  private static void ignoreSlownessIfWidespread(Map<DiskId, BrokerLiveness> liveness) {
     List<BrokerLiveness> up = liveness.values().stream().filter(BrokerLiveness::up).toList();
     if (3
             * up.stream()
@@ -97,7 +97,7 @@ final class ClusterViewPublisher {
 
   private void announce() {
     ClusterView view = current();
-    if (view != null && rollbackCheck.isCleared() && !view.equals(announced)) {
+    if (view != null && rollbackCheck.hasPassed() && !view.equals(announced)) {
       announced = view;
       listeners.forEach(listener -> listener.accept(view));
     }

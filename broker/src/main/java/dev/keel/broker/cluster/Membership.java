@@ -72,12 +72,12 @@ public final class Membership {
    *
    * @param diskLoop may block, to save the map to {@code disk}
    */
-  public record Home(
+  public record LocalDisk(
       DiskIdentity identity, Disk disk, Loop diskLoop, WatermarkTracker watermarkTracker) {}
 
   private final WatermarkTracker watermarkTracker;
   private final MemberList members;
-  private final ClusterMapStore saved;
+  private final ClusterMapStore mapStore;
   private final ClusterViewPublisher viewPublisher;
   private final ConnectionPool connections;
   private final GossipProtocol gossipProtocol;
@@ -97,20 +97,20 @@ public final class Membership {
    * Begins to gossip.
    *
    * @param onWrongCluster hears, once, that the seeds are of another cluster than the data
-   * @param onOldDisk hears, once, that a peer remembers more than the disk holds
+   * @param onRollback hears, once, that a peer remembers more than the disk holds
    */
   public Membership(
       Loop loop,
       Network network,
-      Home home,
+      LocalDisk localDisk,
       Addresses addresses,
       MajorityProof proof,
       Consumer<Failure> onWrongCluster,
-      Consumer<String> onOldDisk) {
-    DiskIdentity identity = home.identity();
-    watermarkTracker = home.watermarkTracker();
+      Consumer<String> onRollback) {
+    DiskIdentity identity = localDisk.identity();
+    watermarkTracker = localDisk.watermarkTracker();
     members = new MemberList(firstMemberState(identity, addresses));
-    saved = new ClusterMapStore(identity, home.disk(), loop, home.diskLoop());
+    mapStore = new ClusterMapStore(identity, localDisk.disk(), loop, localDisk.diskLoop());
     connections =
         new ConnectionPool(
             loop,
@@ -120,28 +120,29 @@ public final class Membership {
             watermarkTracker.controlWatermarks(),
             this::addressOf);
     var calls = new TimedCalls(loop, connections);
-    gossipProtocol = new GossipProtocol(members, saved, calls);
-    var rosterPeers = new RosterPeers(members, saved);
+    gossipProtocol = new GossipProtocol(members, mapStore, calls);
+    var rosterPeers = new RosterPeers(members, mapStore);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipProtocol);
     this.proof = proof;
     sampler = new MajoritySampler(loop, ROUND, rosterPeers, gossipProtocol, proof);
     rollbackCheck =
-        new StartupRollbackCheck(loop, identity, members, rosterPeers, calls, onOldDisk);
-    viewPublisher = new ClusterViewPublisher(loop, members, saved, minorityDetector, rollbackCheck);
+        new StartupRollbackCheck(loop, identity, members, rosterPeers, calls, onRollback);
+    viewPublisher =
+        new ClusterViewPublisher(loop, members, mapStore, minorityDetector, rollbackCheck);
     prober = new SwimProber(loop, members, gossipProtocol, calls, minorityDetector::noteProbe);
     antiEntropy =
-        new AntiEntropy(loop, members, saved, gossipProtocol, addresses.seeds(), onWrongCluster);
+        new AntiEntropy(loop, members, mapStore, gossipProtocol, addresses.seeds(), onWrongCluster);
     initializer =
         new ClusterInitializer(
-            loop, members, saved, gossipProtocol, connections, addresses.seeds());
-    mapWriter = new ClusterMapWriter(members, saved, gossipProtocol);
-    registration = new BrokerRegistration(members, saved, connections);
+            loop, members, mapStore, gossipProtocol, connections, addresses.seeds());
+    mapWriter = new ClusterMapWriter(members, mapStore, gossipProtocol);
+    registration = new BrokerRegistration(members, mapStore, connections);
 
     members.onChange(new GossipBroadcaster(loop, members, gossipProtocol)::wake);
-    saved.onChange(() -> members.announce(false));
-    saved.onChange(minorityDetector::rosterChanged);
+    mapStore.onChange(() -> members.announce(false));
+    mapStore.onChange(minorityDetector::rosterChanged);
     minorityDetector.onChange(() -> declare(declared));
-    rollbackCheck.whenCleared(watermarkTracker::beginTelling);
+    rollbackCheck.whenPassed(watermarkTracker::beginPublishing);
     loop.defer(this::runRound);
     loop.everyAligned(ROUND, this::runRound);
   }
@@ -191,31 +192,33 @@ public final class Membership {
   }
 
   /** Proposes the map of the next epoch, if this broker leads the root. */
-  public void revise(ClusterMap next, Callback<ClusterMap> done) {
-    mapWriter.revise(next, done);
+  public void replaceMap(ClusterMap next, Callback<ClusterMap> done) {
+    mapWriter.replaceMap(next, done);
   }
 
   /** Answers whether that very disk replies in time, wherever gossip last saw it. */
-  public void ping(Broker broker, Duration patience, Consumer<Boolean> reached) {
+  public void ping(Broker broker, Duration timeout, Consumer<Boolean> reached) {
     Address address = addressOf(broker.disk()).orElse(broker.address());
-    gossipProtocol.ping(new Broker(broker.id(), broker.disk(), address), patience, reached);
+    gossipProtocol.ping(new Broker(broker.id(), broker.disk(), address), timeout, reached);
   }
 
   public <R> void handle(ClusterRequest<R> request, Callback<R> done) {
     switch (request) {
       case Init init -> initializer.init(init, thenView(init.replyTo(done)));
-      case DecideInit decide -> initializer.found(decide.init(), thenView(decide.replyTo(done)));
+      case DecideInit decide ->
+          initializer.initializeHere(decide.init(), thenView(decide.replyTo(done)));
       case PreInitExchange preInitExchange ->
           preInitExchange
               .replyTo(done)
-              .complete(initializer.answerCanvass(preInitExchange.gossip()));
-      case View view -> view.replyTo(done).complete(formedView());
-      case PullMap pull -> pull.replyTo(done).complete(formedView().map(ClusterView::map));
+              .complete(initializer.answerPreInitExchange(preInitExchange.gossip()));
+      case View view -> view.replyTo(done).complete(initializedView());
+      case PullMap pull -> pull.replyTo(done).complete(initializedView().map(ClusterView::map));
       case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
       case Ping ping -> ping.replyTo(done).complete(gossipProtocol.answerPing(ping.gossip()));
       case Exchange exchange ->
           exchange.replyTo(done).complete(gossipProtocol.answerExchange(exchange.gossip()));
-      case GetWatermarks getWatermarks -> recall(getWatermarks, getWatermarks.replyTo(done));
+      case GetWatermarks getWatermarks ->
+          answerWatermarks(getWatermarks, getWatermarks.replyTo(done));
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
     }
   }
@@ -223,26 +226,26 @@ public final class Membership {
   private void runRound() {
     members.endRound();
     // Until there is a cluster, the dead are what stops a rival one: they may have founded it.
-    if (saved.cluster() != null) {
+    if (mapStore.cluster() != null) {
       members.forgetTheLongDead();
     }
     prober.probeNext();
     minorityDetector.runRound();
     sampler.runRound();
     antiEntropy.runRound();
-    rollbackCheck.askWhoeverIsLeft();
+    rollbackCheck.askRemainingPeers();
     // An old disk must not take its name back from its successor.
-    if (rollbackCheck.isCleared()) {
-      registration.askIfNeeded();
+    if (rollbackCheck.hasPassed()) {
+      registration.registerIfNeeded();
     }
   }
 
   /** A broker that has no cluster answers too: it may be one whose disk was wiped. */
-  private void recall(GetWatermarks request, Callback<GetWatermarks.PeerView> done) {
-    if (saved.cluster() != null && !request.cluster().equals(saved.cluster())) {
-      done.refuse(ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + saved.cluster() + ".");
+  private void answerWatermarks(GetWatermarks request, Callback<GetWatermarks.PeerView> done) {
+    if (mapStore.cluster() != null && !request.cluster().equals(mapStore.cluster())) {
+      done.refuse(ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + mapStore.cluster() + ".");
     } else {
-      watermarkTracker.recall(
+      watermarkTracker.watermarksOf(
           request.disk(),
           watermarks ->
               done.ok(new GetWatermarks.PeerView(members.self().broker().id(), watermarks)));
@@ -250,10 +253,10 @@ public final class Membership {
   }
 
   private Callback<ClusterMap> thenView(Callback<ClusterView> done) {
-    return done.delegateFailure(map -> done.complete(formedView()));
+    return done.delegateFailure(map -> done.complete(initializedView()));
   }
 
-  private Result<ClusterView> formedView() {
+  private Result<ClusterView> initializedView() {
     ClusterView view = view();
     return view != null
         ? Result.ok(view)

@@ -161,7 +161,8 @@ public final class Coordinator {
         replicatedTimeouts.clearMissedHeartbeats(
             new MemberRef(leave.group(), leave.member()),
             done,
-            () -> leadership.confirm(done.delegateFailure(confirmed -> serve(leave, reply, done))));
+            () ->
+                leadership.readIndex(done.delegateFailure(confirmed -> serve(leave, reply, done))));
       }
       default -> serveAfterRevocation(request, reply, done);
     }
@@ -194,7 +195,7 @@ public final class Coordinator {
 
   /** Judges claims by the state as of a quorum round that begins now. */
   public void confirm(List<FetchClaim> claims, Callback<ConfirmFetches.Decisions> done) {
-    leadership.confirm(
+    leadership.readIndex(
         done.delegateFailure(
             confirmed -> {
               Map<Integer, Failure> refusals = new LinkedHashMap<>();

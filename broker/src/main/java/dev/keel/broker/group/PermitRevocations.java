@@ -71,7 +71,7 @@ final class PermitRevocations {
 
   /** Waits for a quorum round that begins now, and ends at a moment when the group is clear. */
   void confirmAndRevokeStale(GroupName name, Callback<Done> done) {
-    leadership.confirm(done.delegateFailure(term -> revokeStale(name, done)));
+    leadership.readIndex(done.delegateFailure(term -> revokeStale(name, done)));
   }
 
   /** The same for a caller that has just had a round. If it must wait, it gets another. */

@@ -38,12 +38,12 @@ public final class DataDirectory {
           "This data directory belongs to broker %s, not %s: use that id, or another directory."
               .formatted(last.broker(), broker));
     }
-    if (last != null && !quarantinedFiles.hasNote()) {
+    if (last != null && !quarantinedFiles.hasMarker()) {
       return new DataDirectory(disk, last, false);
     }
     DiskIdentity fresh = DiskIdentity.fresh(broker, last == null ? null : last.map(), random);
-    if (quarantinedFiles.hasNote()) {
-      quarantinedFiles.setAsideFor(fresh);
+    if (quarantinedFiles.hasMarker()) {
+      quarantinedFiles.quarantineAll(fresh);
     } else {
       requireEmpty(disk);
       fresh.saveTo(disk);
@@ -76,15 +76,15 @@ public final class DataDirectory {
   /**
    * Gives up the identity for good. The run must then end, and the next start sets the files aside.
    */
-  public void disown(String reason) {
-    new QuarantinedFiles(disk).leaveNote(reason);
+  public void quarantine(String reason) {
+    new QuarantinedFiles(disk).writeMarker(reason);
   }
 
   private static @Nullable DiskIdentity lastIdentity(Disk disk, QuarantinedFiles quarantinedFiles) {
     try {
       return DiskIdentity.FILE.read(disk).orElse(null);
     } catch (DamageException e) {
-      quarantinedFiles.leaveNote(requireNonNull(e.getMessage()));
+      quarantinedFiles.writeMarker(requireNonNull(e.getMessage()));
       return null;
     }
   }
@@ -94,7 +94,8 @@ public final class DataDirectory {
     if (!disk.list().stream()
         .allMatch(
             name ->
-                name.startsWith(DiskIdentity.FILE.name() + ".") || QuarantinedFiles.holds(name))) {
+                name.startsWith(DiskIdentity.FILE.name() + ".")
+                    || QuarantinedFiles.isQuarantined(name))) {
       throw refusal(
           "This data directory holds files but no broker's identity: give an empty directory.");
     }

@@ -24,7 +24,7 @@ public record DiskIdentity(
   static final SingleRecordFile<DiskIdentity> FILE =
       new SingleRecordFile<>("identity", 2, Codec.of(DiskIdentity.class));
 
-  private static final int MOST_PAST_RUNS = 256;
+  private static final int MAX_PAST_BOOTS = 256;
 
   static DiskIdentity fresh(BrokerId broker, @Nullable ClusterMap map, RandomGenerator random) {
     return new DiskIdentity(
@@ -50,7 +50,7 @@ public record DiskIdentity(
       }
     }
     boolean forgotten =
-        past.size() == MOST_PAST_RUNS && seen.boot().value() < past.getFirst().boot().value();
+        past.size() == MAX_PAST_BOOTS && seen.boot().value() < past.getFirst().boot().value();
     return !forgotten || past.getFirst().units() < seen.units();
   }
 
@@ -62,15 +62,15 @@ public record DiskIdentity(
     FILE.replace(directory, this);
   }
 
-  public static boolean isWholeOn(Disk directory) {
-    return FILE.readIfWhole(directory).isPresent();
+  public static boolean isIntactOn(Disk directory) {
+    return FILE.readIfIntact(directory).isPresent();
   }
 
   /** The identity of the next run, which has found {@code units} in the journal. */
   DiskIdentity next(long units, RandomGenerator random) {
     List<FlushWatermark> ends =
         Stream.concat(past.stream(), Stream.of(new FlushWatermark(disk, boot, units)))
-            .skip(past.size() == MOST_PAST_RUNS ? 1 : 0)
+            .skip(past.size() == MAX_PAST_BOOTS ? 1 : 0)
             .toList();
     return new DiskIdentity(disk, broker, bootAfter(boot, random), map, ends);
   }

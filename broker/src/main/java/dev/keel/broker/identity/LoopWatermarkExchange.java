@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class LoopWatermarkExchange implements WatermarkExchange {
   private final DiskIdentity identity;
   private final LongSupplier journalUnits;
-  private final PeerWatermarks heard = new PeerWatermarks();
+  private final PeerWatermarks received = new PeerWatermarks();
   private @Nullable FlushWatermark own;
 
   LoopWatermarkExchange(DiskIdentity identity, LongSupplier journalUnits) {
@@ -28,7 +28,7 @@ final class LoopWatermarkExchange implements WatermarkExchange {
 
   @Override
   public void onPeerWatermark(FlushWatermark watermark) {
-    heard.add(watermark);
+    received.add(watermark);
   }
 
   /** From now on it tells of at least this many units. */
@@ -39,9 +39,9 @@ final class LoopWatermarkExchange implements WatermarkExchange {
   }
 
   /** What was heard since the last call. */
-  List<FlushWatermark> takeHeard() {
-    List<FlushWatermark> taken = heard.all();
-    heard.clear();
+  List<FlushWatermark> takeReceived() {
+    List<FlushWatermark> taken = received.all();
+    received.clear();
     return taken;
   }
 }

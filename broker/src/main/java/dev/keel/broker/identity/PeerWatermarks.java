@@ -15,7 +15,7 @@ final class PeerWatermarks {
   private static final int BOOTS_PER_DISK = 3;
 
   /** Disks that have left the roster are remembered too, since their copies may yet turn up. */
-  private static final int MOST_DISKS = 2048;
+  private static final int MAX_DISKS = 2048;
 
   private final SequencedMap<DiskId, List<FlushWatermark>> byDisk = new LinkedHashMap<>();
 
@@ -37,7 +37,7 @@ final class PeerWatermarks {
       boots.removeFirst();
     }
     byDisk.putLast(watermark.disk(), boots);
-    if (byDisk.size() > MOST_DISKS) {
+    if (byDisk.size() > MAX_DISKS) {
       byDisk.pollFirstEntry();
     }
     return true;

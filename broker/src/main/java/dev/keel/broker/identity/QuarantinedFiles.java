@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * rest again, so a crash at any step leaves nothing half set aside in use.
  */
 final class QuarantinedFiles {
-  private static final String NOTE = "disowned";
+  private static final String MARKER = "disowned";
   private static final String PREFIX = "aside-";
   private static final Logger LOG = LoggerFactory.getLogger(QuarantinedFiles.class);
 
@@ -27,59 +27,59 @@ final class QuarantinedFiles {
     this.disk = disk;
   }
 
-  static boolean holds(String file) {
+  static boolean isQuarantined(String file) {
     return file.startsWith(PREFIX);
   }
 
   /** It is the name that counts, so a full disk may cut the reason short. */
-  void leaveNote(String reason) {
-    try (DiskFile note = disk.open(NOTE)) {
-      note.truncate(0);
+  void writeMarker(String reason) {
+    try (DiskFile marker = disk.open(MARKER)) {
+      marker.truncate(0);
       try {
-        note.write(0, Bytes.utf8(reason).buffer());
+        marker.write(0, Bytes.utf8(reason).buffer());
       } catch (DiskFullException full) {
         LOG.warn("{} There is no room to note this down.", reason);
       }
-      note.flush();
+      marker.flush();
     }
     disk.flushDirectory();
   }
 
-  boolean hasNote() {
-    return disk.list().contains(NOTE);
+  boolean hasMarker() {
+    return disk.list().contains(MARKER);
   }
 
   /**
    * Moves every file, and leaves {@code successor} as the identity of what is then an empty disk.
    */
-  void setAsideFor(DiskIdentity successor) {
-    String reason = disk.readAll(NOTE).orElseThrow().toUtf8();
+  void quarantineAll(DiskIdentity successor) {
+    String reason = disk.readAll(MARKER).orElseThrow().toUtf8();
     String identity = DiskIdentity.FILE.name();
-    String shelf = freeShelf();
+    String prefix = unusedPrefix();
     for (String file : disk.list()) {
-      if (!holds(file) && !file.equals(NOTE) && !file.equals(identity)) {
-        disk.rename(file, shelf + file);
+      if (!isQuarantined(file) && !file.equals(MARKER) && !file.equals(identity)) {
+        disk.rename(file, prefix + file);
       }
     }
     // The identity is copied and then replaced, so that the cluster's map is never missing.
-    if (!disk.list().contains(shelf + identity)) {
-      disk.readAll(identity).ifPresent(old -> disk.replace(shelf + identity, old));
+    if (!disk.list().contains(prefix + identity)) {
+      disk.readAll(identity).ifPresent(old -> disk.replace(prefix + identity, old));
     }
     successor.saveTo(disk);
-    disk.rename(NOTE, shelf + NOTE);
+    disk.rename(MARKER, prefix + MARKER);
     disk.flushDirectory();
     LOG.warn(
         "{} The broker has set its files aside as {}*, and carries on as the new and empty disk {}.",
         reason,
-        shelf,
+        prefix,
         successor.disk());
   }
 
-  private String freeShelf() {
+  private String unusedPrefix() {
     List<String> files = disk.list();
     return IntStream.rangeClosed(1, files.size())
         .mapToObj(number -> PREFIX + number + ".")
-        .filter(shelf -> !files.contains(shelf + NOTE))
+        .filter(prefix -> !files.contains(prefix + MARKER))
         .findFirst()
         .orElseThrow();
   }

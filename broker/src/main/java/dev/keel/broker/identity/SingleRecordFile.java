@@ -25,10 +25,10 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
   }
 
   /** The same, but a damaged file is as good as none. */
-  Optional<T> readIfWhole(Disk disk) {
+  Optional<T> readIfIntact(Disk disk) {
     try {
       return read(disk);
-    } catch (DamageException tornOrRotten) {
+    } catch (DamageException damaged) {
       return Optional.empty();
     }
   }

@@ -29,7 +29,7 @@ public final class WatermarkFiles {
     this.disk = disk;
     this.last =
         FILES.stream()
-            .flatMap(file -> file.readIfWhole(disk).stream())
+            .flatMap(file -> file.readIfIntact(disk).stream())
             .max(Comparator.comparingLong(Saved::saves))
             .orElse(new Saved(0, List.of()));
   }

@@ -18,27 +18,27 @@ import java.util.function.LongSupplier;
  * idle cluster would never stop writing.
  */
 public final class WatermarkTracker {
-  private static final Duration GATHERING_PERIOD = Duration.ofMillis(200);
-  private static final int GATHERINGS_PER_SAVE = 4;
+  private static final Duration COLLECTION_PERIOD = Duration.ofMillis(200);
+  private static final int COLLECTIONS_PER_SAVE = 4;
 
   /** A loop that talks to peers, and how far it knows the journal to be flushed. */
-  public record Talker(Loop loop, LongSupplier journalUnits) {}
+  public record LoopProgress(Loop loop, LongSupplier journalUnits) {}
 
   private final WatermarkFiles files;
   private final Loop diskLoop;
   private final Loop loop;
-  private final Talker data;
+  private final LoopProgress data;
   private final LoopWatermarkExchange onControl;
   private final LoopWatermarkExchange onData;
   private final PeerWatermarks peerWatermarks = new PeerWatermarks();
-  private long gatherings;
-  private boolean telling;
+  private long collections;
+  private boolean publishing;
   private boolean unsaved;
-  private boolean busy;
+  private boolean saving;
 
   /** It blocks, to read what earlier runs saw. {@code diskLoop} may block too. */
   public WatermarkTracker(
-      DiskIdentity identity, Disk disk, Loop diskLoop, Talker control, Talker data) {
+      DiskIdentity identity, Disk disk, Loop diskLoop, LoopProgress control, LoopProgress data) {
     this.files = new WatermarkFiles(disk);
     this.diskLoop = diskLoop;
     this.loop = control.loop();
@@ -46,7 +46,7 @@ public final class WatermarkTracker {
     this.onControl = new LoopWatermarkExchange(identity, control.journalUnits());
     this.onData = new LoopWatermarkExchange(identity, data.journalUnits());
     files.watermarks().forEach(peerWatermarks::add);
-    loop.execute(() -> loop.everyAligned(GATHERING_PERIOD, this::keepUp));
+    loop.execute(() -> loop.everyAligned(COLLECTION_PERIOD, this::tick));
   }
 
   public WatermarkExchange controlWatermarks() {
@@ -62,40 +62,40 @@ public final class WatermarkTracker {
    * Comes before this run's first answer. A run that is never cleared tells nothing, or starting it
    * again and again would crowd the marks that accuse it out of its peers' memories.
    */
-  public void beginTelling() {
-    telling = true;
+  public void beginPublishing() {
+    publishing = true;
     onControl.raise(0);
     data.loop().execute(() -> onData.raise(0));
   }
 
   /** Gives all that either loop has heard of a disk so far. */
-  public void recall(DiskId peer, Consumer<List<FlushWatermark>> done) {
-    gather(() -> done.accept(peerWatermarks.of(peer)));
+  public void watermarksOf(DiskId peer, Consumer<List<FlushWatermark>> done) {
+    collect(() -> done.accept(peerWatermarks.of(peer)));
   }
 
-  private void keepUp() {
-    gather(++gatherings % GATHERINGS_PER_SAVE == 0 ? this::save : () -> {});
+  private void tick() {
+    collect(++collections % COLLECTIONS_PER_SAVE == 0 ? this::save : () -> {});
   }
 
-  private void gather(Runnable then) {
+  private void collect(Runnable then) {
     data.loop()
         .execute(
             () -> {
-              List<FlushWatermark> heard = onData.takeHeard();
+              List<FlushWatermark> received = onData.takeReceived();
               long units = data.journalUnits().getAsLong();
               loop.execute(
                   () -> {
-                    takeIn(heard, units);
+                    merge(received, units);
                     then.run();
                   });
             });
   }
 
   /** Gossip then carries the data loop's last flush, which it may have had nobody to tell of. */
-  private void takeIn(List<FlushWatermark> heardOnData, long dataUnits) {
-    heardOnData.forEach(this::remember);
-    onControl.takeHeard().forEach(this::remember);
-    if (telling) {
+  private void merge(List<FlushWatermark> receivedOnData, long dataUnits) {
+    receivedOnData.forEach(this::remember);
+    onControl.takeReceived().forEach(this::remember);
+    if (publishing) {
       onControl.raise(dataUnits);
     }
   }
@@ -105,16 +105,16 @@ public final class WatermarkTracker {
   }
 
   private void save() {
-    if (unsaved && !busy) {
+    if (unsaved && !saving) {
       unsaved = false;
-      busy = true;
+      saving = true;
       List<FlushWatermark> watermarks = peerWatermarks.all();
       diskLoop.execute(
           () -> {
             boolean saved = files.save(watermarks);
             loop.execute(
                 () -> {
-                  busy = false;
+                  saving = false;
                   unsaved |= !saved;
                 });
           });

@@ -44,13 +44,13 @@ public final class RaftHost {
    * Each handover pauses a group for an election, so only a few unhurried ones begin together. They
    * start with one, since the heir may be a process that has never led.
    */
-  private static final int HANDOVERS_AT_ONCE = 4;
+  private static final int MAX_TRANSFERS_AT_ONCE = 4;
 
-  private final RaftContext host;
+  private final RaftContext context;
   private final DiskId self;
-  private final Map<VnodeId, List<Bytes>> unclaimedLedgers;
+  private final Map<VnodeId, List<Bytes>> unclaimedLogs;
   private final Map<VnodeId, RaftReplica<?, ?>> replicas = new LinkedHashMap<>();
-  private int handoversBegun;
+  private int transfersBegun;
 
   /** {@code isFit} says whether a disk's broker should lead, this one's included. */
   public RaftHost(
@@ -59,14 +59,14 @@ public final class RaftHost {
       RaftLogStore raftLogs,
       RaftTransport transport,
       Predicate<DiskId> isFit,
-      Predicate<DiskId> isStrained) {
-    this.host =
+      Predicate<DiskId> isSlow) {
+    this.context =
         new RaftContext(
-            control, new PauseExcludingClock(control), raftLogs, transport, isFit, isStrained);
+            control, new PauseExcludingClock(control), raftLogs, transport, isFit, isSlow);
     this.self = self;
-    this.unclaimedLedgers = new HashMap<>(raftLogs.takeRecovered());
-    raftLogs.onReplaceWanted(this::rewriteLedger);
-    host.clock().schedule(FollowerProgressTracker.REVIEW_MILLIS, this::review);
+    this.unclaimedLogs = new HashMap<>(raftLogs.takeRecovered());
+    raftLogs.onRewriteRequested(this::rewriteLog);
+    context.clock().schedule(FollowerProgressTracker.TICK_MILLIS, this::tick);
   }
 
   /**
@@ -85,9 +85,9 @@ public final class RaftHost {
     if (replica != null) {
       replicas.remove(group);
       replica.stop();
-      host.raftLogs().replace(group, List.of());
-    } else if (incarnation.isEmpty() && unclaimedLedgers.remove(group) != null) {
-      host.raftLogs().replace(group, List.of());
+      context.raftLogs().replace(group, List.of());
+    } else if (incarnation.isEmpty() && unclaimedLogs.remove(group) != null) {
+      context.raftLogs().replace(group, List.of());
     }
     return incarnation.isPresent();
   }
@@ -106,15 +106,15 @@ public final class RaftHost {
     check(!replicas.containsKey(group), "a group is started once");
     ReplicaSetView replicaSetView =
         new ReplicaSetView(
-            group, replicaSet.incarnationOf(self).orElseThrow(), replicaSet, host.isFit());
+            group, replicaSet.incarnationOf(self).orElseThrow(), replicaSet, context.isFit());
     Bytes opening = RaftLogRecord.CODEC.encode(new RaftLogRecord.Opened(replicaSetView.self()));
-    List<Bytes> ledger = unclaimedLedgers.remove(group);
-    if (ledger == null || ledger.isEmpty() || !ledger.getFirst().equals(opening)) {
-      ledger = List.of(opening);
-      host.raftLogs().replace(group, ledger);
+    List<Bytes> records = unclaimedLogs.remove(group);
+    if (records == null || records.isEmpty() || !records.getFirst().equals(opening)) {
+      records = List.of(opening);
+      context.raftLogs().replace(group, records);
     }
-    RaftLogRecovery recovery = new RaftLogRecovery(replicaSetView, ledger);
-    replicas.put(group, new RaftReplica<>(host, recovery, commands, machine, listener));
+    RaftLogRecovery recovery = new RaftLogRecovery(replicaSetView, records);
+    replicas.put(group, new RaftReplica<>(context, recovery, commands, machine, listener));
   }
 
   /** Another broker that leads the group or is about to, as far as the replica here knows. */
@@ -131,9 +131,9 @@ public final class RaftHost {
    * Has a group that is led here carry out a move, and says how far it has come. Asking again is
    * harmless. Moves come from committed maps, and each only after the last has ended.
    */
-  public Result<ReplicaMove.Stage> order(VnodeId group, ReplicaMove move) {
-    return reignOf(group)
-        .map(leaderState -> Result.ok(leaderState.order(move)))
+  public Result<ReplicaMove.Stage> moveReplica(VnodeId group, ReplicaMove move) {
+    return leaderStateOf(group)
+        .map(leaderState -> Result.ok(leaderState.moveReplica(move)))
         .orElse(Result.failed(Failure.notLeader(null)));
   }
 
@@ -141,10 +141,10 @@ public final class RaftHost {
    * Answers, for a group that is led here, whether every voter is caught up and has been heard from
    * since this call. It confirms the term too.
    */
-  public void callRoll(VnodeId group, Callback<Boolean> done) {
-    reignOf(group)
+  public void checkVoters(VnodeId group, Callback<Boolean> done) {
+    leaderStateOf(group)
         .ifPresentOrElse(
-            leaderState -> leaderState.callRoll(done), () -> done.fail(Failure.notLeader(null)));
+            leaderState -> leaderState.checkVoters(done), () -> done.fail(Failure.notLeader(null)));
   }
 
   /** Takes a message from a peer. One that is malformed, or not for a replica here, is ignored. */
@@ -168,26 +168,26 @@ public final class RaftHost {
     replicas.values().forEach(replica -> replica.reachable(peer));
   }
 
-  private Optional<LeaderState<?, ?>> reignOf(VnodeId group) {
+  private Optional<LeaderState<?, ?>> leaderStateOf(VnodeId group) {
     return Optional.ofNullable(replicas.get(group)).flatMap(RaftReplica::leaderState);
   }
 
-  private void rewriteLedger(VnodeId group) {
+  private void rewriteLog(VnodeId group) {
     RaftReplica<?, ?> replica = replicas.get(group);
     if (replica != null) {
-      replica.rewriteLedger();
-    } else if (unclaimedLedgers.containsKey(group)) {
-      host.raftLogs().replace(group, unclaimedLedgers.get(group));
+      replica.rewriteLog();
+    } else if (unclaimedLogs.containsKey(group)) {
+      context.raftLogs().replace(group, unclaimedLogs.get(group));
     }
   }
 
-  private void review() {
-    host.clock().schedule(FollowerProgressTracker.REVIEW_MILLIS, this::review);
-    int allowed = Math.min(handoversBegun + 1, HANDOVERS_AT_ONCE);
-    handoversBegun = 0;
+  private void tick() {
+    context.clock().schedule(FollowerProgressTracker.TICK_MILLIS, this::tick);
+    int allowed = Math.min(transfersBegun + 1, MAX_TRANSFERS_AT_ONCE);
+    transfersBegun = 0;
     for (RaftReplica<?, ?> replica : replicas.values()) {
-      if (replica.review(handoversBegun < allowed)) {
-        handoversBegun++;
+      if (replica.tick(transfersBegun < allowed)) {
+        transfersBegun++;
       }
     }
   }

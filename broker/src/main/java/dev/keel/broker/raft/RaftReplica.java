@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
  * ends.
  */
 final class RaftReplica<C, R> {
-  private final RaftContext host;
+  private final RaftContext context;
   private final ReplicaSetView replicaSetView;
   private final Codec<C> codec;
   private final RoleListener<C, R> listener;
-  private final Deferred settling;
+  private final Deferred endOfTurn;
   private final MicroRaftNode node;
   private final FlushBarrier flushBarrier;
   private final ElectionPriority electionPriority;
@@ -43,22 +43,23 @@ final class RaftReplica<C, R> {
   private boolean stopped;
 
   RaftReplica(
-      RaftContext host,
+      RaftContext context,
       RaftLogRecovery recovery,
       Codec<C> codec,
       StateMachine<C, R> machine,
       RoleListener<C, R> listener) {
-    UnflushedWrites unflushed = new UnflushedWrites(host.raftLogs(), host.clock());
-    this.host = host;
+    UnflushedWrites unflushed = new UnflushedWrites(context.raftLogs(), context.clock());
+    this.context = context;
     this.replicaSetView = recovery.replicaSetView();
     this.codec = codec;
     this.listener = listener;
-    this.settling = new Deferred(host.loop(), this::settle);
+    this.endOfTurn = new Deferred(context.loop(), this::onEndOfTurn);
     this.node =
-        new MicroRaftNode(host, recovery, unflushed, new EntryApplier<>(codec, machine), settling);
-    this.flushBarrier = new FlushBarrier(host, replicaSetView, unflushed, node);
-    this.electionPriority = new ElectionPriority(replicaSetView, host.clock(), node);
-    this.emptyAppendFilter = new EmptyAppendFilter(host.clock());
+        new MicroRaftNode(
+            context, recovery, unflushed, new EntryApplier<>(codec, machine), endOfTurn);
+    this.flushBarrier = new FlushBarrier(context, replicaSetView, unflushed, node);
+    this.electionPriority = new ElectionPriority(replicaSetView, context.clock(), node);
+    this.emptyAppendFilter = new EmptyAppendFilter(context.clock());
     node.start();
   }
 
@@ -72,7 +73,7 @@ final class RaftReplica<C, R> {
 
   /** Its term of office, if it is in one. */
   Optional<LeaderState<C, R>> leaderState() {
-    return Optional.ofNullable(leaderState).filter(LeaderState::stands);
+    return Optional.ofNullable(leaderState).filter(LeaderState::isCurrent);
   }
 
   /** What was meant for another tenure of this disk, or comes from one that is over, is ignored. */
@@ -80,9 +81,9 @@ final class RaftReplica<C, R> {
     ReplicaIncarnation from = new ReplicaIncarnation(sender, envelope.fromSince());
     if (envelope.toSince() == replicaSetView.self().since()
         && !replicaSetView.replicaSet().hasEnded(from)
-        && electionPriority.letsIn(from, envelope.message())) {
+        && electionPriority.allowsInbound(from, envelope.message())) {
       if (leaderState != null) {
-        leaderState.heard(from, envelope.message());
+        leaderState.onMessage(from, envelope.message());
       }
       flushBarrier.deliver(from, envelope.message());
     }
@@ -113,40 +114,40 @@ final class RaftReplica<C, R> {
     listener.leaderIs(null);
   }
 
-  void rewriteLedger() {
-    node.rewriteLedger();
+  void rewriteLog() {
+    node.rewriteLog();
   }
 
   /** Says whether this replica has now begun an unhurried handover. */
-  boolean review(boolean mayBegin) {
-    if (leaderState == null || !leaderState.stands() || !leaderState.review(mayBegin)) {
+  boolean tick(boolean mayBegin) {
+    if (leaderState == null || !leaderState.isCurrent() || !leaderState.tick(mayBegin)) {
       return false;
     }
-    settling.request();
+    endOfTurn.request();
     return true;
   }
 
-  private void settle() {
+  private void onEndOfTurn() {
     if (stopped) {
       return;
     }
     answerOrResign();
     announceLeader();
     if (leaderState == null && node.isEstablished()) {
-      leaderState = new LeaderState<>(host, replicaSetView, node, codec, settling);
+      leaderState = new LeaderState<>(context, replicaSetView, node, codec, endOfTurn);
       listener.lead(leaderState);
     }
     if (leaderState != null) {
       leaderState.advance();
     }
-    node.emptyOutbox(this::send);
+    node.drainOutbox(this::send);
   }
 
   private void answerOrResign() {
     LeaderState<C, R> current = leaderState;
     if (current != null) {
       current.answer();
-      if (!current.stands()) {
+      if (!current.isCurrent()) {
         resign();
       }
     }
@@ -173,7 +174,7 @@ final class RaftReplica<C, R> {
   }
 
   private void send(ReplicaIncarnation to, RaftRpc message) {
-    if (electionPriority.letsOut(message) && emptyAppendFilter.letsOut(to, message)) {
+    if (electionPriority.allowsOutbound(message) && emptyAppendFilter.allowsOutbound(to, message)) {
       flushBarrier.send(to, message);
     }
   }

@@ -24,13 +24,13 @@ import org.slf4j.LoggerFactory;
 final class ClusterController {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterController.class);
   private static final Duration ROUND = Duration.ofMillis(200);
-  private static final Duration BETWEEN_INSPECTIONS = Duration.ofSeconds(2);
+  private static final Duration LOST_BROKER_POLL_PERIOD = Duration.ofSeconds(2);
 
   private final Membership membership;
   private final LostBrokerDetector lostBrokers;
   private final VnodeLeaderPoller poller;
   private final List<Timer> timers;
-  private boolean revising;
+  private boolean proposing;
 
   ClusterController(Loop loop, Membership membership, VnodeRouter router, Duration lostAfter) {
     this.membership = membership;
@@ -39,7 +39,7 @@ final class ClusterController {
     this.timers =
         List.of(
             loop.every(ROUND, this::runRound),
-            loop.every(BETWEEN_INSPECTIONS, () -> poller.askAboutTheLost(view().map())));
+            loop.every(LOST_BROKER_POLL_PERIOD, () -> poller.pollLostBrokers(view().map())));
   }
 
   void resign() {
@@ -49,27 +49,27 @@ final class ClusterController {
   private void runRound() {
     ClusterView view = view();
     lostBrokers.endRound(view);
-    poller.orderMoves(view.map());
-    if (revising || view.inMinority()) {
+    poller.requestMoves(view.map());
+    if (proposing || view.inMinority()) {
       return;
     }
     ClusterMap map = view.map();
     ClusterMap next =
         ReplicaPlanner.plan(poller.applyTo(map.withLost(lostBrokers.lost(view))), view);
     if (!next.equals(map)) {
-      revising = true;
-      membership.revise(
+      proposing = true;
+      membership.replaceMap(
           next.inNextEpoch(),
           result -> {
-            revising = false;
+            proposing = false;
             if (result instanceof Result.Ok<ClusterMap>(var revised)) {
-              announce(map, revised);
+              logChanges(map, revised);
             }
           });
     }
   }
 
-  private static void announce(ClusterMap before, ClusterMap after) {
+  private static void logChanges(ClusterMap before, ClusterMap after) {
     for (Broker broker : before.roster()) {
       DiskId disk = broker.disk();
       if (after.broker(disk).isEmpty()) {

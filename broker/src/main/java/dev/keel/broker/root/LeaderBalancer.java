@@ -19,7 +19,7 @@ import java.util.Queue;
  */
 final class LeaderBalancer {
   /** A vnode whose first place could pass from one broker to the next in a chain. */
-  private record Link(VnodeId vnode, DiskId from) {}
+  private record Edge(VnodeId vnode, DiskId from) {}
 
   private final ReplicaPlan plan;
   private final Map<DiskId, List<VnodeId>> led = new LinkedHashMap<>();
@@ -40,23 +40,23 @@ final class LeaderBalancer {
    * stampede. That comes to an end, as each chain takes one from a broker for one that had at least
    * two fewer.
    */
-  void takeAStep() {
+  void balanceOne() {
     int fewest = led.values().stream().mapToInt(List::size).min().orElse(0);
-    List<DiskId> givers =
+    List<DiskId> overloaded =
         led.keySet().stream()
             .filter(disk -> ledBy(disk).size() >= fewest + 2)
             .sorted(Comparator.comparingInt(disk -> -ledBy(disk).size()))
             .toList();
-    for (DiskId giver : givers) {
-      if (passOneOn(giver)) {
+    for (DiskId source : overloaded) {
+      if (shiftOneFrom(source)) {
         return;
       }
     }
   }
 
   /** Looks for the nearest of the brokers that lead the fewest, among those that chains reach. */
-  private boolean passOneOn(DiskId start) {
-    Map<DiskId, Link> reached = new LinkedHashMap<>();
+  private boolean shiftOneFrom(DiskId start) {
+    Map<DiskId, Edge> reached = new LinkedHashMap<>();
     Queue<DiskId> frontier = new ArrayDeque<>(List.of(start));
     while (!frontier.isEmpty()) {
       DiskId from = frontier.remove();
@@ -64,7 +64,7 @@ final class LeaderBalancer {
         for (DiskId to : plan.replicaSet(vnode).disks()) {
           if (plan.isServing(to)
               && !to.equals(start)
-              && reached.putIfAbsent(to, new Link(vnode, from)) == null) {
+              && reached.putIfAbsent(to, new Edge(vnode, from)) == null) {
             frontier.add(to);
           }
         }
@@ -74,16 +74,16 @@ final class LeaderBalancer {
         reached.keySet().stream()
             .min(Comparator.comparingInt(disk -> ledBy(disk).size()))
             .filter(disk -> ledBy(disk).size() + 2 <= ledBy(start).size());
-    end.ifPresent(disk -> passAlong(reached, disk));
+    end.ifPresent(disk -> shiftAlong(reached, disk));
     return end.isPresent();
   }
 
-  private void passAlong(Map<DiskId, Link> links, DiskId end) {
+  private void shiftAlong(Map<DiskId, Edge> edges, DiskId end) {
     DiskId to = end;
-    for (Link link = links.get(to); link != null; link = links.get(to)) {
-      plan.putFirst(link.vnode(), to);
+    for (Edge edge = edges.get(to); edge != null; edge = edges.get(to)) {
+      plan.putFirst(edge.vnode(), to);
 
-      to = link.from();
+      to = edge.from();
     }
   }
 

@@ -28,14 +28,14 @@ final class ReplicaPlan {
   /** For each serving disk, in the roster's order, its vnodes once all moves have been made. */
   private final Map<DiskId, Set<VnodeId>> shares = new LinkedHashMap<>();
 
-  private final Map<DiskId, Integer> arrivals = new HashMap<>();
+  private final Map<DiskId, Integer> incomingMoves = new HashMap<>();
 
   ReplicaPlan(ClusterMap map, ClusterView view) {
     this.map = map;
     this.view = view;
     this.replicaSets = map.replicaSets();
     map.serving().forEach(broker -> shares.put(broker.disk(), new LinkedHashSet<>()));
-    replicaSets.replaceAll((group, replicaSet) -> withoutHopelessMove(replicaSet));
+    replicaSets.replaceAll((group, replicaSet) -> withoutStalledMove(replicaSet));
     replicaSets.keySet().forEach(this::count);
   }
 
@@ -69,7 +69,7 @@ final class ReplicaPlan {
   }
 
   /** A limping disk is better for a group than a missing replica. One that is stopping is not. */
-  boolean mayStandIn(ReplicaSet replicaSet, DiskId disk) {
+  boolean mayJoinAsLastResort(ReplicaSet replicaSet, DiskId disk) {
     BrokerLiveness seen = view.liveness().get(disk);
     boolean staying = seen != null && seen.up() && !seen.condition().stopping();
     return staying && isServing(disk) && replicaSet.incarnationOf(disk).isEmpty();
@@ -87,7 +87,7 @@ final class ReplicaPlan {
   }
 
   /** Whether a group is in such good order that it may make a move that it does not need. */
-  boolean isAtEase(VnodeId group) {
+  boolean isStable(VnodeId group) {
     return replicaSet(group).move() == null
         && replicaSet(group).disks().stream().allMatch(this::isFit);
   }
@@ -98,8 +98,8 @@ final class ReplicaPlan {
   }
 
   /** How many replicas are on their way to a disk. */
-  int arrivals(DiskId disk) {
-    return arrivals.getOrDefault(disk, 0);
+  int incomingMoves(DiskId disk) {
+    return incomingMoves.getOrDefault(disk, 0);
   }
 
   /** With how many brokers {@code in} would share a vnode for the first time. */
@@ -143,14 +143,14 @@ final class ReplicaPlan {
   }
 
   /** A newcomer that is up but unfit may never catch up. It is kept only for want of another. */
-  private ReplicaSet withoutHopelessMove(ReplicaSet replicaSet) {
+  private ReplicaSet withoutStalledMove(ReplicaSet replicaSet) {
     ReplicaMove move = replicaSet.move();
     DiskId in = move == null ? null : move.in();
     if (move == null || in == null || isFit(in)) {
       return replicaSet;
     }
-    boolean hasRival = serving().stream().anyMatch(disk -> mayJoin(replicaSet, disk));
-    return isServing(in) && view.isUp(in) && !hasRival
+    boolean hasAlternative = serving().stream().anyMatch(disk -> mayJoin(replicaSet, disk));
+    return isServing(in) && view.isUp(in) && !hasAlternative
         ? replicaSet
         : replicaSet.with(move.cancel());
   }
@@ -162,7 +162,7 @@ final class ReplicaPlan {
     boolean moving = move != null && !move.cancelled();
     DiskId in = move == null ? null : move.in();
     if (moving && in != null && hasMajority(group)) {
-      arrivals.merge(in, 1, Integer::sum);
+      incomingMoves.merge(in, 1, Integer::sum);
     }
     if (!group.equals(VnodeId.ROOT)) {
       (moving ? replicaSet.moved() : replicaSet)

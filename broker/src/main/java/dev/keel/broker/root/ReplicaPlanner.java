@@ -29,12 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaPlanner {
   /** How many replicas may be on their way to one broker. It bounds the rate of copying. */
-  static final int REPAIRS_AT_ONCE = 4;
+  static final int MAX_CONCURRENT_REPAIRS = 4;
 
-  private static final int SHIFTS_AT_ONCE = 2;
+  private static final int MAX_CONCURRENT_BALANCING_MOVES = 2;
 
   /** A replica that might go to a given broker. */
-  private record Offer(VnodeId group, DiskId from) {}
+  private record Candidate(VnodeId group, DiskId from) {}
 
   private final ReplicaPlan plan;
 
@@ -56,9 +56,9 @@ final class ReplicaPlanner {
     }
     if (!repairing) {
       planner.resizeRoot();
-      planner.evenOutShares();
+      planner.balanceReplicas();
       if (plan.groups().stream().allMatch(group -> plan.replicaSet(group).move() == null)) {
-        new LeaderBalancer(plan).takeAStep();
+        new LeaderBalancer(plan).balanceOne();
       }
     }
     return plan.map();
@@ -81,8 +81,8 @@ final class ReplicaPlanner {
     }
     Optional<DiskId> best =
         bestNewcomer(group, gone, plan::mayJoin)
-            .or(() -> bestNewcomer(group, gone, plan::mayStandIn));
-    best.filter(in -> plan.arrivals(in) < REPAIRS_AT_ONCE)
+            .or(() -> bestNewcomer(group, gone, plan::mayJoinAsLastResort));
+    best.filter(in -> plan.incomingMoves(in) < MAX_CONCURRENT_REPAIRS)
         .ifPresent(
             in -> {
               plan.keepLeader(group, gone);
@@ -92,7 +92,7 @@ final class ReplicaPlanner {
   }
 
   private void resizeRoot() {
-    if (plan.isAtEase(VnodeId.ROOT)) {
+    if (plan.isStable(VnodeId.ROOT)) {
       List<DiskId> root = plan.replicaSet(VnodeId.ROOT).disks();
       if (root.size() > rootSize()) {
         plan.move(VnodeId.ROOT, null, root.getLast());
@@ -118,32 +118,35 @@ final class ReplicaPlanner {
   }
 
   /** Only the poorest brokers receive, or a replica might have to move twice. */
-  private void evenOutShares() {
+  private void balanceReplicas() {
     int largest = plan.serving().stream().mapToInt(plan::share).max().orElse(0);
-    for (int shifts = 0; shifts < SHIFTS_AT_ONCE; shifts++) {
+    for (int shifts = 0; shifts < MAX_CONCURRENT_BALANCING_MOVES; shifts++) {
       List<DiskId> fit =
           plan.serving().stream().filter(disk -> plan.isFit(disk) && !plan.isFull(disk)).toList();
       int smallest = fit.stream().mapToInt(plan::share).min().orElse(largest);
       for (DiskId in : fit) {
         if (plan.share(in) == smallest
             && largest >= smallest + 2
-            && plan.arrivals(in) < SHIFTS_AT_ONCE) {
-          bestOffer(in).ifPresent(offer -> plan.move(offer.group(), in, offer.from()));
+            && plan.incomingMoves(in) < MAX_CONCURRENT_BALANCING_MOVES) {
+          bestCandidate(in)
+              .ifPresent(candidate -> plan.move(candidate.group(), in, candidate.from()));
         }
       }
     }
   }
 
-  private Optional<Offer> bestOffer(DiskId in) {
+  private Optional<Candidate> bestCandidate(DiskId in) {
     return plan.groups().stream()
-        .filter(group -> !group.equals(VnodeId.ROOT) && plan.isAtEase(group))
+        .filter(group -> !group.equals(VnodeId.ROOT) && plan.isStable(group))
         .filter(group -> plan.mayJoin(plan.replicaSet(group), in))
         .flatMap(
-            group -> plan.replicaSet(group).disks().stream().map(from -> new Offer(group, from)))
-        .filter(offer -> plan.share(offer.from()) >= plan.share(in) + 2)
+            group ->
+                plan.replicaSet(group).disks().stream().map(from -> new Candidate(group, from)))
+        .filter(candidate -> plan.share(candidate.from()) >= plan.share(in) + 2)
         .min(
-            Comparator.<Offer>comparingInt(offer -> -plan.share(offer.from()))
-                .thenComparingLong(offer -> plan.newPartners(offer.group(), in, offer.from()))
-                .thenComparing(offer -> plan.isFirst(offer.group(), offer.from())));
+            Comparator.<Candidate>comparingInt(candidate -> -plan.share(candidate.from()))
+                .thenComparingLong(
+                    candidate -> plan.newPartners(candidate.group(), in, candidate.from()))
+                .thenComparing(candidate -> plan.isFirst(candidate.group(), candidate.from())));
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This broker's replica of the root group. While it leads, it has a {@link ClusterController}. */
 public final class RootReplica implements RoleListener<RootCommand, ClusterMap> {
-  private static final Duration PATIENCE = Duration.ofMillis(500);
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(500);
 
   private final Loop loop;
   private final Membership membership;
@@ -62,24 +62,25 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
 
   /** Every broker is asked, since gossip would take seconds to notice one that has just gone. */
   public void inspect(Callback<RootStatus> done) {
-    raft.callRoll(VnodeId.ROOT, done.delegateFailure(whole -> findTheSilent(whole, done)));
+    raft.checkVoters(
+        VnodeId.ROOT, done.delegateFailure(allVotersLive -> findUnreachable(allVotersLive, done)));
   }
 
-  private void findTheSilent(boolean whole, Callback<RootStatus> done) {
+  private void findUnreachable(boolean allVotersLive, Callback<RootStatus> done) {
     ClusterView view = requireNonNull(membership.view());
     Gather.<Broker, List<DiskId>>all(
         view.map().serving(),
-        (broker, silent) ->
+        (broker, unreachable) ->
             membership.ping(
                 broker,
-                PATIENCE,
-                reached -> silent.ok(reached ? List.of() : List.of(broker.disk()))),
+                PING_TIMEOUT,
+                reached -> unreachable.ok(reached ? List.of() : List.of(broker.disk()))),
         done.delegateFailure(
-            silent ->
+            unreachable ->
                 done.ok(
                     new RootStatus(
                         view.map().epoch(),
-                        silent.stream().flatMap(List::stream).toList(),
-                        whole))));
+                        unreachable.stream().flatMap(List::stream).toList(),
+                        allVotersLive))));
   }
 }

@@ -23,16 +23,16 @@ import java.util.Set;
 
 /** What the root's leader asks of the groups' leaders, and what they have answered. */
 final class VnodeLeaderPoller {
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
-  private record Ending(long moveEpoch, ReplicaMove.Stage stage) {}
+  private record MoveOutcome(long moveEpoch, ReplicaMove.Stage stage) {}
 
   /** The lost disks that no segment needed, by the map of one epoch. */
   private record Unneeded(long epoch, List<DiskId> disks) {}
 
   private final VnodeRouter router;
-  private final Set<VnodeId> ordering = new HashSet<>();
-  private final Map<VnodeId, Ending> endings = new HashMap<>();
+  private final Set<VnodeId> movesInFlight = new HashSet<>();
+  private final Map<VnodeId, MoveOutcome> outcomes = new HashMap<>();
   private Unneeded unneeded = new Unneeded(0, List.of());
   private boolean inspecting;
 
@@ -41,19 +41,19 @@ final class VnodeLeaderPoller {
   }
 
   /** Tells each group that has a move to make of it, and hears how far it has come. */
-  void orderMoves(ClusterMap map) {
+  void requestMoves(ClusterMap map) {
     map.replicaSets()
         .forEach(
             (group, replicaSet) -> {
               ReplicaMove move = replicaSet.move();
-              if (move != null && ordering.add(group)) {
-                order(group, move);
+              if (move != null && movesInFlight.add(group)) {
+                requestMove(group, move);
               }
             });
   }
 
   /** Asks every vnode about the lost brokers that no longer have a replica of any. */
-  void askAboutTheLost(ClusterMap map) {
+  void pollLostBrokers(ClusterMap map) {
     Collection<ReplicaSet> replicaSets = map.replicaSets().values();
     List<DiskId> idle =
         map.lost().stream()
@@ -68,14 +68,14 @@ final class VnodeLeaderPoller {
     inspecting = true;
     Gather.<Vnode, VnodeStatus>all(
         map.ring().vnodes(),
-        (vnode, done) -> router.call(new VnodeRequest.Inspect(vnode.id()), PATIENCE, done),
+        (vnode, done) -> router.call(new VnodeRequest.Inspect(vnode.id()), REQUEST_TIMEOUT, done),
         result -> {
           inspecting = false;
           if (result instanceof Result.Ok<List<VnodeStatus>>(var vnodes)) {
             unneeded =
                 new Unneeded(
                     map.epoch(),
-                    idle.stream().filter(disk -> noneMisses(disk, map, vnodes)).toList());
+                    idle.stream().filter(disk -> noVnodeNeeds(disk, map, vnodes)).toList());
           }
         });
   }
@@ -86,11 +86,11 @@ final class VnodeLeaderPoller {
     map.replicaSets()
         .forEach(
             (group, replicaSet) -> {
-              Ending ending = endings.get(group);
-              if (ending != null && ending.moveEpoch() == replicaSet.epoch()) {
+              MoveOutcome outcome = outcomes.get(group);
+              if (outcome != null && outcome.moveEpoch() == replicaSet.epoch()) {
                 ended.put(
                     group,
-                    ending.stage() == ReplicaMove.Stage.MADE
+                    outcome.stage() == ReplicaMove.Stage.MADE
                         ? replicaSet.moved()
                         : replicaSet.unmoved());
               }
@@ -109,21 +109,21 @@ final class VnodeLeaderPoller {
         .toList();
   }
 
-  private void order(VnodeId group, ReplicaMove move) {
+  private void requestMove(VnodeId group, ReplicaMove move) {
     router.call(
         group,
         new Request.MoveReplica(group, move),
-        PATIENCE,
+        REQUEST_TIMEOUT,
         result -> {
-          ordering.remove(group);
+          movesInFlight.remove(group);
           if (result instanceof Result.Ok<ReplicaMove.Report>(var report)
               && report.stage() != ReplicaMove.Stage.UNDER_WAY) {
-            endings.put(group, new Ending(move.epoch(), report.stage()));
+            outcomes.put(group, new MoveOutcome(move.epoch(), report.stage()));
           }
         });
   }
 
-  private static boolean noneMisses(DiskId disk, ClusterMap map, List<VnodeStatus> vnodes) {
+  private static boolean noVnodeNeeds(DiskId disk, ClusterMap map, List<VnodeStatus> vnodes) {
     return vnodes.stream()
         .allMatch(vnode -> vnode.epoch() == map.epoch() && !vnode.missingDisks().contains(disk));
   }

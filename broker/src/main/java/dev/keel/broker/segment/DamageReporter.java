@@ -82,6 +82,8 @@ public final class DamageReporter {
   private void releaseUnreferenced(List<SegmentId> reported, List<ReportDamage.Accepted> answers) {
     Set<SegmentId> wanted = new HashSet<>();
     answers.forEach(answer -> wanted.addAll(answer.segments()));
-    reported.stream().filter(segment -> !wanted.contains(segment)).forEach(context.store()::settle);
+    reported.stream()
+        .filter(segment -> !wanted.contains(segment))
+        .forEach(context.store()::markComplete);
   }
 }

@@ -108,7 +108,7 @@ public final class ReplicaRequestHandler {
         new CopyFetcher.Target(request.id(), request.start(), request.end(), request.replicas()),
         done.delegateFailure(
             full -> {
-              store.settle(request.id());
+              store.markComplete(request.id());
               reportEnd(request.id(), done);
             }));
   }

@@ -48,8 +48,8 @@ final class VnodeLeader {
     }
 
     @Override
-    public void confirm(Callback<Term> done) {
-      whole.confirm(done);
+    public void readIndex(Callback<Term> done) {
+      whole.readIndex(done);
     }
   }
 
@@ -126,7 +126,7 @@ final class VnodeLeader {
               list.replyTo(done),
               () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
       case Inspect inspect ->
-          raft.callRoll(
+          raft.checkVoters(
               self.vnode(), done.delegateFailure(whole -> inspect.replyTo(done).ok(status(whole))));
       case RevokePermits revoke -> topicLeader.revoke(revoke, revoke.replyTo(done));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
@@ -152,6 +152,6 @@ final class VnodeLeader {
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {
-    leadership.confirm(done.delegateFailure(term -> done.ok(answer.get())));
+    leadership.readIndex(done.delegateFailure(term -> done.ok(answer.get())));
   }
 }

@@ -1,9 +1,9 @@
 package dev.keel.broker.cluster;
 
-import static dev.keel.broker.cluster.Fleet.MOMENT;
-import static dev.keel.broker.cluster.Fleet.WHILE;
-import static dev.keel.broker.cluster.Fleet.allSeeEachOther;
-import static dev.keel.broker.cluster.Fleet.machines;
+import static dev.keel.broker.cluster.MembershipCluster.MOMENT;
+import static dev.keel.broker.cluster.MembershipCluster.WHILE;
+import static dev.keel.broker.cluster.MembershipCluster.allSeeEachOther;
+import static dev.keel.broker.cluster.MembershipCluster.machines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.protocol.Bytes;
@@ -21,20 +21,20 @@ import org.junit.jupiter.api.Test;
 class GossipTest {
   private static final Duration AT_ONCE = Duration.ofMillis(10);
 
-  private static boolean noneSees(List<Node> nodes, Node other) {
+  private static boolean noneSees(List<MembershipNode> nodes, MembershipNode other) {
     return nodes.stream().noneMatch(node -> node.sees(other));
   }
 
-  private static boolean neverGaveUpOnAnyone(Node node) {
+  private static boolean neverGaveUpOnAnyone(MembershipNode node) {
     return node.announced.stream()
         .allMatch(view -> view.liveness().values().stream().allMatch(BrokerLiveness::up));
   }
 
-  @Story
+  @SeededTest
   void aDeadBrokerIsNoticedAndItsNextBootIsKnownAtOnce(long seed) {
     var world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "a", 3);
-    Node victim = nodes.getLast();
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", 3);
+    MembershipNode victim = nodes.getLast();
 
     victim.machine.cutPower();
     world.runUntil(() -> noneSees(nodes.subList(0, 2), victim), Duration.ofSeconds(4));
@@ -43,10 +43,10 @@ class GossipTest {
     world.runUntil(() -> allSeeEachOther(nodes), AT_ONCE);
   }
 
-  @Story
+  @SeededTest
   void afterAPowerCutOfAllTheRosterOnDiskStandsInForSeeds(long seed) {
     var world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "a", 5);
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", 5);
     ClusterMap map = nodes.getFirst().view().map();
 
     nodes.forEach(node -> node.machine.cutPower());
@@ -55,11 +55,11 @@ class GossipTest {
     world.runUntil(() -> allSeeEachOther(nodes), AT_ONCE);
   }
 
-  @Story
+  @SeededTest
   void theBootOfARestoredDiskPrevailsOverThoseItForgot(long seed) {
     var world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "a", 3);
-    Node restored = nodes.getLast();
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", 3);
+    MembershipNode restored = nodes.getLast();
     Bytes backup = restored.machine.disk().readAll("identity").orElseThrow();
     for (int boots = 0; boots < 3; boots++) {
       restored.machine.kill();
@@ -75,11 +75,11 @@ class GossipTest {
     world.runUntil(() -> !restored.oldDisks.isEmpty(), AT_ONCE);
   }
 
-  @Story
+  @SeededTest
   void aPausedBrokerComesBackAndBlamesNobody(long seed) {
     var world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "a", 3);
-    Node sleeper = nodes.getLast();
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", 3);
+    MembershipNode sleeper = nodes.getLast();
 
     sleeper.machine.pause();
     world.runFor(WHILE);
@@ -91,10 +91,10 @@ class GossipTest {
     assertThat(sleeper).matches(GossipTest::neverGaveUpOnAnyone);
   }
 
-  @Story
+  @SeededTest
   void twoBrokersThatCannotTalkAreVouchedForByAThird(long seed) {
     var world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "a", 3);
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", 3);
 
     world.partition(List.of(nodes.get(0).machine), List.of(nodes.get(1).machine));
     List<Long> before = incarnationsOf(nodes);
@@ -104,11 +104,11 @@ class GossipTest {
     assertThat(incarnationsOf(nodes)).isEqualTo(before);
   }
 
-  @Story
+  @SeededTest
   void aSlowBrokerLearnsToDoubtItselfAndStopsSuspectingOthers(long seed) {
     var world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "a", 5);
-    List<Node> healthy = nodes.subList(0, 4);
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", 5);
+    List<MembershipNode> healthy = nodes.subList(0, 4);
     var lag = Duration.ofMillis(220);
     healthy.forEach(node -> world.setLatency(node.machine, nodes.getLast().machine, lag, lag));
     world.runFor(WHILE);
@@ -119,16 +119,16 @@ class GossipTest {
     assertThat(incarnationsOf(healthy)).isEqualTo(before);
   }
 
-  private static List<Long> incarnationsOf(List<Node> nodes) {
-    return nodes.stream().map(Node::incarnation).toList();
+  private static List<Long> incarnationsOf(List<MembershipNode> nodes) {
+    return nodes.stream().map(MembershipNode::incarnation).toList();
   }
 
-  @Story
+  @SeededTest
   void theSidesOfAPartitionFindEachOtherAgainAndCatchUpOnLeaders(long seed) {
     var world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "a", 6);
-    List<Node> left = nodes.subList(0, 3);
-    List<Node> right = nodes.subList(3, 6);
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", 6);
+    List<MembershipNode> left = nodes.subList(0, 3);
+    List<MembershipNode> right = nodes.subList(3, 6);
     world.partition(machines(left), machines(right));
     LeaderHint newer = claimLead(left.getFirst(), 3);
     claimLead(right.getFirst(), 2);
@@ -142,7 +142,7 @@ class GossipTest {
             allSeeEachOther(nodes)
                 && nodes.stream().allMatch(node -> node.view().leaders().equals(List.of(newer))),
         Duration.ofSeconds(3));
-    for (Node node : left) {
+    for (MembershipNode node : left) {
       assertThat(node.announced).allMatch(view -> view.isUp(left.getFirst().disk()));
     }
   }
@@ -154,7 +154,7 @@ class GossipTest {
 
   private static long idleBytesPerBroker(int brokers) {
     var world = new World(1);
-    List<Node> nodes = Fleet.form(world, "a", brokers);
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", brokers);
     world.runFor(WHILE);
     long before = bytesSentBy(nodes);
     world.runFor(Duration.ofSeconds(30));
@@ -162,7 +162,7 @@ class GossipTest {
     return (bytesSentBy(nodes) - before) / brokers;
   }
 
-  private static long bytesSentBy(List<Node> nodes) {
+  private static long bytesSentBy(List<MembershipNode> nodes) {
     return machines(nodes).stream().mapToLong(Machine::bytesSent).sum();
   }
 
@@ -173,12 +173,12 @@ class GossipTest {
 
   private static long traceOfForming() {
     var world = new World(1);
-    Fleet.form(world, "a", 7).getLast().machine.kill();
+    MembershipCluster.form(world, "a", 7).getLast().machine.kill();
     world.runFor(WHILE);
     return world.traceHash();
   }
 
-  private static LeaderHint claimLead(Node node, long term) {
+  private static LeaderHint claimLead(MembershipNode node, long term) {
     var hint = new LeaderHint(new VnodeId(1), new Term(term), node.disk());
     node.running().membership().leaderIs(hint);
     return hint;

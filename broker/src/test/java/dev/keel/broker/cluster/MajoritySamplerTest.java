@@ -17,25 +17,27 @@ class MajoritySamplerTest {
   /** The times at which it was running and would have refused one. */
   private final List<Duration> refusing = new ArrayList<>();
 
-  @Story
+  @SeededTest
   void aStutteringBrokerInAMinorityRefusesWithinFiveSeconds(long seed) {
     World world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "b", 24);
+    List<MembershipNode> nodes = MembershipCluster.form(world, "b", 24);
     stutter(world, nodes.getFirst());
     watch(world, nodes.getFirst());
     world.runFor(DETECTION);
 
-    world.partition(Fleet.machines(nodes.subList(0, 2)), Fleet.machines(nodes.subList(2, 24)));
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 2)),
+        MembershipCluster.machines(nodes.subList(2, 24)));
     Duration deadline = world.now().plus(DETECTION);
     world.runFor(DETECTION.multipliedBy(3));
 
     assertThat(serving.getLast()).isLessThan(deadline);
   }
 
-  @Story
+  @SeededTest
   void aStutteringBrokerInTheMajorityNeverRefuses(long seed) {
     World world = new World(seed);
-    Node node = Fleet.form(world, "b", 12).getFirst();
+    MembershipNode node = MembershipCluster.form(world, "b", 12).getFirst();
     stutter(world, node);
     watch(world, node);
 
@@ -45,12 +47,14 @@ class MajoritySamplerTest {
     assertThat(refusing).isEmpty();
   }
 
-  @Story
+  @SeededTest
   void aBrokerThatWakesInTheLargestMinorityNeverServes(long seed) {
     World world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "b", 12);
-    Node sleeper = nodes.getFirst();
-    world.partition(Fleet.machines(nodes.subList(0, 5)), Fleet.machines(nodes.subList(5, 12)));
+    List<MembershipNode> nodes = MembershipCluster.form(world, "b", 12);
+    MembershipNode sleeper = nodes.getFirst();
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 5)),
+        MembershipCluster.machines(nodes.subList(5, 12)));
     sleeper.machine.pause();
     world.runFor(DETECTION);
 
@@ -62,12 +66,14 @@ class MajoritySamplerTest {
     assertThat(serving).isEmpty();
   }
 
-  @Story
+  @SeededTest
   void aBrokerThatWakesInAnExactTieServesPromptly(long seed) {
     World world = new World(seed);
-    List<Node> nodes = Fleet.form(world, "b", 12);
-    Node sleeper = nodes.getFirst();
-    world.partition(Fleet.machines(nodes.subList(0, 6)), Fleet.machines(nodes.subList(6, 12)));
+    List<MembershipNode> nodes = MembershipCluster.form(world, "b", 12);
+    MembershipNode sleeper = nodes.getFirst();
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 6)),
+        MembershipCluster.machines(nodes.subList(6, 12)));
     sleeper.machine.pause();
     world.runFor(DETECTION);
 
@@ -77,8 +83,8 @@ class MajoritySamplerTest {
     world.runUntil(() -> !serving.isEmpty(), PROMPTLY);
   }
 
-  private void watch(World world, Node node) {
-    Node.Running running = node.running();
+  private void watch(World world, MembershipNode node) {
+    MembershipNode.Running running = node.running();
     Runnable look =
         () -> {
           boolean refuses =
@@ -90,7 +96,7 @@ class MajoritySamplerTest {
   }
 
   /** It runs for up to 100 ms between pauses of 50 to 900 ms, as under the simulator's fault. */
-  private static void stutter(World world, Node node) {
+  private static void stutter(World world, MembershipNode node) {
     Duration asleep = Duration.ofMillis(world.random().nextInt(50, 900));
     node.machine.pause();
     world.after(asleep, node.machine::resume);

@@ -54,7 +54,7 @@ class RootStateTest {
     assertThat(epochAfter(new RootCommand.RegisterBroker(broker("c", 4), lost)))
         .isEqualTo(Result.ok(2L));
     assertThat(epochAfter(new RootCommand.RegisterBroker(broker("c", 5), lost)))
-        .isEqualTo(Result.failed(RootState.nameTaken(broker("c", 5))));
+        .isEqualTo(Result.failed(RootState.idTaken(broker("c", 5))));
   }
 
   @Test

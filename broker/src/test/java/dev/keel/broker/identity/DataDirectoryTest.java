@@ -129,7 +129,7 @@ class DataDirectoryTest {
     DiskId old = start(0).disk();
     disk.replace("data", Bytes.utf8("old"));
     Bytes identity = disk.readAll("identity").orElseThrow();
-    DataDirectory.claim(disk, ONE, world.random()).disown("It is old.");
+    DataDirectory.claim(disk, ONE, world.random()).quarantine("It is old.");
     var disowned = machine.drive().copy();
 
     for (int trial = 0; trial < 1000; trial++) {
@@ -148,7 +148,7 @@ class DataDirectoryTest {
     start(0);
     for (String contents : List.of("first", "second")) {
       disk.replace("data", Bytes.utf8(contents));
-      DataDirectory.claim(disk, ONE, world.random()).disown("It is old.");
+      DataDirectory.claim(disk, ONE, world.random()).quarantine("It is old.");
       start(0);
     }
 
@@ -165,7 +165,7 @@ class DataDirectoryTest {
   private void assertStartsEmptyWithout(DiskId old) {
     assertThat(start(0).disk()).isNotEqualTo(old);
     assertThat(disk.list())
-        .filteredOn(file -> !QuarantinedFiles.holds(file))
+        .filteredOn(file -> !QuarantinedFiles.isQuarantined(file))
         .containsExactly("identity");
     assertThat(disk.readAll("aside-1.data")).contains(Bytes.utf8("old"));
   }

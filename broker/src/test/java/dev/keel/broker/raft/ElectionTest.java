@@ -20,13 +20,13 @@ class ElectionTest {
 
   private final RaftCluster cluster = RaftCluster.of(12);
   private final World world = cluster.world;
-  private final Site first = cluster.sites.get(0);
-  private final Site second = cluster.sites.get(1);
-  private final Site third = cluster.sites.get(2);
+  private final RaftMachine first = cluster.sites.get(0);
+  private final RaftMachine second = cluster.sites.get(1);
+  private final RaftMachine third = cluster.sites.get(2);
 
   @Test
   void preferredReplicasWinAtFoundingThoughTheyStartApart() {
-    for (Site site : cluster.sites.reversed()) {
+    for (RaftMachine site : cluster.sites.reversed()) {
       world.runFor(ofMillis(300));
       cluster.start(site);
     }
@@ -70,9 +70,9 @@ class ElectionTest {
 
   @Test
   void theLongerLogGoesFirstWhateverItsRank() {
-    cluster.startAll().wires.isolate(second);
+    cluster.startAll().transport.isolate(second);
     cluster.commit(GROUP, 3, 0);
-    cluster.wires.heal();
+    cluster.transport.heal();
 
     cluster.kill(first);
 
@@ -104,15 +104,15 @@ class ElectionTest {
   @Test
   void aFollowerThatWakesBlamesNobody() {
     RaftCluster one = RaftCluster.of(1).startAll();
-    Site follower = one.sites.get(1);
+    RaftMachine follower = one.sites.get(1);
     follower.machine().pause();
     one.world.runFor(ofSeconds(8));
 
-    one.wires.hold(parcel -> parcel.message() instanceof RaftRpc.AskPreVote);
+    one.transport.hold(parcel -> parcel.message() instanceof RaftRpc.RequestPreVote);
     follower.machine().resume();
     one.world.runFor(ofSeconds(2));
 
-    assertThat(one.wires.takeHeld()).isEmpty();
+    assertThat(one.transport.takeHeld()).isEmpty();
   }
 
   @Test
@@ -129,7 +129,7 @@ class ElectionTest {
 
   @Test
   void aLeaderThatCanSendButNotHearIsReplaced() {
-    cluster.startAll().wires.hold(parcel -> parcel.to().equals(first.disk()));
+    cluster.startAll().transport.hold(parcel -> parcel.to().equals(first.disk()));
 
     world.runUntil(() -> cluster.allAreLedWithout(first), ofMillis(1_500));
   }
@@ -139,7 +139,7 @@ class ElectionTest {
     cluster.startAll();
     first.ledgers().stick();
 
-    Answer<Integer> note = first.seat(GROUP).propose();
+    RecordingCallback<Integer> note = first.seat(GROUP).propose();
     world.runUntil(() -> second.leads(GROUP) || third.leads(GROUP), ofMillis(1_500));
 
     assertThat(note.failure().outcome()).isEqualTo(Outcome.UNKNOWN);
@@ -159,8 +159,8 @@ class ElectionTest {
   void leadersReturnToThePreferredReplicaAndNoProposalIsLeftInDoubt() {
     cluster.startAll().kill(first);
     world.runUntil(cluster::allAreLed);
-    Seat standIn = cluster.leader(GROUP).orElseThrow().seat(GROUP);
-    List<Answer<Integer>> notes = new ArrayList<>();
+    ReplicaProbe standIn = cluster.leader(GROUP).orElseThrow().seat(GROUP);
+    List<RecordingCallback<Integer>> notes = new ArrayList<>();
 
     cluster.start(first);
     for (int millis = 0; millis < 5_000 && !cluster.allAreLedByPreferred(); millis++) {
@@ -170,7 +170,7 @@ class ElectionTest {
     cluster.await(notes.getLast());
 
     assertThat(cluster.allAreLedByPreferred()).isTrue();
-    assertThat(notes.subList(0, 2_500)).allMatch(Answer::isOk);
+    assertThat(notes.subList(0, 2_500)).allMatch(RecordingCallback::isOk);
     assertThat(notes).allMatch(note -> note.isOk() || note.failure().isRefusal());
     assertThat(requireNonNull(notes.getLast().failure().redirect()).leader())
         .isEqualTo(first.disk());
@@ -180,10 +180,10 @@ class ElectionTest {
   void proposalsThatWereHeldForAFailedHandoverGoAhead() {
     cluster.startAll().kill(first);
     cluster.commit(GROUP, 1, 0);
-    cluster.wires.hold(
-        parcel -> parcel.group().equals(GROUP) && parcel.message() instanceof RaftRpc.TakeOver);
+    cluster.transport.hold(
+        parcel -> parcel.group().equals(GROUP) && parcel.message() instanceof RaftRpc.TimeoutNow);
     cluster.start(first);
-    world.runUntil(() -> !cluster.wires.takeHeld().isEmpty());
+    world.runUntil(() -> !cluster.transport.takeHeld().isEmpty());
 
     cluster.commit(GROUP, 1, 0);
 

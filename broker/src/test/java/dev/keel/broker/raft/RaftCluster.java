@@ -25,25 +25,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftCluster {
   final World world;
-  final Wires wires;
-  final List<Site> sites = new ArrayList<>();
+  final FaultyRaftTransport transport;
+  final List<RaftMachine> sites = new ArrayList<>();
   final List<VnodeId> groups = new ArrayList<>();
   final Map<VnodeId, ReplicaSet> replicaSets = new LinkedHashMap<>();
   private final StorageSettings settings;
   private long epoch;
-  private final List<History> histories = new ArrayList<>();
+  private final List<RaftHistory> histories = new ArrayList<>();
 
   RaftCluster(long seed, int siteCount, int groupCount, StorageSettings settings) {
     world = new World(seed);
-    wires = new Wires(world);
+    transport = new FaultyRaftTransport(world);
     this.settings = settings;
     for (int i = 0; i < siteCount; i++) {
       addSite();
     }
     for (int i = 0; i < groupCount; i++) {
       groups.add(new VnodeId(i));
-      histories.add(new History());
-      List<DiskId> replicas = new ArrayList<>(sites.stream().map(Site::disk).toList());
+      histories.add(new RaftHistory());
+      List<DiskId> replicas = new ArrayList<>(sites.stream().map(RaftMachine::disk).toList());
       Collections.rotate(replicas, -i);
       replicaSets.put(groups.getLast(), ReplicaSet.initial(replicas));
     }
@@ -55,15 +55,15 @@ final class RaftCluster {
   }
 
   /** A site that is in no group, and is not started. */
-  Site addSite() {
-    Site site =
-        new Site(
+  RaftMachine addSite() {
+    RaftMachine site =
+        new RaftMachine(
             world.addMachine("site" + sites.size()),
             new DiskId(100 + sites.size()),
-            wires,
+            transport,
             settings);
     sites.add(site);
-    wires.attach(site);
+    transport.attach(site);
     return site;
   }
 
@@ -73,10 +73,10 @@ final class RaftCluster {
     return this;
   }
 
-  void start(Site site) {
+  void start(RaftMachine site) {
     site.boot();
     groups.forEach(group -> join(site, group));
-    for (Site peer : others(site)) {
+    for (RaftMachine peer : others(site)) {
       if (peer.machine().isRunning()) {
         peer.tell(raft -> raft.reachable(site.disk()));
         site.tell(raft -> raft.reachable(peer.disk()));
@@ -84,7 +84,7 @@ final class RaftCluster {
     }
   }
 
-  void join(Site site, VnodeId group) {
+  void join(RaftMachine site, VnodeId group) {
     site.learn(group, site.saved(group).orElse(replicaSet(group)), history(group));
   }
 
@@ -93,7 +93,7 @@ final class RaftCluster {
   }
 
   /** Orders a move, as the root would. No site knows of it yet. */
-  void plan(VnodeId group, @Nullable Site in, @Nullable Site out) {
+  void plan(VnodeId group, @Nullable RaftMachine in, @Nullable RaftMachine out) {
     ReplicaMove move =
         new ReplicaMove(
             ++epoch, in == null ? null : in.disk(), out == null ? null : out.disk(), false);
@@ -106,18 +106,18 @@ final class RaftCluster {
   }
 
   /** Gives a site the latest map, if it is running. */
-  void inform(Site site) {
+  void inform(RaftMachine site) {
     if (site.machine().isRunning()) {
       groups.forEach(group -> site.learn(group, replicaSet(group), history(group)));
     }
   }
 
   /** Tells a site of a move, and takes note if it answers that the move has ended. */
-  void order(Site site, VnodeId group, ReplicaMove move) {
+  void order(RaftMachine site, VnodeId group, ReplicaMove move) {
     site.tell(
         raft -> {
           ReplicaSet replicaSet = replicaSet(group);
-          if (raft.order(group, move) instanceof Result.Ok<ReplicaMove.Stage>(var stage)
+          if (raft.moveReplica(group, move) instanceof Result.Ok<ReplicaMove.Stage>(var stage)
               && stage != ReplicaMove.Stage.UNDER_WAY
               && replicaSet.epoch() == move.epoch()) {
             replicaSets.put(
@@ -144,38 +144,38 @@ final class RaftCluster {
 
   /** Whether the group's leader finds all its voters there. */
   boolean isWhole(VnodeId group) {
-    Answer<Boolean> whole = new Answer<>();
-    leader(group).orElseThrow().tell(raft -> raft.callRoll(group, whole));
+    RecordingCallback<Boolean> whole = new RecordingCallback<>();
+    leader(group).orElseThrow().tell(raft -> raft.checkVoters(group, whole));
     return await(whole).value();
   }
 
   /** Kills the process. Its peers see their connections close, each at a moment of its own. */
-  void kill(Site site) {
+  void kill(RaftMachine site) {
     site.machine().kill();
-    for (Site peer : others(site)) {
+    for (RaftMachine peer : others(site)) {
       Duration delay = Duration.ofMillis(world.random().nextInt(2, 5));
       world.after(delay, () -> peer.tell(raft -> raft.suspect(site.disk())));
     }
   }
 
-  List<Site> others(Site site) {
+  List<RaftMachine> others(RaftMachine site) {
     return sites.stream().filter(other -> !other.equals(site)).toList();
   }
 
-  Site preferred(VnodeId group) {
+  RaftMachine preferred(VnodeId group) {
     return withDisk(replicaSet(group).disks().getFirst());
   }
 
-  Site withDisk(DiskId disk) {
+  RaftMachine withDisk(DiskId disk) {
     return sites.stream().filter(site -> site.disk().equals(disk)).findFirst().orElseThrow();
   }
 
-  History history(VnodeId group) {
+  RaftHistory history(VnodeId group) {
     return histories.get(group.value());
   }
 
   /** The site that leads in the latest term that anyone has led, if it still does. */
-  Optional<Site> leader(VnodeId group) {
+  Optional<RaftMachine> leader(VnodeId group) {
     List<DiskId> leaders = history(group).leaders();
     return sites.stream()
         .filter(site -> site.leads(group) && site.disk().equals(leaders.getLast()))
@@ -186,7 +186,7 @@ final class RaftCluster {
     return groups.stream().allMatch(group -> leader(group).isPresent());
   }
 
-  boolean allAreLedWithout(Site absent) {
+  boolean allAreLedWithout(RaftMachine absent) {
     return groups.stream()
         .allMatch(group -> leader(group).filter(site -> !site.equals(absent)).isPresent());
   }
@@ -195,7 +195,7 @@ final class RaftCluster {
     return groups.stream().allMatch(group -> preferred(group).leads(group));
   }
 
-  <T> Answer<T> await(Answer<T> answer) {
+  <T> RecordingCallback<T> await(RecordingCallback<T> answer) {
     world.runUntil(answer::isGiven);
     return answer;
   }
@@ -203,7 +203,7 @@ final class RaftCluster {
   /** Commits notes of the given size, each in an entry of its own. */
   void commit(VnodeId group, int count, int bytes) {
     world.runUntil(() -> leader(group).isPresent());
-    Seat seat = leader(group).orElseThrow().seat(group);
+    ReplicaProbe seat = leader(group).orElseThrow().seat(group);
     for (int i = 0; i < count; i++) {
       assertThat(await(seat.proposeOfSize(bytes)).isOk()).isTrue();
     }

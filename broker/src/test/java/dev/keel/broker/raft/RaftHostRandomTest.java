@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Random faults under constant use. {@link History} and {@link Seat} judge every step. */
+/**
+ * Random faults under constant use. {@link RaftHistory} and {@link ReplicaProbe} judge every step.
+ */
 class RaftHostRandomTest {
   private static final int FAULTS = 40;
 
@@ -44,7 +46,7 @@ class RaftHostRandomTest {
     RaftCluster cluster = new RaftCluster(seed, 3, 2, StorageSettings.TINY);
     cluster.addSite();
     cluster.addSite();
-    FickleRoot root = new FickleRoot(cluster.startAll());
+    RandomController root = new RandomController(cluster.startAll());
     suffer(cluster, root::act);
     endFaults(cluster);
     root.finish();
@@ -55,7 +57,7 @@ class RaftHostRandomTest {
       cluster.converge(group);
       assertThat(cluster.isWhole(group)).isTrue();
     }
-    for (Site site : cluster.sites) {
+    for (RaftMachine site : cluster.sites) {
       assertThat(site.ledgersOnDisk())
           .allMatch(group -> cluster.replicaSet(group).disks().contains(site.disk()));
     }
@@ -89,7 +91,7 @@ class RaftHostRandomTest {
 
   private static void use(RaftCluster cluster, RandomGenerator random) {
     VnodeId group = pick(cluster.groups, random);
-    for (Site site : cluster.sites) {
+    for (RaftMachine site : cluster.sites) {
       if (site.leads(group)) {
         if (random.nextBoolean()) {
           site.seat(group).confirm();
@@ -101,9 +103,9 @@ class RaftHostRandomTest {
   }
 
   private static void strike(RaftCluster cluster, RandomGenerator random) {
-    Site site = pick(cluster.sites, random);
-    Site other = pick(cluster.others(site), random);
-    Wires wires = cluster.wires;
+    RaftMachine site = pick(cluster.sites, random);
+    RaftMachine other = pick(cluster.others(site), random);
+    FaultyRaftTransport transport = cluster.transport;
     switch (random.nextInt(16)) {
       case 0 -> cluster.kill(site);
       case 1 -> site.machine().cutPower();
@@ -112,24 +114,26 @@ class RaftHostRandomTest {
         reviveAll(cluster);
       }
       case 3 -> site.machine().pause();
-      case 4 -> wires.isolate(site);
+      case 4 -> transport.isolate(site);
       case 5 ->
-          wires.hold(
+          transport.hold(
               parcel -> parcel.from().equals(site.disk()) && parcel.to().equals(other.disk()));
-      case 6 -> wires.setTrouble(random.nextInt(30));
+      case 6 -> transport.setTrouble(random.nextInt(30));
       case 7 -> other.tell(raft -> raft.suspect(site.disk()));
       case 8 -> cluster.others(site).forEach(peer -> peer.tell(raft -> raft.suspect(site.disk())));
       case 9 -> site.ledgers().stick();
       case 10, 11 -> {
-        wires.heal();
-        wires.takeHeld().stream().filter(parcel -> random.nextBoolean()).forEach(wires::deliver);
+        transport.heal();
+        transport.takeHeld().stream()
+            .filter(parcel -> random.nextBoolean())
+            .forEach(transport::deliver);
       }
       default -> reviveAll(cluster);
     }
   }
 
   private static void reviveAll(RaftCluster cluster) {
-    for (Site site : cluster.sites) {
+    for (RaftMachine site : cluster.sites) {
       if (!site.machine().isRunning()) {
         cluster.start(site);
       }
@@ -139,8 +143,8 @@ class RaftHostRandomTest {
   }
 
   private static void endFaults(RaftCluster cluster) {
-    cluster.wires.heal();
-    cluster.wires.setTrouble(0);
+    cluster.transport.heal();
+    cluster.transport.setTrouble(0);
     reviveAll(cluster);
   }
 

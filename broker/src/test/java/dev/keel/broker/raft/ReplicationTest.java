@@ -27,26 +27,26 @@ class ReplicationTest {
 
   private final RaftCluster cluster = new RaftCluster(1, 3, 1, StorageSettings.DEFAULT).startAll();
   private final World world = cluster.world;
-  private final Site leader = cluster.preferred(GROUP);
-  private final Site follower = cluster.sites.get(1);
-  private final Seat seat = leader.seat(GROUP);
+  private final RaftMachine leader = cluster.preferred(GROUP);
+  private final RaftMachine follower = cluster.sites.get(1);
+  private final ReplicaProbe seat = leader.seat(GROUP);
 
   @Test
   void manyCommandsShareAnEntryAndKeepTheirOrder() {
-    long before = cluster.wires.messages();
+    long before = cluster.transport.messages();
 
-    List<Answer<Integer>> notes = Stream.generate(seat::propose).limit(5_000).toList();
+    List<RecordingCallback<Integer>> notes = Stream.generate(seat::propose).limit(5_000).toList();
     cluster.await(notes.getLast());
 
-    assertThat(notes).allMatch(Answer::isOk);
+    assertThat(notes).allMatch(RecordingCallback::isOk);
     assertThat(seat.notebook().ids()).hasSize(5_000).isSorted();
-    assertThat(cluster.wires.messages() - before).isLessThan(30);
+    assertThat(cluster.transport.messages() - before).isLessThan(30);
   }
 
   @Test
   void nothingIsAnsweredBeforeTheLeaderHasFlushed() {
     leader.ledgers().stick();
-    Answer<Integer> note = seat.propose();
+    RecordingCallback<Integer> note = seat.propose();
     world.runFor(ofMillis(300));
     assertThat(note.isGiven()).isFalse();
 
@@ -58,7 +58,7 @@ class ReplicationTest {
   @Test
   void nothingIsAnsweredBeforeAFollowerHasFlushed() {
     cluster.others(leader).forEach(site -> site.ledgers().stick());
-    Answer<Integer> note = seat.propose();
+    RecordingCallback<Integer> note = seat.propose();
     world.runFor(Duration.ofSeconds(2));
     assertThat(note.isGiven()).isFalse();
 
@@ -70,25 +70,25 @@ class ReplicationTest {
   @Test
   void aVoteLeavesOnlyOnceItIsFlushed() {
     cluster.sites.get(2).ledgers().stick();
-    cluster.wires.hold(parcel -> parcel.message() instanceof RaftRpc.Vote);
+    cluster.transport.hold(parcel -> parcel.message() instanceof RaftRpc.Vote);
 
     cluster.kill(leader);
     world.runFor(ofMillis(200));
-    assertThat(cluster.wires.takeHeld()).isEmpty();
+    assertThat(cluster.transport.takeHeld()).isEmpty();
 
     cluster.sites.get(2).ledgers().free();
-    world.runUntil(() -> !cluster.wires.takeHeld().isEmpty(), ofMillis(10));
+    world.runUntil(() -> !cluster.transport.takeHeld().isEmpty(), ofMillis(10));
   }
 
   @Test
   void aFullQueueRefusesAndMessagesStaySmall() {
-    List<Answer<Integer>> notes =
+    List<RecordingCallback<Integer>> notes =
         Stream.generate(() -> seat.proposeOfSize(100_000)).limit(200).toList();
-    world.runUntil(() -> notes.stream().allMatch(Answer::isGiven));
+    world.runUntil(() -> notes.stream().allMatch(RecordingCallback::isGiven));
 
-    assertThat(notes.subList(0, 160)).allMatch(Answer::isOk);
+    assertThat(notes.subList(0, 160)).allMatch(RecordingCallback::isOk);
     assertThat(notes.getLast().failure().code()).isEqualTo(ErrorCode.OVERLOADED);
-    assertThat(cluster.wires.longestBytes()).isLessThan(2 << 20);
+    assertThat(cluster.transport.longestBytes()).isLessThan(2 << 20);
   }
 
   @Test
@@ -99,8 +99,8 @@ class ReplicationTest {
 
   @Test
   void aDeposedLeaderTellsWhatEnteredItsLogFromWhatDidNot() {
-    cluster.wires.isolate(leader);
-    List<Answer<Integer>> notes = new ArrayList<>();
+    cluster.transport.isolate(leader);
+    List<RecordingCallback<Integer>> notes = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       notes.add(seat.propose());
       world.runFor(ofMillis(1));
@@ -115,9 +115,9 @@ class ReplicationTest {
   @Test
   void whatAnOldTermProposesIsRefusedEvenIfItsLeaderLeadsAgain() {
     var timer = seat.proposeLater();
-    cluster.wires.isolate(leader);
+    cluster.transport.isolate(leader);
     world.runUntil(() -> cluster.allAreLedWithout(leader) && !seat.isLeading());
-    cluster.wires.heal();
+    cluster.transport.heal();
     world.runUntil(seat::isLeading);
 
     var late = cluster.await(timer.get());
@@ -128,7 +128,7 @@ class ReplicationTest {
 
   @Test
   void aBrokenStateMachineStopsTheProcess() {
-    seat.propose(Notebook.POISON, 0);
+    seat.propose(ListStateMachine.POISON, 0);
 
     assertThatThrownBy(() -> world.runFor(ofMillis(200)))
         .hasRootCauseMessage("Broken invariant: no note is poisoned");
@@ -137,7 +137,8 @@ class ReplicationTest {
   @Test
   void strayMessagesAreIgnored() {
     Bytes deposing =
-        RaftEnvelope.CODEC.encode(new RaftEnvelope(0, 0, new RaftRpc.AskVote(99, 99, 99, false)));
+        RaftEnvelope.CODEC.encode(
+            new RaftEnvelope(0, 0, new RaftRpc.RequestVote(99, 99, 99, false)));
     leader.tell(raft -> raft.receive(follower.disk(), GROUP, Bytes.utf8("not a message")));
     leader.tell(raft -> raft.receive(follower.disk(), new VnodeId(7), deposing));
     leader.tell(raft -> raft.receive(new DiskId(7), GROUP, deposing));
@@ -149,7 +150,7 @@ class ReplicationTest {
 
   @Test
   void aGroupOfOneIsRefused() {
-    leader.learn(new VnodeId(7), ReplicaSet.initial(List.of(leader.disk())), new History());
+    leader.learn(new VnodeId(7), ReplicaSet.initial(List.of(leader.disk())), new RaftHistory());
 
     assertThatThrownBy(() -> world.runFor(ofMillis(1))).hasMessageContaining("more than one voter");
   }

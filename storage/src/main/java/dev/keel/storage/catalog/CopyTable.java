@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyTable {
   /** Spreads numbers that lie close together: 2^64 divided by the golden ratio. */
-  private static final long SPREAD = 0x9e3779b97f4a7c15L;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private @Nullable SegmentCopy[] slots = new SegmentCopy[16];
   private int size;
@@ -69,6 +69,7 @@ final class CopyTable {
 
   private int slotOf(long topic, long number) {
     return (int)
-        (((topic * SPREAD + number) * SPREAD) >>> Long.numberOfLeadingZeros(slots.length - 1L));
+        (((topic * HASH_MULTIPLIER + number) * HASH_MULTIPLIER)
+            >>> Long.numberOfLeadingZeros(slots.length - 1L));
   }
 }

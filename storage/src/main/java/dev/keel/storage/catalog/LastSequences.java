@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Each producer's last sequence number in a copy, in the order in which they first wrote. */
 final class LastSequences {
   /** So few are found sooner by looking at each than through an index. */
-  private static final int FEW = 8;
+  private static final int MAX_LINEAR_SEARCH = 8;
 
   private static final long[] NONE = {};
 
@@ -20,10 +20,10 @@ final class LastSequences {
   private long[] pairs = NONE;
 
   private int size;
-  private @Nullable Map<Long, Integer> places;
+  private @Nullable Map<Long, Integer> indexByProducer;
 
   void put(long producer, long sequence) {
-    int place = placeOf(producer);
+    int place = indexOf(producer);
     if (place == size) {
       add(producer);
     }
@@ -33,7 +33,7 @@ final class LastSequences {
   void clear() {
     pairs = NONE;
     size = 0;
-    places = null;
+    indexByProducer = null;
   }
 
   Map<ProducerId, Long> toMap() {
@@ -58,9 +58,9 @@ final class LastSequences {
   }
 
   /** The size, if the producer is new. */
-  private int placeOf(long producer) {
-    if (places != null) {
-      return places.getOrDefault(producer, size);
+  private int indexOf(long producer) {
+    if (indexByProducer != null) {
+      return indexByProducer.getOrDefault(producer, size);
     }
     int place = 0;
     while (place < size && pairs[2 * place] != producer) {
@@ -74,10 +74,10 @@ final class LastSequences {
       pairs = Arrays.copyOf(pairs, Math.max(2, 4 * size));
     }
     pairs[2 * size++] = producer;
-    if (size > FEW) {
-      places = places == null ? new HashMap<>() : places;
-      for (int place = places.size(); place < size; place++) {
-        places.put(pairs[2 * place], place);
+    if (size > MAX_LINEAR_SEARCH) {
+      indexByProducer = indexByProducer == null ? new HashMap<>() : indexByProducer;
+      for (int place = indexByProducer.size(); place < size; place++) {
+        indexByProducer.put(pairs[2 * place], place);
       }
     }
   }

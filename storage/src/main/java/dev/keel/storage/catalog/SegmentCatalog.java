@@ -59,12 +59,12 @@ public final class SegmentCatalog {
   }
 
   /** Whether an edition's records are still wanted. One that is dead never comes back. */
-  public boolean isLive(CopyVersionId edition) {
-    return copy(edition.segment()).has(edition.number());
+  public boolean isLive(CopyVersionId versionId) {
+    return copy(versionId.segment()).has(versionId.number());
   }
 
   /** The live editions that may have records in a hole. */
-  public List<CopyVersionId> editionsTouchedBy(UnreadableSpan unreadableSpan) {
+  public List<CopyVersionId> versionsTouchedBy(UnreadableSpan unreadableSpan) {
     List<CopyVersionId> touched = new ArrayList<>();
     forEach(
         unreadableSpan::mayTouch,
@@ -79,7 +79,8 @@ public final class SegmentCatalog {
   public List<SegmentId> damaged() {
     List<SegmentId> damaged = new ArrayList<>();
     forEach(
-        topic -> true, (segment, copy) -> copy.remains().ifPresent(old -> damaged.add(segment)));
+        topic -> true,
+        (segment, copy) -> copy.damagedVersion().ifPresent(old -> damaged.add(segment)));
     return damaged;
   }
 
@@ -92,7 +93,7 @@ public final class SegmentCatalog {
     return switch (change) {
       case SegmentChange.Append(var segment, var batch) -> append(segment, batch, onDead);
       case SegmentChange.Advance(var segment, var copyState) -> advance(segment, copyState, onDead);
-      case SegmentChange.Damaged(var segment) -> beginAgain(copy(segment), onDead);
+      case SegmentChange.Damaged(var segment) -> startNewVersion(copy(segment), onDead);
       case SegmentChange.DeleteBelow(var lowestKept) -> deleteBelow(lowestKept, onDead);
     };
   }
@@ -102,32 +103,32 @@ public final class SegmentCatalog {
     if (copy.copyState() == CopyState.DELETED) {
       return false;
     }
-    (copy.current().isEmpty() ? own(segment) : copy).append(batch, appends++, onDead);
+    (copy.current().isEmpty() ? getOrCreate(segment) : copy).append(batch, appends++, onDead);
     return true;
   }
 
   private boolean advance(SegmentId segment, CopyState copyState, Consumer<CopyVersion> onDead) {
     SegmentCopy copy = copy(segment);
-    boolean endsMending = copyState == CopyState.SETTLED && copy.remains().isPresent();
-    if (endsMending) {
-      copy.buryRemains(onDead);
+    boolean endsRepair = copyState == CopyState.COMPLETE && copy.damagedVersion().isPresent();
+    if (endsRepair) {
+      copy.dropDamagedVersion(onDead);
     }
     if (copy.copyState().hasReached(copyState)) {
-      return endsMending;
+      return endsRepair;
     }
     if (copyState == CopyState.DELETED) {
       copy.versions().forEach(onDead);
       undeleted.remove(segment);
       topic(segment.topic()).copies.put(segment.number(), DELETED);
     } else {
-      own(segment).advance(copyState);
+      getOrCreate(segment).advance(copyState);
     }
     return true;
   }
 
-  private static boolean beginAgain(SegmentCopy copy, Consumer<CopyVersion> onDead) {
+  private static boolean startNewVersion(SegmentCopy copy, Consumer<CopyVersion> onDead) {
     check(!copy.current().isEmpty(), "only a copy that has records can be damaged");
-    copy.beginAgain(onDead);
+    copy.startNewVersion(onDead);
     return true;
   }
 
@@ -153,12 +154,12 @@ public final class SegmentCatalog {
         });
   }
 
-  private SegmentCopy own(SegmentId segment) {
+  private SegmentCopy getOrCreate(SegmentId segment) {
     SegmentCopy copy = undeleted.find(segment);
-    return copy != null ? copy : keep(new SegmentCopy(segment.topic().value(), segment.number()));
+    return copy != null ? copy : add(new SegmentCopy(segment.topic().value(), segment.number()));
   }
 
-  private SegmentCopy keep(SegmentCopy copy) {
+  private SegmentCopy add(SegmentCopy copy) {
     boolean deleted = copy.copyState() == CopyState.DELETED;
     topic(new TopicId(copy.topic)).copies.put(copy.number, deleted ? DELETED : copy);
     if (!deleted) {
@@ -200,7 +201,7 @@ public final class SegmentCatalog {
       long topic = in.getLong();
       catalog.topic(new TopicId(topic)).lowestKept = in.getLong();
       for (int copiesLeft = in.getInt(); copiesLeft > 0; copiesLeft--) {
-        catalog.keep(SegmentCopy.get(topic, in.getLong(), in));
+        catalog.add(SegmentCopy.get(topic, in.getLong(), in));
       }
     }
     return catalog;

@@ -26,7 +26,7 @@ public final class SegmentCopy {
   private final LastSequences lastSequences = new LastSequences();
   private CopyState copyState = CopyState.OPEN;
   private CopyVersion current = new CopyVersion(0);
-  private @Nullable CopyVersion remains;
+  private @Nullable CopyVersion damagedVersion;
 
   SegmentCopy(long topic, long number) {
     this.topic = topic;
@@ -42,14 +42,14 @@ public final class SegmentCopy {
     return current;
   }
 
-  public Optional<CopyVersion> remains() {
-    return Optional.ofNullable(remains);
+  public Optional<CopyVersion> damagedVersion() {
+    return Optional.ofNullable(damagedVersion);
   }
 
-  public Optional<CopyVersion> editionHolding(long position) {
+  public Optional<CopyVersion> versionHolding(long position) {
     return current.holds(position)
         ? Optional.of(current)
-        : remains().filter(old -> old.holds(position));
+        : damagedVersion().filter(old -> old.holds(position));
   }
 
   public CopySummary summary() {
@@ -58,36 +58,36 @@ public final class SegmentCopy {
   }
 
   Stream<CopyVersion> versions() {
-    return Stream.concat(Stream.of(current), remains().stream());
+    return Stream.concat(Stream.of(current), damagedVersion().stream());
   }
 
-  boolean has(int editionNumber) {
+  boolean has(int versionNumber) {
     return copyState != CopyState.DELETED
-        && (current.number() == editionNumber
-            || (remains != null && remains.number() == editionNumber));
+        && (current.number() == versionNumber
+            || (damagedVersion != null && damagedVersion.number() == versionNumber));
   }
 
   void append(BatchHeader batch, long appendNumber, Consumer<CopyVersion> onDead) {
     current.append(batch, appendNumber);
-    if (!copyState.hasReached(CopyState.SETTLED)) {
+    if (!copyState.hasReached(CopyState.COMPLETE)) {
       lastSequences.put(batch.producer(), batch.lastSequence());
     }
-    if (remains != null && current.end() >= remains.end()) {
-      buryRemains(onDead);
+    if (damagedVersion != null && current.end() >= damagedVersion.end()) {
+      dropDamagedVersion(onDead);
     }
   }
 
   void advance(CopyState next) {
     copyState = copyState.hasReached(next) ? copyState : next;
-    if (copyState.hasReached(CopyState.SETTLED)) {
+    if (copyState.hasReached(CopyState.COMPLETE)) {
       lastSequences.clear();
     }
   }
 
   /** If it is a half-made edition that is damaged, the remains stay, for they reach further. */
-  void beginAgain(Consumer<CopyVersion> onDead) {
-    if (remains == null) {
-      remains = current;
+  void startNewVersion(Consumer<CopyVersion> onDead) {
+    if (damagedVersion == null) {
+      damagedVersion = current;
     } else {
       onDead.accept(current);
     }
@@ -96,16 +96,16 @@ public final class SegmentCopy {
     advance(CopyState.FENCED);
   }
 
-  void buryRemains(Consumer<CopyVersion> onDead) {
-    remains().ifPresent(onDead);
-    remains = null;
+  void dropDamagedVersion(Consumer<CopyVersion> onDead) {
+    damagedVersion().ifPresent(onDead);
+    damagedVersion = null;
   }
 
   void put(ChunkWriter out) {
     out.putByte(copyState.code());
     current.put(out);
-    out.putByte(remains == null ? 0 : 1);
-    remains().ifPresent(old -> old.put(out));
+    out.putByte(damagedVersion == null ? 0 : 1);
+    damagedVersion().ifPresent(old -> old.put(out));
     lastSequences.writeTo(out);
   }
 
@@ -113,7 +113,7 @@ public final class SegmentCopy {
     SegmentCopy copy = new SegmentCopy(topic, number);
     copy.advance(CopyState.ofCode(in.get()));
     copy.current = CopyVersion.get(in);
-    copy.remains = in.get() == 0 ? null : CopyVersion.get(in);
+    copy.damagedVersion = in.get() == 0 ? null : CopyVersion.get(in);
     copy.lastSequences.readFrom(in);
     return copy;
   }

@@ -15,7 +15,7 @@ public final class ChunkWriter {
   private long written;
 
   /** How much of the buffer the checksum has taken in, or belongs to earlier chunks. */
-  private int summed;
+  private int checksummedBytes;
 
   /** The buffer is this writer's until it has flushed for the last time. */
   public ChunkWriter(DiskFile file, long offset, ByteBuffer buffer) {
@@ -30,15 +30,15 @@ public final class ChunkWriter {
   }
 
   public void putByte(int value) {
-    room(Byte.BYTES).put((byte) value);
+    bufferWithSpaceFor(Byte.BYTES).put((byte) value);
   }
 
   public void putInt(int value) {
-    room(Integer.BYTES).putInt(value);
+    bufferWithSpaceFor(Integer.BYTES).putInt(value);
   }
 
   public void putLong(long value) {
-    room(Long.BYTES).putLong(value);
+    bufferWithSpaceFor(Long.BYTES).putLong(value);
   }
 
   /** Writes a length, and then the bytes. */
@@ -50,17 +50,17 @@ public final class ChunkWriter {
   /** Changes nothing of {@code from}, not even its position. */
   public void put(ByteBuffer from, int offset, int length) {
     for (int done = 0; done < length; ) {
-      int part = Math.min(room(1).remaining(), length - done);
+      int part = Math.min(bufferWithSpaceFor(1).remaining(), length - done);
       buffer.put(buffer.position(), from, offset + done, part).position(buffer.position() + part);
       done += part;
     }
   }
 
   public void endChunk() {
-    sum();
+    updateChecksum();
     putInt((int) checksum.getValue());
     checksum.reset();
-    summed = buffer.position();
+    checksummedBytes = buffer.position();
   }
 
   public void flush() {
@@ -70,23 +70,23 @@ public final class ChunkWriter {
 
   /** Writes what is buffered to the file, with no fsync. */
   public void drain() {
-    sum();
+    updateChecksum();
     int length = buffer.position();
     file.write(written, buffer.flip());
     written += length;
     buffer.clear();
-    summed = 0;
+    checksummedBytes = 0;
   }
 
-  private ByteBuffer room(int bytes) {
+  private ByteBuffer bufferWithSpaceFor(int bytes) {
     if (buffer.remaining() < bytes) {
       drain();
     }
     return buffer;
   }
 
-  private void sum() {
-    checksum.update(buffer.slice(summed, buffer.position() - summed));
-    summed = buffer.position();
+  private void updateChecksum() {
+    checksum.update(buffer.slice(checksummedBytes, buffer.position() - checksummedBytes));
+    checksummedBytes = buffer.position();
   }
 }

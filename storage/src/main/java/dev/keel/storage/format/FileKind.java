@@ -30,7 +30,7 @@ public enum FileKind {
   }
 
   /** The name under which a file is made, so that its real name never holds half of one. */
-  public String draftName(long number) {
+  public String temporaryName(long number) {
     return fileName(number) + ".new";
   }
 

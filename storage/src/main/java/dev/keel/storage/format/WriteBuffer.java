@@ -120,7 +120,7 @@ public final class WriteBuffer {
   private ByteBuffer pageAtEnd() {
     if (within(end) == 0) {
       long number = end >> pageShift;
-      ByteBuffer[] ring = number - firstPage < pages.length ? pages : lengthened();
+      ByteBuffer[] ring = number - firstPage < pages.length ? pages : grownRing();
       ring[slot(ring, number)] =
           spare.isEmpty() ? ByteBuffer.allocateDirect(pageBytes) : spare.pop();
       idlePages = Math.min(idlePages, spare.size());
@@ -129,7 +129,7 @@ public final class WriteBuffer {
     return page(end);
   }
 
-  private ByteBuffer[] lengthened() {
+  private ByteBuffer[] grownRing() {
     ByteBuffer[] ring = pages;
     ByteBuffer[] longer = new ByteBuffer[2 * ring.length];
     for (long number = firstPage; number < firstPage + ring.length; number++) {

@@ -23,7 +23,7 @@ public final class ChangeEncoder {
   }
 
   /** Returns the address of the change. */
-  public long record(SegmentChange change, Bytes records) {
+  public long encode(SegmentChange change, Bytes records) {
     long address = writeBuffer.end();
     ChangeFormat.put(scratch.clear(), change);
     writeBuffer.put(scratch.array(), 0, scratch.position());
@@ -48,7 +48,7 @@ public final class ChangeEncoder {
   }
 
   /** Takes all the changes since the last cut, as an entry, unless there are none. */
-  public List<JournalEntry> cut() {
+  public List<JournalEntry> takeEntries() {
     ChangeBatch changes =
         new ChangeBatch(
             writeBuffer, from, writeBuffer.end(), appendedBytes, keepableBytes, deletes);

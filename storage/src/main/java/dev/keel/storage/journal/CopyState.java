@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 public enum CopyState {
   OPEN(0),
   FENCED(1),
-  SETTLED(2),
+  COMPLETE(2),
   DELETED(3);
 
   private final int code;

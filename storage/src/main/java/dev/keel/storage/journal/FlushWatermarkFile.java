@@ -22,8 +22,8 @@ public final class FlushWatermarkFile {
   public static final String FILE = "watermark";
 
   private static final int BYTES = Long.BYTES + ChunkWriter.CHECKSUM_BYTES;
-  private static final Duration SHORTEST_PAUSE = Duration.ofMillis(50);
-  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+  private static final Duration MIN_PAUSE = Duration.ofMillis(50);
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(1);
 
   /**
    * The pause after an fsync is this many times its length, to leave a slow disk to the journal.
@@ -85,7 +85,7 @@ public final class FlushWatermarkFile {
 
   private void pauseAfter(long flushNanos) {
     long pauseNanos =
-        Math.clamp(flushNanos * PAUSE_FACTOR, SHORTEST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos());
+        Math.clamp(flushNanos * PAUSE_FACTOR, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos());
     journalLoop.schedule(
         Duration.ofNanos(pauseNanos),
         () -> {

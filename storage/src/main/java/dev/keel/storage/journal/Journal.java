@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A group that finds no room waits, and is written again in the same place with the same bytes.
  */
 public final class Journal {
-  private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(250);
+  private static final Duration DISK_FULL_BACKOFF = Duration.ofMillis(250);
 
   /** Watches what is flushed, on the journal's loop. */
   public interface Observer {
@@ -39,7 +39,7 @@ public final class Journal {
     /**
      * Whether the file that is being written must end once it is full, even with no spare ready.
      */
-    boolean awaitsFile();
+    boolean mustRollWhenFull();
   }
 
   private record Submission(List<JournalEntry> entries, LongConsumer flushed) {}
@@ -58,8 +58,8 @@ public final class Journal {
   private JournalFileStart start = JournalFileStart.FIRST;
   private long nextFile;
   private long flushedUnits;
-  private boolean spareOrdered;
-  private boolean awaitingRoom;
+  private boolean spareRequested;
+  private boolean awaitingFreeSpace;
 
   /** Carries on from where a replay ended. */
   public Journal(
@@ -92,9 +92,9 @@ public final class Journal {
    *
    * @return the new file's number, unless there is no room for one
    */
-  public OptionalLong startAfresh() {
+  public OptionalLong rollNow() {
     // Units that are half written here must be finished here, or a recovery would find them twice.
-    if (awaitingRoom) {
+    if (awaitingFreeSpace) {
       return OptionalLong.empty();
     }
     try {
@@ -113,7 +113,7 @@ public final class Journal {
 
   private void enqueue(Submission submission) {
     waiting.add(submission);
-    if (!awaitingRoom) {
+    if (!awaitingFreeSpace) {
       commit.request();
     }
   }
@@ -127,10 +127,10 @@ public final class Journal {
     try {
       group = write(current != null ? current : moveToNewFile());
     } catch (DiskFullException e) {
-      awaitRoom();
+      awaitFreeSpace();
       return;
     }
-    awaitingRoom = false;
+    awaitingFreeSpace = false;
     flushedUnits += group.size();
     group.forEach(observer::onFlushed);
     waiting.forEach(submission -> submission.flushed().accept(flushedUnits));
@@ -149,9 +149,9 @@ public final class Journal {
     return group;
   }
 
-  private void awaitRoom() {
-    awaitingRoom = true;
-    loop.schedule(WAIT_FOR_ROOM, this::commit);
+  private void awaitFreeSpace() {
+    awaitingFreeSpace = true;
+    loop.schedule(DISK_FULL_BACKOFF, this::commit);
   }
 
   /** Until the spare is ready, the full file grows, unless it is awaited. */
@@ -159,11 +159,12 @@ public final class Journal {
     boolean full = file.usedBytes() >= settings.fileBytes();
     if (full && spare != null) {
       moveTo(spare);
-    } else if (full && observer.awaitsFile()) {
-      var unused = startAfresh();
-    } else if (!spareOrdered && file.usedBytes() >= settings.fileBytes() / 2) {
-      spareOrdered = true;
-      preallocator.order(nextFile++, newSalt(), ready -> loop.execute(() -> takeSpare(ready)));
+    } else if (full && observer.mustRollWhenFull()) {
+      var unused = rollNow();
+    } else if (!spareRequested && file.usedBytes() >= settings.fileBytes() / 2) {
+      spareRequested = true;
+      preallocator.requestSpare(
+          nextFile++, newSalt(), ready -> loop.execute(() -> takeSpare(ready)));
     }
   }
 
@@ -176,8 +177,8 @@ public final class Journal {
   }
 
   private JournalFile moveToNewFile() {
-    String draft = FileKind.JOURNAL.draftName(nextFile);
-    JournalFile file = JournalFile.create(disk, draft, nextFile, newSalt());
+    String temporary = FileKind.JOURNAL.temporaryName(nextFile);
+    JournalFile file = JournalFile.create(disk, temporary, nextFile, newSalt());
     nextFile++;
     if (spare != null) {
       spare.close();
@@ -193,7 +194,7 @@ public final class Journal {
     current = next;
     start = new JournalFileStart(next.number(), flushedUnits);
     spare = null;
-    spareOrdered = false;
+    spareRequested = false;
   }
 
   private long newSalt() {

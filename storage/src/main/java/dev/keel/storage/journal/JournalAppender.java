@@ -11,16 +11,16 @@ import java.util.function.Supplier;
 /** One loop's way into the journal. It makes a unit of all that the loop writes in a turn. */
 public final class JournalAppender {
   /** After a flush this slow, an idle loop times another, to find out if the disk has recovered. */
-  private static final Duration SLOW = Duration.ofMillis(100);
+  private static final Duration SLOW_FLUSH = Duration.ofMillis(100);
 
   /** A flush that is too quick for that must not stand for the disk for good, either. */
-  private static final Duration REMEMBERED = Duration.ofSeconds(1);
+  private static final Duration FLUSH_TIME_EXPIRY = Duration.ofSeconds(1);
 
   private record Waiter(long units, Runnable task) {}
 
   private final Loop loop;
   private final Journal journal;
-  private final Supplier<List<JournalEntry>> cut;
+  private final Supplier<List<JournalEntry>> takeEntries;
   private final Deferred release;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private final Deque<Long> unflushedSinceNanos = new ArrayDeque<>();
@@ -31,10 +31,10 @@ public final class JournalAppender {
   private long lastFlushedAtNanos;
   private long journalUnits;
 
-  /** {@code cut} gives all that has been written since it was last called. */
+  /** {@code takeEntries} gives all that has been written since it was last called. */
   public JournalAppender(
-      Loop loop, Journal journal, long recoveredUnits, Supplier<List<JournalEntry>> cut) {
-    this.cut = cut;
+      Loop loop, Journal journal, long recoveredUnits, Supplier<List<JournalEntry>> takeEntries) {
+    this.takeEntries = takeEntries;
     this.journalUnits = recoveredUnits;
     this.loop = loop;
     this.journal = journal;
@@ -44,7 +44,7 @@ public final class JournalAppender {
   public void onWrite() {
     if (writes++ == 0) {
       begunUnits++;
-      loop.defer(() -> submitIfStill(0));
+      loop.defer(() -> submitIfUnchanged(0));
     }
   }
 
@@ -68,14 +68,15 @@ public final class JournalAppender {
     if (since != null) {
       return Duration.ofNanos(Math.max(lastFlushNanos, now - since));
     }
-    return Duration.ofNanos(now - lastFlushedAtNanos < REMEMBERED.toNanos() ? lastFlushNanos : 0);
+    return Duration.ofNanos(
+        now - lastFlushedAtNanos < FLUSH_TIME_EXPIRY.toNanos() ? lastFlushNanos : 0);
   }
 
   /** Deferred tasks write too, so this steps behind them for as long as the unit keeps growing. */
-  private void submitIfStill(int sizeBefore) {
+  private void submitIfUnchanged(int sizeBefore) {
     int size = writes;
     if (size > sizeBefore) {
-      loop.defer(() -> submitIfStill(size));
+      loop.defer(() -> submitIfUnchanged(size));
     } else {
       submit();
     }
@@ -83,7 +84,7 @@ public final class JournalAppender {
 
   private void submit() {
     unflushedSinceNanos.add(loop.nanoTime());
-    journal.submit(cut.get(), units -> loop.execute(() -> onUnitFlushed(units)));
+    journal.submit(takeEntries.get(), units -> loop.execute(() -> onUnitFlushed(units)));
     writes = 0;
   }
 
@@ -93,7 +94,7 @@ public final class JournalAppender {
     lastFlushedAtNanos = loop.nanoTime();
     lastFlushNanos = lastFlushedAtNanos - unflushedSinceNanos.remove();
     release();
-    if (begunUnits == flushedUnits && lastFlushNanos >= SLOW.toNanos()) {
+    if (begunUnits == flushedUnits && lastFlushNanos >= SLOW_FLUSH.toNanos()) {
       begunUnits++;
       submit();
     }

@@ -23,20 +23,20 @@ final class JournalFile {
   }
 
   /**
-   * Makes a journal file out of the file named {@code draft}, whatever that holds. It takes its
+   * Makes a journal file out of the file named {@code temporary}, whatever that holds. It takes its
    * real name only once its header is flushed, so a bad header is always damage.
    */
-  static JournalFile create(Disk disk, String draft, long number, long salt) {
-    JournalFile created = new JournalFile(number, salt, disk.openUncached(draft));
+  static JournalFile create(Disk disk, String temporary, long number, long salt) {
+    JournalFile created = new JournalFile(number, salt, disk.openUncached(temporary));
     try {
       ChunkWriter out =
           new ChunkWriter(created.file, 0, ByteBuffer.allocate(FileKind.HEADER_BYTES));
       FileKind.JOURNAL.writeHeader(out, salt);
       out.flush();
-      disk.rename(draft, FileKind.JOURNAL.fileName(number));
+      disk.rename(temporary, FileKind.JOURNAL.fileName(number));
     } catch (DiskFullException e) {
       created.close();
-      disk.delete(draft);
+      disk.delete(temporary);
       throw e;
     }
     disk.flushDirectory();

@@ -40,7 +40,7 @@ public final class JournalFileMap {
     long offset = bytes + JournalUnitHeader.BYTES + Long.BYTES;
     for (JournalEntry entry : unit.entries()) {
       if (entry instanceof ChangeBatch changes && changes.sizeBytes() > 0) {
-        place(changes.from(), offset);
+        addUnit(changes.from(), offset);
         keepableBytes += changes.keepableBytes();
       }
       offset += entry.sizeBytes();
@@ -67,7 +67,7 @@ public final class JournalFileMap {
     return offsets[unit] + address - addresses[unit];
   }
 
-  private void place(long address, long offset) {
+  private void addUnit(long address, long offset) {
     if (units == addresses.length) {
       addresses = Arrays.copyOf(addresses, 2 * units);
       offsets = Arrays.copyOf(offsets, 2 * units);

@@ -19,13 +19,13 @@ import java.util.function.Consumer;
  */
 public final class JournalFilePreallocator {
   /** With room for fewer files than this, a spare is not filled in advance. */
-  private static final int FILES_OF_ROOM_TO_FILL = 4;
+  private static final int MIN_FREE_FILES_TO_FILL = 4;
 
   /** While files are being kept, filling the next would write as much as its records do. */
   private static final int FILES_LOOKED_BACK = 4;
 
   private static final int FILL_STEP_BYTES = 512 << 10;
-  private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(1);
+  private static final Duration DISK_FULL_BACKOFF = Duration.ofSeconds(1);
 
   private final Disk disk;
   private final Loop loop;
@@ -33,7 +33,7 @@ public final class JournalFilePreallocator {
   private final Deque<String> reusable = new ArrayDeque<>();
 
   /** The files that hold records for good, whether or not the journal still needs them. */
-  private final NavigableSet<Long> annexes = new TreeSet<>();
+  private final NavigableSet<Long> retained = new TreeSet<>();
 
   private long firstKept;
 
@@ -47,7 +47,7 @@ public final class JournalFilePreallocator {
   /** Takes back the files below {@code number}, which a checkpoint has made needless. */
   public void releaseBelow(long number) {
     for (; firstKept < number; firstKept++) {
-      if (!annexes.contains(firstKept)) {
+      if (!retained.contains(firstKept)) {
         reusable.add(FileKind.JOURNAL.fileName(firstKept));
       }
     }
@@ -55,12 +55,12 @@ public final class JournalFilePreallocator {
   }
 
   /** Sees that a file is neither reused nor deleted until it is given up. */
-  public void keep(long number) {
-    annexes.add(number);
+  public void retain(long number) {
+    retained.add(number);
   }
 
-  public void giveUp(long number) {
-    annexes.remove(number);
+  public void stopRetaining(long number) {
+    retained.remove(number);
     if (isReleased(number)) {
       disk.delete(FileKind.JOURNAL.fileName(number));
     }
@@ -71,12 +71,12 @@ public final class JournalFilePreallocator {
   }
 
   /** Deletes the files that were being kept for reuse. */
-  public void discard() {
+  public void deleteReusable() {
     keepAtMost(0);
   }
 
   /** Any loop may call this. {@code ready} runs on the spares' loop. */
-  void order(long number, long salt, Consumer<JournalFile> ready) {
+  void requestSpare(long number, long salt, Consumer<JournalFile> ready) {
     loop.execute(() -> prepare(number, salt, ready));
   }
 
@@ -84,16 +84,17 @@ public final class JournalFilePreallocator {
     if (isReleased(number)) {
       return; // The journal has started afresh meanwhile.
     }
-    String draft = reusable.isEmpty() ? FileKind.JOURNAL.draftName(number) : reusable.remove();
+    String temporary =
+        reusable.isEmpty() ? FileKind.JOURNAL.temporaryName(number) : reusable.remove();
     try {
-      boolean likelyKept = annexes.ceiling(number - FILES_LOOKED_BACK) != null;
-      if (!likelyKept && disk.freeBytes() / FILES_OF_ROOM_TO_FILL >= settings.fileBytes()) {
-        fill(draft);
+      boolean likelyRetained = retained.ceiling(number - FILES_LOOKED_BACK) != null;
+      if (!likelyRetained && disk.freeBytes() / MIN_FREE_FILES_TO_FILL >= settings.fileBytes()) {
+        fill(temporary);
       }
-      ready.accept(JournalFile.create(disk, draft, number, salt));
+      ready.accept(JournalFile.create(disk, temporary, number, salt));
     } catch (DiskFullException e) {
-      disk.delete(draft);
-      loop.schedule(WAIT_FOR_ROOM, () -> prepare(number, salt, ready));
+      disk.delete(temporary);
+      loop.schedule(DISK_FULL_BACKOFF, () -> prepare(number, salt, ready));
     }
   }
 

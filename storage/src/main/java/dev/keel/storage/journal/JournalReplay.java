@@ -19,10 +19,10 @@ import java.util.function.Consumer;
  */
 public final class JournalReplay {
   /** A whole unit, as it lies in its file. */
-  public record Found(JournalFileStart file, long number, ByteBuffer entries) {}
+  public record ReplayedUnit(JournalFileStart file, long number, ByteBuffer entries) {}
 
   private final Disk disk;
-  private final Consumer<Found> onUnit;
+  private final Consumer<ReplayedUnit> onUnit;
   private long nextUnit;
 
   /** The file that would have held the next unit. */
@@ -31,7 +31,7 @@ public final class JournalReplay {
   /** Where the last group begins in the file that is being read. */
   private int lastGroupOffset;
 
-  private JournalReplay(Disk disk, JournalFileStart from, Consumer<Found> onUnit) {
+  private JournalReplay(Disk disk, JournalFileStart from, Consumer<ReplayedUnit> onUnit) {
     this.disk = disk;
     this.onUnit = onUnit;
     this.nextUnit = from.unit();
@@ -45,7 +45,7 @@ public final class JournalReplay {
    * @return where the journal is to carry on
    */
   public static JournalFileStart run(
-      Disk disk, JournalFileStart from, long flushedUnits, Consumer<Found> onUnit) {
+      Disk disk, JournalFileStart from, long flushedUnits, Consumer<ReplayedUnit> onUnit) {
     JournalReplay replay = new JournalReplay(disk, from, onUnit);
     long nextFile = from.number();
     for (long number : FileKind.JOURNAL.numbers(disk)) {
@@ -99,7 +99,7 @@ public final class JournalReplay {
       if (header.flushedUnits() == header.number()) {
         lastGroupOffset = offset;
       }
-      onUnit.accept(new Found(file, nextUnit++, body));
+      onUnit.accept(new ReplayedUnit(file, nextUnit++, body));
       lastUsedFile = file.number();
       offset += JournalUnitHeader.BYTES + header.bodyBytes();
     }

@@ -18,12 +18,12 @@ import java.util.function.BiConsumer;
  */
 public final class JournalScrub implements ScrubPass {
   /** A file, and the number after that of the last unit known to be flushed in it. */
-  public record Filled(JournalFileStart file, long endUnit) {}
+  public record FlushedFile(JournalFileStart file, long endUnit) {}
 
   private final Disk disk;
   private final JournalFilePreallocator preallocator;
   private final BiConsumer<Long, DamageException> onDamage;
-  private final NavigableMap<Long, Filled> files = new TreeMap<>();
+  private final NavigableMap<Long, FlushedFile> files = new TreeMap<>();
   private long offset = FileKind.HEADER_BYTES;
   private long checkedUnits;
 
@@ -34,7 +34,7 @@ public final class JournalScrub implements ScrubPass {
   public JournalScrub(
       Disk disk,
       JournalFilePreallocator preallocator,
-      List<Filled> filled,
+      List<FlushedFile> filled,
       BiConsumer<Long, DamageException> onDamage) {
     this.disk = disk;
     this.preallocator = preallocator;
@@ -42,7 +42,7 @@ public final class JournalScrub implements ScrubPass {
     // A recovery reads the header even of a file that has no units.
     for (long number : FileKind.JOURNAL.numbers(disk)) {
       if (!preallocator.isReleased(number)) {
-        files.put(number, new Filled(new JournalFileStart(number, 0), 0));
+        files.put(number, new FlushedFile(new JournalFileStart(number, 0), 0));
       }
     }
     filled.forEach(each -> files.put(each.file().number(), each));
@@ -65,7 +65,7 @@ public final class JournalScrub implements ScrubPass {
   }
 
   /** Says whether it came to the file's end. */
-  private boolean checkSome(Filled filled, int bytes) {
+  private boolean checkSome(FlushedFile filled, int bytes) {
     String name = FileKind.JOURNAL.fileName(filled.file().number());
     try (DiskFile file = disk.openUncached(name)) {
       long salt = FileKind.JOURNAL.readHeader(file, name);

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Records for a ledger, which follow those that it has or else replace them. */
-public record RaftLogWrite(VnodeId ledger, boolean replaces, List<Bytes> records)
+public record RaftLogWrite(VnodeId group, boolean replaces, List<Bytes> records)
     implements JournalEntry {
   /** Every other tag is a {@link SegmentChange}'s. */
   private static final int TAG = 1;
@@ -23,13 +23,13 @@ public record RaftLogWrite(VnodeId ledger, boolean replaces, List<Bytes> records
   /** Copies what it takes. */
   public static RaftLogWrite get(ByteBuffer in) {
     check(in.get() == TAG, "a ledger's write begins with its tag");
-    VnodeId ledger = new VnodeId(in.getInt());
+    VnodeId group = new VnodeId(in.getInt());
     boolean replaces = in.get() == 1;
     List<Bytes> records = new ArrayList<>();
     for (int left = in.getInt(); left > 0; left--) {
       records.add(Bytes.wrap(ChunkReader.getBytes(in, in.getInt()).toArray()));
     }
-    return new RaftLogWrite(ledger, replaces, records);
+    return new RaftLogWrite(group, replaces, records);
   }
 
   @Override
@@ -44,7 +44,7 @@ public record RaftLogWrite(VnodeId ledger, boolean replaces, List<Bytes> records
   @Override
   public void put(ChunkWriter out) {
     out.putByte(TAG);
-    out.putInt(ledger.value());
+    out.putInt(group.value());
     out.putByte(replaces ? 1 : 0);
     out.putInt(records.size());
     records.forEach(out::putBytes);

@@ -18,7 +18,7 @@ final class Compaction {
   private final SortedFileWriter output;
   private final Consumer<DamagedRegion> onDamage;
   private final List<SortedFileReader> opened = new ArrayList<>();
-  private final List<SortedFileReader.Walk> walks = new ArrayList<>();
+  private final List<SortedFileReader.BlockIterator> iterators = new ArrayList<>();
 
   Compaction(
       Disk disk,
@@ -44,19 +44,19 @@ final class Compaction {
           new SortedFileReader(disk::openUncached, inputs.get(opened.size()), onDamage);
       opened.add(input);
       int aheadBytes = settings.bufferBytes();
-      walks.add(inputs.size() == 1 ? input.scanAlone(aheadBytes) : input.scan(aheadBytes));
+      iterators.add(inputs.size() == 1 ? input.scanAlone(aheadBytes) : input.scan(aheadBytes));
     }
     for (long left = bytes; left > 0; ) {
-      SortedFileReader.Walk walk = lowest();
-      if (walk == null) {
+      SortedFileReader.BlockIterator iterator = lowest();
+      if (iterator == null) {
         return true;
       }
-      IndexEntry block = walk.block();
-      if (catalog.isLive(block.edition())) {
-        walk.contents().ifPresent(batches -> copy(block, batches));
+      IndexEntry block = iterator.block();
+      if (catalog.isLive(block.versionId())) {
+        iterator.contents().ifPresent(batches -> copy(block, batches));
       }
       left -= block.length();
-      walk.advance();
+      iterator.advance();
     }
     return false;
   }
@@ -67,28 +67,28 @@ final class Compaction {
     return output.finish(inputs.size() > 1 ? tier + 1 : tier, span(), Optional.empty());
   }
 
-  void abandon() {
+  void abort() {
     opened.forEach(SortedFileReader::close);
-    output.abandon();
+    output.abort();
   }
 
   private void copy(IndexEntry block, ByteBuffer batches) {
-    output.blockOf(block.edition()).put(batches, 0, batches.limit());
+    output.blockOf(block.versionId()).put(batches, 0, batches.limit());
     output.reached(block.end(), block.lastTimestampMillis());
   }
 
   /** Of the inputs that are at the lowest edition, the oldest, for it has the lowest positions. */
-  private SortedFileReader.@Nullable Walk lowest() {
-    SortedFileReader.Walk lowest = null;
-    for (SortedFileReader.Walk walk : walks) {
-      if (walk.hasBlock() && (lowest == null || isBefore(walk.block(), lowest.block()))) {
-        lowest = walk;
+  private SortedFileReader.@Nullable BlockIterator lowest() {
+    SortedFileReader.BlockIterator lowest = null;
+    for (SortedFileReader.BlockIterator iterator : iterators) {
+      if (iterator.hasBlock() && (lowest == null || isBefore(iterator.block(), lowest.block()))) {
+        lowest = iterator;
       }
     }
     return lowest;
   }
 
   private static boolean isBefore(IndexEntry one, IndexEntry other) {
-    return one.edition().compareTo(other.edition()) < 0;
+    return one.versionId().compareTo(other.versionId()) < 0;
   }
 }

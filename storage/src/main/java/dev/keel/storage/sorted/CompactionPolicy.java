@@ -7,10 +7,10 @@ import java.util.Optional;
 /** Decides which files are worth the cost of writing again, with the room that there is. */
 record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
   /** No merge takes more than this part of what is free, so a small disk has only small files. */
-  private static final int MERGE_ROOM_DIVISOR = 8;
+  private static final int FREE_SPACE_DIVISOR = 8;
 
   /** Whether so much of a file may be dead that its index should be read to find out. */
-  boolean needsSurvey(SortedFile file) {
+  boolean needsDeadByteCount(SortedFile file) {
     return !file.damaged() && file.deadBytesAtMost() >= worthFreeing(file);
   }
 
@@ -19,16 +19,16 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
     return file.deadBytesAtMost() * 5 >= worthFreeing(file) * 4;
   }
 
-  boolean hasRoomToRewrite(SortedFile file) {
+  boolean hasSpaceToRewrite(SortedFile file) {
     double liveShare = 1 - (double) file.deadBytesAtMost() / file.bytes();
     return file.sizeBytes() * liveShare <= usage.freeBytes();
   }
 
   /** The oldest run of neighbours, all of one tier, that would be better as one file. */
-  Optional<List<SortedFile>> nextMerge(List<SortedFile> files) {
-    for (int first = 0; first + settings.mergeWidth() <= files.size(); first++) {
-      List<SortedFile> run = files.subList(first, first + settings.mergeWidth());
-      if (isWorthMerging(run) && run.stream().noneMatch(SortedFile::damaged)) {
+  Optional<List<SortedFile>> nextCompaction(List<SortedFile> files) {
+    for (int first = 0; first + settings.compactionWidth() <= files.size(); first++) {
+      List<SortedFile> run = files.subList(first, first + settings.compactionWidth());
+      if (isWorthCompacting(run) && run.stream().noneMatch(SortedFile::damaged)) {
         return Optional.of(run);
       }
     }
@@ -40,7 +40,7 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
   }
 
   /** Large files of long runs, as a firehose makes, already read well, and are left alone. */
-  private boolean isWorthMerging(List<SortedFile> run) {
+  private boolean isWorthCompacting(List<SortedFile> run) {
     long bytes = 0;
     long segments = 0;
     for (SortedFile file : run) {
@@ -52,7 +52,7 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
     }
     boolean small = bytes / run.size() < settings.smallFileBytes();
     boolean scattered = bytes / segments < settings.longRunBytes();
-    long roomBytes = (usage.freeBytes() - usage.keptBytes()) / MERGE_ROOM_DIVISOR;
-    return bytes <= Math.min(settings.largestFileBytes(), roomBytes) && (small || scattered);
+    long spareBytes = (usage.freeBytes() - usage.keptBytes()) / FREE_SPACE_DIVISOR;
+    return bytes <= Math.min(settings.largestFileBytes(), spareBytes) && (small || scattered);
   }
 }

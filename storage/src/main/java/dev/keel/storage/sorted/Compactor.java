@@ -33,10 +33,10 @@ public final class Compactor {
 
   private final Consumer<DamagedRegion> onDamage;
   private final KnownDamage knownDamage;
-  private final ByteBuffer mergeBuffer;
+  private final ByteBuffer compactionBuffer;
 
   /** The files whose count of dead bytes is exact, since nothing in them has died since. */
-  private final Set<SortedFile> surveyed = new HashSet<>();
+  private final Set<SortedFile> counted = new HashSet<>();
 
   private SortedFileSet fileSet;
   private long nextNumber;
@@ -64,10 +64,10 @@ public final class Compactor {
     this.onRetired = onRetired;
     this.onDamage =
         damage -> {
-          condemn(damage);
+          markDamaged(damage);
           onDamage.accept(damage);
         };
-    this.mergeBuffer = ByteBuffer.allocateDirect(settings.bufferBytes());
+    this.compactionBuffer = ByteBuffer.allocateDirect(settings.bufferBytes());
     this.knownDamage = new KnownDamage(catalog);
     this.nextNumber = fileSet.files().stream().mapToLong(SortedFile::number).max().orElse(0) + 1;
   }
@@ -87,7 +87,7 @@ public final class Compactor {
     long keepableBytes = finished.map(unsortedBatches::keepableBytesIn).orElse(0L);
     Optional<RetainedJournalFile> retainedFile =
         finished
-            .flatMap(this::annexOf)
+            .flatMap(this::retainable)
             .filter(
                 file ->
                     keepableBytes > 0
@@ -105,7 +105,7 @@ public final class Compactor {
       fileSet = fileSet.with(span, added.stream().toList());
       return added;
     } catch (DiskFullException e) {
-      writer.abandon();
+      writer.abort();
       throw e;
     }
   }
@@ -120,7 +120,7 @@ public final class Compactor {
   }
 
   /** Keeps a file out of merges, until it can be written again without the damage. */
-  public void condemn(DamagedRegion damage) {
+  public void markDamaged(DamagedRegion damage) {
     AppendSpan span = damage.unreadableSpan().span();
     if (fileSet.during(span).stream().anyMatch(file -> file.number() == damage.file())) {
       knownDamage.add(damage);
@@ -131,88 +131,90 @@ public final class Compactor {
   /** Whether some file may be worth writing again for the room that it would free. */
   public boolean mayFreeSpace(DiskUsage usage) {
     CompactionPolicy policy = new CompactionPolicy(settings, usage);
-    return find(file -> needsSurvey(file, policy) || needsRewrite(file, policy)).isPresent();
+    return find(file -> needsDeadByteCount(file, policy) || needsRewrite(file, policy)).isPresent();
   }
 
   /** Does a little of whatever needs doing, and says whether it could. */
-  public boolean tidy(DiskUsage usage) {
+  public boolean step(DiskUsage usage) {
     try {
       if (compaction == null) {
-        return beginSomething(new CompactionPolicy(settings, usage));
+        return beginNextTask(new CompactionPolicy(settings, usage));
       }
-      continueMerge(compaction);
+      continueCompaction(compaction);
       return true;
     } catch (DiskFullException e) {
-      abandonMerge();
+      abortCompaction();
       return false;
     }
   }
 
   /** A file that has been cut short or removed is no annex, for memory still has what it lost. */
-  private Optional<RetainedJournalFile> annexOf(JournalFileMap map) {
+  private Optional<RetainedJournalFile> retainable(JournalFileMap map) {
     try (DiskFile file = disk.open(FileKind.JOURNAL.fileName(map.number()))) {
       return Optional.of(new RetainedJournalFile(map.number(), file.size()))
           .filter(retainedFile -> retainedFile.sizeBytes() >= map.bytes());
     }
   }
 
-  private void abandonMerge() {
+  private void abortCompaction() {
     if (compaction != null) {
-      compaction.abandon();
+      compaction.abort();
       compaction = null;
     }
   }
 
-  private boolean beginSomething(CompactionPolicy policy) {
-    Optional<SortedFile> doubtful = find(file -> needsSurvey(file, policy));
-    if (doubtful.isPresent()) {
-      survey(doubtful.get());
+  private boolean beginNextTask(CompactionPolicy policy) {
+    Optional<SortedFile> uncounted = find(file -> needsDeadByteCount(file, policy));
+    if (uncounted.isPresent()) {
+      countDeadBytes(uncounted.get());
       return true;
     }
     find(file -> needsRewrite(file, policy))
         .map(List::of)
-        .or(() -> policy.nextMerge(fileSet.files()))
+        .or(() -> policy.nextCompaction(fileSet.files()))
         .ifPresent(
             inputs ->
                 compaction =
-                    new Compaction(disk, settings, inputs, newWriter(mergeBuffer), onDamage));
+                    new Compaction(disk, settings, inputs, newWriter(compactionBuffer), onDamage));
     return compaction != null;
   }
 
-  private boolean needsSurvey(SortedFile file, CompactionPolicy policy) {
-    return policy.needsSurvey(file) && !surveyed.contains(file);
+  private boolean needsDeadByteCount(SortedFile file, CompactionPolicy policy) {
+    return policy.needsDeadByteCount(file) && !counted.contains(file);
   }
 
   private boolean needsRewrite(SortedFile file, CompactionPolicy policy) {
     boolean wanted =
         file.damaged()
             ? knownDamage.isHarmless(file)
-            : policy.needsRewrite(file) && surveyed.contains(file);
-    return wanted && policy.hasRoomToRewrite(file);
+            : policy.needsRewrite(file) && counted.contains(file);
+    return wanted && policy.hasSpaceToRewrite(file);
   }
 
-  private void survey(SortedFile file) {
+  private void countDeadBytes(SortedFile file) {
     long deadBytes = deadBytesIn(file);
     if (deadBytes == file.bytes()) {
       replace(file.span(), Optional.empty());
     } else {
       change(file.span(), same -> same.withDeadBytesAtMost(deadBytes));
-      surveyed.addAll(fileSet.during(file.span()));
+      counted.addAll(fileSet.during(file.span()));
     }
   }
 
   private long deadBytesIn(SortedFile file) {
     long deadBytes = 0;
     try (SortedFileReader opened = new SortedFileReader(disk::openUncached, file, onDamage)) {
-      for (SortedFileReader.Walk walk = opened.walk(); walk.hasBlock(); walk.advance()) {
-        deadBytes += catalog.isLive(walk.block().edition()) ? 0 : walk.block().length();
+      for (SortedFileReader.BlockIterator iterator = opened.blocks();
+          iterator.hasBlock();
+          iterator.advance()) {
+        deadBytes += catalog.isLive(iterator.block().versionId()) ? 0 : iterator.block().length();
       }
     }
     return deadBytes;
   }
 
   /** A merge that meets damage still reads to the end, which finds all the rest of it. */
-  private void continueMerge(Compaction running) {
+  private void continueCompaction(Compaction running) {
     if (!running.step(catalog, settings.stepBytes())) {
       return;
     }
@@ -224,14 +226,14 @@ public final class Compactor {
       compaction = null;
       replace(running.span(), output.map(file -> file.withDeadBytesAtMost(bound)));
     } else {
-      abandonMerge();
+      abortCompaction();
     }
   }
 
   private void replace(AppendSpan span, Optional<SortedFile> replacement) {
     List<SortedFile> retired = fileSet.during(span);
     fileSet = fileSet.with(span, replacement.stream().toList());
-    retired.forEach(surveyed::remove);
+    retired.forEach(counted::remove);
     onRetired.accept(retired);
     retired.forEach(knownDamage::onRetired);
   }
@@ -241,7 +243,7 @@ public final class Compactor {
   }
 
   private void change(AppendSpan span, UnaryOperator<SortedFile> how) {
-    fileSet.during(span).forEach(surveyed::remove);
+    fileSet.during(span).forEach(counted::remove);
     fileSet = fileSet.with(span, fileSet.during(span).stream().map(how).toList());
   }
 

@@ -11,44 +11,44 @@ import java.util.OptionalInt;
  * An entry of the index: where a block or a page is in its file, and the last batch under it.
  *
  * @param end the position after that batch
- * @param annexChecksum present if it is a batch in the {@link RetainedJournalFile}, where no
+ * @param retainedChecksum present if it is a batch in the {@link RetainedJournalFile}, where no
  *     checksum follows it
  */
 record IndexEntry(
-    CopyVersionId edition,
+    CopyVersionId versionId,
     long end,
     long lastTimestampMillis,
     long offset,
     int length,
-    OptionalInt annexChecksum) {
-  IndexEntry(CopyVersionId edition, long end, long lastTimestampMillis, long offset, int length) {
-    this(edition, end, lastTimestampMillis, offset, length, OptionalInt.empty());
+    OptionalInt retainedChecksum) {
+  IndexEntry(CopyVersionId versionId, long end, long lastTimestampMillis, long offset, int length) {
+    this(versionId, end, lastTimestampMillis, offset, length, OptionalInt.empty());
   }
 
   /** An entry for the page that ends with this one. */
   IndexEntry forPage(long pageOffset, int pageLength) {
-    return new IndexEntry(edition, end, lastTimestampMillis, pageOffset, pageLength);
+    return new IndexEntry(versionId, end, lastTimestampMillis, pageOffset, pageLength);
   }
 
   void put(ChunkWriter out) {
-    out.putLong(edition.segment().topic().value());
-    out.putLong(edition.segment().number());
-    out.putInt(edition.number());
+    out.putLong(versionId.segment().topic().value());
+    out.putLong(versionId.segment().number());
+    out.putInt(versionId.number());
     out.putLong(end);
     out.putLong(lastTimestampMillis);
     out.putLong(offset);
-    out.putInt(annexChecksum.isPresent() ? -length : length);
-    annexChecksum.ifPresent(out::putInt);
+    out.putInt(retainedChecksum.isPresent() ? -length : length);
+    retainedChecksum.ifPresent(out::putInt);
   }
 
   static IndexEntry get(ByteBuffer in) {
-    var edition =
+    var versionId =
         new CopyVersionId(new SegmentId(new TopicId(in.getLong()), in.getLong()), in.getInt());
     long end = in.getLong();
     long lastTimestampMillis = in.getLong();
     long offset = in.getLong();
     int length = in.getInt();
     OptionalInt checksum = length < 0 ? OptionalInt.of(in.getInt()) : OptionalInt.empty();
-    return new IndexEntry(edition, end, lastTimestampMillis, offset, Math.abs(length), checksum);
+    return new IndexEntry(versionId, end, lastTimestampMillis, offset, Math.abs(length), checksum);
   }
 }

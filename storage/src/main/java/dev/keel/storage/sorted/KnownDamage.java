@@ -17,7 +17,7 @@ final class KnownDamage {
   private static final Logger LOG = LoggerFactory.getLogger(KnownDamage.class);
 
   private final SegmentCatalog catalog;
-  private final Map<Long, Set<UnreadableSpan>> holesByFile = new HashMap<>();
+  private final Map<Long, Set<UnreadableSpan>> unreadableByFile = new HashMap<>();
 
   KnownDamage(SegmentCatalog catalog) {
     this.catalog = catalog;
@@ -25,7 +25,7 @@ final class KnownDamage {
 
   void add(DamagedRegion damage) {
     Set<UnreadableSpan> unreadableSpans =
-        holesByFile.computeIfAbsent(damage.file(), absent -> new LinkedHashSet<>());
+        unreadableByFile.computeIfAbsent(damage.file(), absent -> new LinkedHashSet<>());
     if (unreadableSpans.isEmpty()) {
       LOG.warn("{} What it held will be copied from other replicas.", damage.message());
     }
@@ -34,12 +34,12 @@ final class KnownDamage {
 
   /** Whether nothing would be lost by writing a file again without the holes known in it. */
   boolean isHarmless(SortedFile file) {
-    return holesByFile.getOrDefault(file.number(), Set.of()).stream()
-        .allMatch(unreadableSpan -> catalog.editionsTouchedBy(unreadableSpan).isEmpty());
+    return unreadableByFile.getOrDefault(file.number(), Set.of()).stream()
+        .allMatch(unreadableSpan -> catalog.versionsTouchedBy(unreadableSpan).isEmpty());
   }
 
   void onRetired(SortedFile file) {
-    holesByFile.remove(file.number());
+    unreadableByFile.remove(file.number());
     if (file.damaged()) {
       LOG.info("The damaged file {} has been replaced.", file.name());
     }

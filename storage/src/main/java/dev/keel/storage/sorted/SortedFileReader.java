@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SortedFileReader implements AutoCloseable {
   /** The batches of a dense segment lie among others', and one read of the annex fetches many. */
-  private static final int ANNEX_WINDOW_BYTES = 256 << 10;
+  private static final int RETAINED_WINDOW_BYTES = 256 << 10;
 
-  private static final int WHOLE_ANNEX_BYTES = 64 << 20;
+  private static final int WHOLE_RETAINED_FILE_BYTES = 64 << 20;
 
   /** A batch of this size is worth a read of its own. */
-  private static final int LONE_BATCH_BYTES = ANNEX_WINDOW_BYTES / 16;
+  private static final int LONE_BATCH_BYTES = RETAINED_WINDOW_BYTES / 16;
 
   private final DiskFile file;
   private final Function<String, DiskFile> open;
@@ -41,7 +41,7 @@ final class SortedFileReader implements AutoCloseable {
   private final String name;
   private final Consumer<DamagedRegion> onDamage;
   private final List<IndexEntry> root;
-  private @Nullable DiskFile annex;
+  private @Nullable DiskFile retainedFile;
 
   SortedFileReader(
       Function<String, DiskFile> open, SortedFile sorted, Consumer<DamagedRegion> onDamage) {
@@ -55,43 +55,44 @@ final class SortedFileReader implements AutoCloseable {
   }
 
   /** Begins at the first block that can be found. */
-  Walk walk() {
-    return scan(sorted.retainedFile().isPresent() ? ANNEX_WINDOW_BYTES : 0);
+  BlockIterator blocks() {
+    return scan(sorted.retainedFile().isPresent() ? RETAINED_WINDOW_BYTES : 0);
   }
 
   /** The same, for one who will read most blocks, and so should read ahead. */
-  Walk scan(int aheadBytes) {
-    return scan(aheadBytes, ANNEX_WINDOW_BYTES);
+  BlockIterator scan(int aheadBytes) {
+    return scan(aheadBytes, RETAINED_WINDOW_BYTES);
   }
 
   /**
    * The same with room for all of an annex, which is then read once and not once for each segment.
    */
-  Walk scanAlone(int aheadBytes) {
-    return scan(aheadBytes, WHOLE_ANNEX_BYTES);
+  BlockIterator scanAlone(int aheadBytes) {
+    return scan(aheadBytes, WHOLE_RETAINED_FILE_BYTES);
   }
 
-  private Walk scan(int aheadBytes, int annexBytes) {
-    Walk walk = new Walk(0, aheadBytes, annexBytes);
-    walk.skipDamagedPages();
-    return walk;
+  private BlockIterator scan(int aheadBytes, int retainedWindowBytes) {
+    BlockIterator iterator = new BlockIterator(0, aheadBytes, retainedWindowBytes);
+    iterator.skipDamagedPages();
+    return iterator;
   }
 
   /**
    * Begins at the first block that passes a test which all later blocks pass too. If damage hides
    * that block, the walk has none.
    */
-  Walk walkFrom(Predicate<IndexEntry> test) {
-    Walk walk = new Walk(BinarySearch.first(root, test), 0, ANNEX_WINDOW_BYTES);
-    walk.index = BinarySearch.first(walk.page, test);
-    return walk;
+  BlockIterator blocksFrom(Predicate<IndexEntry> test) {
+    BlockIterator iterator =
+        new BlockIterator(BinarySearch.first(root, test), 0, RETAINED_WINDOW_BYTES);
+    iterator.index = BinarySearch.first(iterator.page, test);
+    return iterator;
   }
 
   @Override
   public void close() {
     file.close();
-    if (annex != null) {
-      annex.close();
+    if (retainedFile != null) {
+      retainedFile.close();
     }
   }
 
@@ -114,11 +115,11 @@ final class SortedFileReader implements AutoCloseable {
   }
 
   /** The annex is opened only now, since a search reads no more than the index of most files. */
-  private DiskFile openAnnex(String annexName) {
-    if (annex == null) {
-      annex = open.apply(annexName);
+  private DiskFile openRetainedFile(String retainedName) {
+    if (retainedFile == null) {
+      retainedFile = open.apply(retainedName);
     }
-    return annex;
+    return retainedFile;
   }
 
   private List<IndexEntry> readIndex(long offset, int length) {
@@ -134,17 +135,17 @@ final class SortedFileReader implements AutoCloseable {
   }
 
   /** Goes through the blocks in order, with one page of the index in memory. */
-  final class Walk {
-    private final SequentialChunkReader sequentialChunkReader;
-    private final int annexBytes;
-    private @Nullable SequentialChunkReader annexSequentialChunkReader;
+  final class BlockIterator {
+    private final SequentialChunkReader chunks;
+    private final int retainedWindowBytes;
+    private @Nullable SequentialChunkReader retainedChunks;
     private int pageNumber;
     private List<IndexEntry> page;
     private int index;
 
-    private Walk(int pageNumber, int aheadBytes, int annexBytes) {
-      this.annexBytes = annexBytes;
-      this.sequentialChunkReader = new SequentialChunkReader(file, name, aheadBytes);
+    private BlockIterator(int pageNumber, int aheadBytes, int retainedWindowBytes) {
+      this.retainedWindowBytes = retainedWindowBytes;
+      this.chunks = new SequentialChunkReader(file, name, aheadBytes);
       this.pageNumber = pageNumber;
       this.page = readPage();
     }
@@ -157,13 +158,13 @@ final class SortedFileReader implements AutoCloseable {
       return page.get(index);
     }
 
-    boolean isAt(CopyVersionId edition) {
-      return hasBlock() && block().edition().equals(edition);
+    boolean isAt(CopyVersionId versionId) {
+      return hasBlock() && block().versionId().equals(versionId);
     }
 
-    /** Whether the block before this one belongs to {@code edition}. */
-    boolean follows(CopyVersionId edition) {
-      return (index > 0 ? page.get(index - 1).edition() : lastBeforePage()).equals(edition);
+    /** Whether the block before this one belongs to {@code versionId}. */
+    boolean follows(CopyVersionId versionId) {
+      return (index > 0 ? page.get(index - 1).versionId() : lastBeforePage()).equals(versionId);
     }
 
     /** The block's batches. There are none only if it is damaged. */
@@ -178,7 +179,7 @@ final class SortedFileReader implements AutoCloseable {
 
     /** The same for a block that it has passed. */
     Optional<ByteBuffer> contentsOf(IndexEntry block) {
-      return attempt(() -> read(block), block.edition(), block.edition());
+      return attempt(() -> read(block), block.versionId(), block.versionId());
     }
 
     void advance() {
@@ -187,24 +188,26 @@ final class SortedFileReader implements AutoCloseable {
     }
 
     private ByteBuffer read(IndexEntry block) {
-      return block.annexChecksum().isEmpty()
-          ? sequentialChunkReader.read(block.offset(), block.length())
-          : readInAnnex(block);
+      return block.retainedChecksum().isEmpty()
+          ? chunks.read(block.offset(), block.length())
+          : readRetained(block);
     }
 
-    private ByteBuffer readInAnnex(IndexEntry batch) {
+    private ByteBuffer readRetained(IndexEntry batch) {
       RetainedJournalFile kept = sorted.retainedFile().orElseThrow();
-      int checksum = batch.annexChecksum().orElseThrow();
+      int checksum = batch.retainedChecksum().orElseThrow();
       if (batch.length() >= LONE_BATCH_BYTES) {
         return ChunkReader.read(
-            openAnnex(kept.name()), kept.name(), batch.offset(), batch.length(), checksum);
+            openRetainedFile(kept.name()), kept.name(), batch.offset(), batch.length(), checksum);
       }
-      if (annexSequentialChunkReader == null) {
-        annexSequentialChunkReader =
+      if (retainedChunks == null) {
+        retainedChunks =
             new SequentialChunkReader(
-                openAnnex(kept.name()), kept.name(), (int) Math.min(annexBytes, kept.sizeBytes()));
+                openRetainedFile(kept.name()),
+                kept.name(),
+                (int) Math.min(retainedWindowBytes, kept.sizeBytes()));
       }
-      return annexSequentialChunkReader.copy(batch.offset(), batch.length(), checksum);
+      return retainedChunks.copy(batch.offset(), batch.length(), checksum);
     }
 
     private void skipDamagedPages() {
@@ -220,19 +223,19 @@ final class SortedFileReader implements AutoCloseable {
         return List.of();
       }
       IndexEntry indexEntry = root.get(pageNumber);
-      return attempt(() -> readIndex(indexEntry), lastBeforePage(), indexEntry.edition())
+      return attempt(() -> readIndex(indexEntry), lastBeforePage(), indexEntry.versionId())
           .orElse(List.of());
     }
 
     /** The pages that point into an annex are many, and lie close together. */
     private List<IndexEntry> readIndex(IndexEntry at) {
       return sorted.retainedFile().isPresent()
-          ? getAll(sequentialChunkReader.read(at.offset(), at.length()), IndexEntry::get)
+          ? getAll(chunks.read(at.offset(), at.length()), IndexEntry::get)
           : SortedFileReader.this.readIndex(at.offset(), at.length());
     }
 
     private CopyVersionId lastBeforePage() {
-      return pageNumber == 0 ? CopyVersionId.LOWEST : root.get(pageNumber - 1).edition();
+      return pageNumber == 0 ? CopyVersionId.LOWEST : root.get(pageNumber - 1).versionId();
     }
   }
 }

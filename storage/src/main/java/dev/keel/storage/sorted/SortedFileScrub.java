@@ -34,11 +34,11 @@ public final class SortedFileScrub implements ScrubPass {
    * Batches of the open file, which are read in the order in which they lie, so that the annex is
    * read once.
    */
-  private final Queue<IndexEntry> inAnnex =
+  private final Queue<IndexEntry> inRetainedFile =
       new PriorityQueue<>(Comparator.comparingLong(IndexEntry::offset));
 
   private @Nullable SortedFileReader opened;
-  private SortedFileReader.@Nullable Walk walk;
+  private SortedFileReader.@Nullable BlockIterator iterator;
   private long unreadBytes;
 
   public SortedFileScrub(
@@ -60,20 +60,20 @@ public final class SortedFileScrub implements ScrubPass {
       SortedFile file = files.element();
       if (!fileSet.get().has(file)) {
         finishFile();
-      } else if (walk == null) {
+      } else if (iterator == null) {
         opened = new SortedFileReader(disk::openUncached, file, onDamage);
-        walk = opened.scan(bytes / WINDOWS_PER_STEP);
+        iterator = opened.scan(bytes / WINDOWS_PER_STEP);
         unreadBytes = file.bytes();
-      } else if (walk.hasBlock()) {
-        IndexEntry block = walk.block();
-        if (block.annexChecksum().isPresent()) {
-          inAnnex.add(block);
+      } else if (iterator.hasBlock()) {
+        IndexEntry block = iterator.block();
+        if (block.retainedChecksum().isPresent()) {
+          inRetainedFile.add(block);
         } else {
-          left -= check(walk, block);
+          left -= check(iterator, block);
         }
-        walk.advance();
-      } else if (!inAnnex.isEmpty()) {
-        left -= check(walk, inAnnex.remove());
+        iterator.advance();
+      } else if (!inRetainedFile.isEmpty()) {
+        left -= check(iterator, inRetainedFile.remove());
       } else {
         // Blocks that a damaged index hides count too, so that alarms come no faster than reads.
         left -= unreadBytes;
@@ -83,19 +83,19 @@ public final class SortedFileScrub implements ScrubPass {
     return !files.isEmpty();
   }
 
-  private int check(SortedFileReader.Walk through, IndexEntry block) {
+  private int check(SortedFileReader.BlockIterator through, IndexEntry block) {
     var unused = through.contentsOf(block);
     unreadBytes -= block.length();
     return block.length();
   }
 
   private void finishFile() {
-    inAnnex.clear();
+    inRetainedFile.clear();
     if (opened != null) {
       opened.close();
     }
     opened = null;
-    walk = null;
+    iterator = null;
     files.remove();
   }
 }

@@ -21,7 +21,7 @@ public record SortedFileSet(List<SortedFile> files) {
     return files.stream().mapToLong(SortedFile::sizeBytes).max().orElse(0);
   }
 
-  public List<RetainedJournalFile> annexes() {
+  public List<RetainedJournalFile> retainedFiles() {
     return files.stream().flatMap(file -> file.retainedFile().stream()).toList();
   }
 

@@ -16,7 +16,7 @@ public final class SortedFileSetReader {
   private static final int FURTHER_FILES = 15;
 
   /** A block, in the file with that index. */
-  private record Place(int file, SortedFileReader.Walk walk) {}
+  private record BlockLocation(int file, SortedFileReader.BlockIterator iterator) {}
 
   private final Disk disk;
   private final int maxOpenFiles;
@@ -32,32 +32,33 @@ public final class SortedFileSetReader {
 
   /** Reads on from the file that holds the first position wanted. Empty if none does. */
   public Optional<List<Batch>> read(
-      List<SortedFile> files, CopyVersionId edition, BatchCollector collector) {
-    Predicate<IndexEntry> test = orBeyond(edition, block -> block.end() > collector.from());
-    locate(files, edition, test)
+      List<SortedFile> files, CopyVersionId versionId, BatchCollector collector) {
+    Predicate<IndexEntry> test = orBeyond(versionId, block -> block.end() > collector.from());
+    locate(files, versionId, test)
         .ifPresent(
             first -> {
-              boolean wantsMore = gather(first.walk(), edition, collector);
+              boolean wantsMore = collect(first.iterator(), versionId, collector);
               int last = Math.min(first.file() + FURTHER_FILES, files.size() - 1);
               for (int next = first.file() + 1; wantsMore && next <= last; next++) {
-                wantsMore = gather(open(files.get(next)).walkFrom(test), edition, collector);
+                wantsMore = collect(open(files.get(next)).blocksFrom(test), versionId, collector);
               }
             });
     return Optional.of(collector.batches()).filter(batches -> !batches.isEmpty());
   }
 
   /** The position of the first batch in these files that is stamped at or after a time. */
-  public Optional<Long> seek(List<SortedFile> files, CopyVersionId edition, long timestampMillis) {
+  public Optional<Long> seek(
+      List<SortedFile> files, CopyVersionId versionId, long timestampMillis) {
     Predicate<IndexEntry> test =
-        orBeyond(edition, block -> block.lastTimestampMillis() >= timestampMillis);
-    return locate(files, edition, test).stream()
-        .flatMap(place -> place.walk().batches().stream())
+        orBeyond(versionId, block -> block.lastTimestampMillis() >= timestampMillis);
+    return locate(files, versionId, test).stream()
+        .flatMap(place -> place.iterator().batches().stream())
         .filter(batch -> batch.timestampMillis() >= timestampMillis)
         .map(Batch::position)
         .findFirst();
   }
 
-  public void forget(SortedFile file) {
+  public void close(SortedFile file) {
     SortedFileReader forgotten = open.remove(file.number());
     if (forgotten != null) {
       forgotten.close();
@@ -65,10 +66,10 @@ public final class SortedFileSetReader {
   }
 
   /** Says whether the reading has taken all that the file has of the edition, and wants more. */
-  private static boolean gather(
-      SortedFileReader.Walk walk, CopyVersionId edition, BatchCollector collector) {
-    for (; walk.isAt(edition); walk.advance()) {
-      if (!collector.offer(walk.batches())) {
+  private static boolean collect(
+      SortedFileReader.BlockIterator iterator, CopyVersionId versionId, BatchCollector collector) {
+    for (; iterator.isAt(versionId); iterator.advance()) {
+      if (!collector.offer(iterator.batches())) {
         return false;
       }
     }
@@ -76,9 +77,9 @@ public final class SortedFileSetReader {
   }
 
   private static Predicate<IndexEntry> orBeyond(
-      CopyVersionId edition, Predicate<IndexEntry> farEnough) {
+      CopyVersionId versionId, Predicate<IndexEntry> farEnough) {
     return block -> {
-      int order = block.edition().compareTo(edition);
+      int order = block.versionId().compareTo(versionId);
       return order > 0 || (order == 0 && farEnough.test(block));
     };
   }
@@ -87,21 +88,21 @@ public final class SortedFileSetReader {
    * Finds the edition's first block that is {@code farEnough}, by a binary search of the files that
    * steps over those in which the edition has nothing, or nothing that can be found.
    */
-  private Optional<Place> locate(
-      List<SortedFile> files, CopyVersionId edition, Predicate<IndexEntry> test) {
+  private Optional<BlockLocation> locate(
+      List<SortedFile> files, CopyVersionId versionId, Predicate<IndexEntry> test) {
     Optional<Integer> earliest = Optional.empty();
     int low = 0;
     int high = files.size();
     int middle = high / 2;
     int probe = middle;
     while (low < high) {
-      SortedFileReader.Walk walk = open(files.get(probe)).walkFrom(test);
-      if (walk.follows(edition)) {
-        if (walk.isAt(edition)) {
-          return Optional.of(new Place(probe, walk));
+      SortedFileReader.BlockIterator iterator = open(files.get(probe)).blocksFrom(test);
+      if (iterator.follows(versionId)) {
+        if (iterator.isAt(versionId)) {
+          return Optional.of(new BlockLocation(probe, iterator));
         }
         low = probe + 1;
-      } else if (walk.isAt(edition)) {
+      } else if (iterator.isAt(versionId)) {
         earliest = Optional.of(probe);
         high = middle;
       } else if (++probe < high) {
@@ -112,7 +113,7 @@ public final class SortedFileSetReader {
       middle = (low + high) / 2;
       probe = middle;
     }
-    return earliest.map(file -> new Place(file, open(files.get(file)).walkFrom(test)));
+    return earliest.map(file -> new BlockLocation(file, open(files.get(file)).blocksFrom(test)));
   }
 
   private SortedFileReader open(SortedFile file) {

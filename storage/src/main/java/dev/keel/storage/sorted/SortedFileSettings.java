@@ -4,9 +4,9 @@ package dev.keel.storage.sorted;
  * The shape of sorted files.
  *
  * @param blockBytes the size at which a block is closed, and so about the least that a read costs
- * @param pageExtents how many blocks one page of the index covers
+ * @param blocksPerPage how many blocks one page of the index covers
  * @param stepBytes how much is written between flushes, and merged between looks at other work
- * @param mergeWidth how many files of one tier are merged into one of the next
+ * @param compactionWidth how many files of one tier are merged into one of the next
  * @param longRunBytes how much of each segment a file must hold, on average, to need no merging
  * @param smallFileBytes the size under which files are merged however long their runs are
  * @param largestFileBytes the size beyond which files are not merged
@@ -17,9 +17,9 @@ package dev.keel.storage.sorted;
  */
 public record SortedFileSettings(
     int blockBytes,
-    int pageExtents,
+    int blocksPerPage,
     int stepBytes,
-    int mergeWidth,
+    int compactionWidth,
     int longRunBytes,
     int smallFileBytes,
     long largestFileBytes,

@@ -23,7 +23,7 @@ final class SortedFileWriter {
   private final ChunkWriter out;
   private final List<IndexEntry> page = new ArrayList<>();
   private final List<IndexEntry> root = new ArrayList<>();
-  private @Nullable CopyVersionId lastEdition;
+  private @Nullable CopyVersionId lastVersionId;
 
   private boolean inBlock;
   private long lastEnd;
@@ -44,8 +44,8 @@ final class SortedFileWriter {
   }
 
   /** Where to put an edition's next batches, before saying what they have {@link #reached}. */
-  ChunkWriter blockOf(CopyVersionId edition) {
-    moveTo(edition);
+  ChunkWriter blockOf(CopyVersionId versionId) {
+    moveTo(versionId);
     if (!inBlock) {
       inBlock = true;
       blockOffset = out.offset();
@@ -63,8 +63,8 @@ final class SortedFileWriter {
   }
 
   /** Takes a batch that stays in the annex. */
-  void point(IndexEntry batch) {
-    moveTo(batch.edition());
+  void addRetainedBatch(IndexEntry batch) {
+    moveTo(batch.versionId());
     endBlock();
     index(batch);
   }
@@ -73,7 +73,7 @@ final class SortedFileWriter {
   Optional<SortedFile> finish(
       int tier, AppendSpan span, Optional<RetainedJournalFile> retainedFile) {
     if (segments == 0) {
-      abandon();
+      abort();
       return Optional.empty();
     }
     endBlock();
@@ -96,15 +96,15 @@ final class SortedFileWriter {
             retainedFile));
   }
 
-  void abandon() {
+  void abort() {
     file.close();
     disk.delete(FileKind.SORTED.fileName(number));
   }
 
-  private void moveTo(CopyVersionId edition) {
-    if (!edition.equals(lastEdition)) {
+  private void moveTo(CopyVersionId versionId) {
+    if (!versionId.equals(lastVersionId)) {
       endBlock();
-      lastEdition = edition;
+      lastVersionId = versionId;
       segments++;
     }
   }
@@ -112,7 +112,7 @@ final class SortedFileWriter {
   private void index(IndexEntry block) {
     page.add(block);
     bytes += block.length();
-    if (page.size() == settings.pageExtents()) {
+    if (page.size() == settings.blocksPerPage()) {
       endPage();
     }
   }
@@ -123,8 +123,8 @@ final class SortedFileWriter {
     }
     out.endChunk();
     int length = Math.toIntExact(out.offset() - blockOffset);
-    CopyVersionId edition = requireNonNull(lastEdition);
-    index(new IndexEntry(edition, lastEnd, lastTimestampMillis, blockOffset, length));
+    CopyVersionId versionId = requireNonNull(lastVersionId);
+    index(new IndexEntry(versionId, lastEnd, lastTimestampMillis, blockOffset, length));
     inBlock = false;
     // One large flush at the end would hold up the journal's.
     if (out.offset() - flushedOffset >= settings.stepBytes()) {

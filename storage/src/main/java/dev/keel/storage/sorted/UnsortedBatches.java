@@ -24,14 +24,14 @@ import java.util.stream.IntStream;
  */
 public final class UnsortedBatches {
   private static final class Run {
-    final CopyVersionId edition;
+    final CopyVersionId versionId;
     final int index;
     int batches;
     long bytes;
     boolean live = true;
 
-    Run(CopyVersionId edition, int index) {
-      this.edition = edition;
+    Run(CopyVersionId versionId, int index) {
+      this.versionId = versionId;
       this.index = index;
     }
   }
@@ -90,7 +90,7 @@ public final class UnsortedBatches {
   }
 
   void dropDead(SegmentCatalog catalog) {
-    runs.forEach(run -> run.live = catalog.isLive(run.edition));
+    runs.forEach(run -> run.live = catalog.isLive(run.versionId));
   }
 
   long liveBytes() {
@@ -105,18 +105,19 @@ public final class UnsortedBatches {
   }
 
   /** The batches that may stay in the annex are not written, but only pointed to. */
-  void writeLive(SortedFileWriter writer, Optional<JournalFileMap> annex) {
-    IntPredicate stays = batch -> annex.isPresent() && mayStayIn(annex.get(), batch);
-    List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.edition)).toList();
+  void writeLive(SortedFileWriter writer, Optional<JournalFileMap> retained) {
+    IntPredicate stays = batch -> retained.isPresent() && mayStayIn(retained.get(), batch);
+    List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.versionId)).toList();
     int[] order = orderFor(sorted);
     int from = 0;
     for (Run run : sorted) {
       int end = from + run.batches;
       while (from < end && run.live) {
         if (stays.test(order[from])) {
-          writer.point(extentIn(annex.orElseThrow(), run.edition, order[from++]));
+          writer.addRetainedBatch(
+              indexEntryIn(retained.orElseThrow(), run.versionId, order[from++]));
         } else {
-          from = writeBlock(run.edition, order, from, end, writer, stays);
+          from = writeBlock(run.versionId, order, from, end, writer, stays);
         }
       }
       from = end;
@@ -130,11 +131,11 @@ public final class UnsortedBatches {
     return readsWell && map.holds(addresses[batch]);
   }
 
-  private IndexEntry extentIn(JournalFileMap map, CopyVersionId edition, int batch) {
+  private IndexEntry indexEntryIn(JournalFileMap map, CopyVersionId versionId, int batch) {
     long address = addresses[batch];
     BatchHeader header = header(batch);
     return new IndexEntry(
-        edition,
+        versionId,
         header.end(),
         header.timestampMillis(),
         map.offsetOf(address),
@@ -163,13 +164,13 @@ public final class UnsortedBatches {
 
   /** Returns where in the order the next block begins. */
   private int writeBlock(
-      CopyVersionId edition,
+      CopyVersionId versionId,
       int[] order,
       int from,
       int end,
       SortedFileWriter writer,
       IntPredicate stays) {
-    ChunkWriter out = writer.blockOf(edition);
+    ChunkWriter out = writer.blockOf(versionId);
     int place = from;
     for (int bytes = 0;
         place < end && bytes < settings.blockBytes() && !stays.test(order[place]);

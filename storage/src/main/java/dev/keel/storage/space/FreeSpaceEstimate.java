@@ -11,7 +11,7 @@ public final class FreeSpaceEstimate {
   private static final Logger LOG = LoggerFactory.getLogger(FreeSpaceEstimate.class);
 
   /** An unsorted record needs a place in the journal, and then another in a sorted file. */
-  private static final int PLACES = 2;
+  private static final int WRITES_PER_RECORD = 2;
 
   private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0);
   private long unsortedBytes;
@@ -28,17 +28,17 @@ public final class FreeSpaceEstimate {
 
   public void onAppended(long bytes) {
     unsortedBytes += bytes;
-    reckon();
+    update();
   }
 
   /** Takes a new measurement, made when {@code sortedBytes} more of the records had been sorted. */
   public void onMeasured(DiskUsage measured, long sortedBytes) {
     usage = measured;
     unsortedBytes -= sortedBytes;
-    reckon();
+    update();
   }
 
-  private void reckon() {
+  private void update() {
     boolean wasFull = full;
     full = leftBytes() < usage.keptBytes() + (wasFull ? usage.marginBytes() : 0);
     if (full && !wasFull) {
@@ -49,6 +49,6 @@ public final class FreeSpaceEstimate {
   }
 
   private long leftBytes() {
-    return usage.freeBytes() - PLACES * unsortedBytes;
+    return usage.freeBytes() - WRITES_PER_RECORD * unsortedBytes;
   }
 }

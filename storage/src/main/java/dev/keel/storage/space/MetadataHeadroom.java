@@ -6,11 +6,11 @@ package dev.keel.storage.space;
  * with both. Any loop may read it.
  */
 public final class MetadataHeadroom {
-  private volatile long ledgerRoomBytes;
+  private volatile long raftLogHeadroomBytes;
   private volatile long checkpointBytes;
 
   public long bytes() {
-    return ledgerRoomBytes + checkpointBytes;
+    return raftLogHeadroomBytes + checkpointBytes;
   }
 
   public long checkpointBytes() {
@@ -21,8 +21,8 @@ public final class MetadataHeadroom {
    * Leaves room for a second copy of every ledger, and as much for what Raft writes between copies.
    * Raft may also take a snapshot at any time, which can be twice as large as the log that made it.
    */
-  public void setLedgerBytes(long allBytes, long largestBytes) {
-    ledgerRoomBytes = 2 * allBytes + 2 * largestBytes;
+  public void setRaftLogBytes(long allBytes, long largestBytes) {
+    raftLogHeadroomBytes = 2 * allBytes + 2 * largestBytes;
   }
 
   public void setCheckpointBytes(long bytes) {

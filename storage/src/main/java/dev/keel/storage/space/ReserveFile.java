@@ -13,7 +13,7 @@ final class ReserveFile {
   static final String NAME = "reserve";
 
   private static final int STEPS = 64;
-  private static final int CRUMBS = 4096;
+  private static final int RELEASE_MARGIN_DIVISOR = 4096;
 
   private final Disk disk;
   private final long usualBytes;
@@ -40,7 +40,8 @@ final class ReserveFile {
       return false;
     }
     try (DiskFile file = disk.open(NAME)) {
-      file.truncate(Math.max(floorBytes, bytes - wantedBytes - usualBytes / CRUMBS));
+      file.truncate(
+          Math.max(floorBytes, bytes - wantedBytes - usualBytes / RELEASE_MARGIN_DIVISOR));
       bytes = file.size();
       // Some file systems reuse the blocks only once their freeing is durable.
       file.flush();

@@ -45,8 +45,8 @@ public final class ReservedDisk implements Disk {
   }
 
   /** Has the reserve hold this room too, which is known only once the storage is recovered. */
-  public void reserveFor(MetadataHeadroom room) {
-    metadata = room;
+  public void reserveFor(MetadataHeadroom headroom) {
+    metadata = headroom;
   }
 
   /** Counts as much of the reserve as any file may have. */
@@ -62,18 +62,18 @@ public final class ReservedDisk implements Disk {
 
   @Override
   public DiskFile open(String name) {
-    return new ReservedFile(name, insist(name, 0, () -> disk.open(name)));
+    return new ReservedFile(name, retryWithReserve(name, 0, () -> disk.open(name)));
   }
 
   @Override
   public DiskFile openUncached(String name) {
-    return new ReservedFile(name, insist(name, 0, () -> disk.openUncached(name)));
+    return new ReservedFile(name, retryWithReserve(name, 0, () -> disk.openUncached(name)));
   }
 
   @Override
   public void rename(String from, String to) {
     var unused =
-        insist(
+        retryWithReserve(
             to,
             0,
             () -> {
@@ -103,7 +103,7 @@ public final class ReservedDisk implements Disk {
     }
   }
 
-  private <T> T insist(String name, long bytes, Supplier<T> attempt) {
+  private <T> T retryWithReserve(String name, long bytes, Supplier<T> attempt) {
     while (true) {
       try {
         return attempt.get();
@@ -137,7 +137,7 @@ public final class ReservedDisk implements Disk {
     public void write(long offset, ByteBuffer from) {
       int length = from.remaining();
       var unused =
-          insist(
+          retryWithReserve(
               name,
               length,
               () -> {

@@ -16,33 +16,34 @@ public final class BrokerRegistration {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerRegistration.class);
 
   private final MemberList members;
-  private final ClusterMapStore saved;
+  private final ClusterMapStore mapStore;
   private final ConnectionPool connections;
   private boolean registered;
-  private boolean asking;
+  private boolean inFlight;
   private boolean warned;
 
-  public BrokerRegistration(MemberList members, ClusterMapStore saved, ConnectionPool connections) {
+  public BrokerRegistration(
+      MemberList members, ClusterMapStore mapStore, ConnectionPool connections) {
     this.members = members;
-    this.saved = saved;
+    this.mapStore = mapStore;
     this.connections = connections;
-    saved.onChange(this::checkRoster);
+    mapStore.onChange(this::checkRoster);
     checkRoster();
   }
 
-  public void askIfNeeded() {
+  public void registerIfNeeded() {
     LeaderHint root = members.leaderOf(VnodeId.ROOT);
-    if (!registered && !asking && root != null) {
-      asking = true;
+    if (!registered && !inFlight && root != null) {
+      inFlight = true;
       connections.call(
-          root.leader(), new ClusterRequest.Register(members.self().broker()), this::answered);
+          root.leader(), new ClusterRequest.Register(members.self().broker()), this::onResponse);
     }
   }
 
-  private void answered(Result<ClusterMap> result) {
-    asking = false;
+  private void onResponse(Result<ClusterMap> result) {
+    inFlight = false;
     switch (result) {
-      case Result.Ok<ClusterMap>(var map) -> saved.offer(map);
+      case Result.Ok<ClusterMap>(var map) -> mapStore.offer(map);
       case Result.Failed<ClusterMap>(var failure) -> {
         if (!failure.isTransient() && !warned) {
           warned = true;
@@ -53,7 +54,7 @@ public final class BrokerRegistration {
   }
 
   private void checkRoster() {
-    ClusterMap map = saved.current();
+    ClusterMap map = mapStore.current();
     registered = map != null && map.roster().contains(members.self().broker());
   }
 }

@@ -50,7 +50,7 @@ public final class ClusterInitializer {
 
   private final Loop loop;
   private final MemberList members;
-  private final ClusterMapStore saved;
+  private final ClusterMapStore mapStore;
   private final GossipProtocol gossipProtocol;
   private final ConnectionPool connections;
   private final List<Address> seeds;
@@ -58,13 +58,13 @@ public final class ClusterInitializer {
   public ClusterInitializer(
       Loop loop,
       MemberList members,
-      ClusterMapStore saved,
+      ClusterMapStore mapStore,
       GossipProtocol gossipProtocol,
       ConnectionPool connections,
       List<Address> seeds) {
     this.loop = loop;
     this.members = members;
-    this.saved = saved;
+    this.mapStore = mapStore;
     this.gossipProtocol = gossipProtocol;
     this.connections = connections;
     this.seeds = seeds;
@@ -72,9 +72,9 @@ public final class ClusterInitializer {
 
   /** Takes an operator's request to the broker that decides. */
   public void init(Init init, Callback<ClusterMap> done) {
-    MemberState lowest = lowestOf(voters());
-    if (saved.isSpokenFor() || isSelf(lowest)) {
-      found(init, done);
+    MemberState lowest = lowestOf(participants());
+    if (mapStore.hasOrIsSavingMap() || isSelf(lowest)) {
+      initializeHere(init, done);
     } else {
       connections.call(
           lowest.address(),
@@ -83,7 +83,7 @@ public final class ClusterInitializer {
     }
   }
 
-  public void found(Init init, Callback<ClusterMap> done) {
+  public void initializeHere(Init init, Callback<ClusterMap> done) {
     if (init.vnodes() < 1 || init.vnodes() > MAX_VNODES) {
       done.refuse(ErrorCode.BAD_REQUEST, "A cluster has from 1 to " + MAX_VNODES + " vnodes.");
     } else if (init.maxRecordBytes() < 1
@@ -96,9 +96,9 @@ public final class ClusterInitializer {
     }
   }
 
-  public Result<GossipMessage> answerCanvass(GossipMessage gossip) {
-    return saved.isSpokenFor()
-        ? Result.failed(alreadyFounded())
+  public Result<GossipMessage> answerPreInitExchange(GossipMessage gossip) {
+    return mapStore.hasOrIsSavingMap()
+        ? Result.failed(alreadyInitialized())
         : gossipProtocol.answerExchange(gossip);
   }
 
@@ -116,51 +116,55 @@ public final class ClusterInitializer {
   }
 
   private void decide(Init init, Set<DiskId> heard, Callback<ClusterMap> done) {
-    List<MemberState> voters = voters();
+    List<MemberState> participants = participants();
     List<MemberState> unheard =
-        voters.stream().filter(voter -> !heard.contains(voter.disk())).toList();
-    Failure obstacle = obstacleTo(init, voters);
-    if (obstacle != null) {
-      done.fail(obstacle);
+        participants.stream().filter(participant -> !heard.contains(participant.disk())).toList();
+    Failure refusal = refusalOf(init, participants);
+    if (refusal != null) {
+      done.fail(refusal);
     } else if (!unheard.isEmpty()) {
       heard.addAll(unheard.stream().map(MemberState::disk).toList());
-      canvass(unheard, done, () -> decide(init, heard, done));
+      exchangeWith(unheard, done, () -> decide(init, heard, done));
     } else {
       var id = new ClusterId(loop.random().nextLong());
-      List<Broker> founders = voters.stream().map(MemberState::broker).toList();
-      adopt(InitialClusterMap.of(id, founders, init.vnodes(), init.maxRecordBytes()), done);
+      List<Broker> initialBrokers = participants.stream().map(MemberState::broker).toList();
+      adopt(InitialClusterMap.of(id, initialBrokers, init.vnodes(), init.maxRecordBytes()), done);
     }
   }
 
-  private @Nullable Failure obstacleTo(Init init, List<MemberState> voters) {
+  private @Nullable Failure refusalOf(Init init, List<MemberState> participants) {
     int needed = Math.max(Math.max(InitialClusterMap.REPLICAS, majority()), init.expectedBrokers());
-    if (saved.isSpokenFor()) {
-      return alreadyFounded();
+    if (mapStore.hasOrIsSavingMap()) {
+      return alreadyInitialized();
     }
-    if (voters.size() < needed) {
+    if (participants.size() < needed) {
       return notYet(
           "Only %d of the %d brokers needed have found each other: start the rest, and check their seeds."
-              .formatted(voters.size(), needed));
+              .formatted(participants.size(), needed));
     }
-    if (!isSelf(lowestOf(voters))) {
+    if (!isSelf(lowestOf(participants))) {
       return notYet("The brokers are still finding each other: try again.");
     }
     var names = new HashSet<BrokerId>();
-    return voters.stream()
+    return participants.stream()
         .map(MemberState::broker)
         .filter(broker -> !names.add(broker.id()))
         .findFirst()
-        .map(twin -> notYet("Two brokers have the id " + twin.id() + ": give each its own."))
+        .map(
+            duplicate ->
+                notYet("Two brokers have the id " + duplicate.id() + ": give each its own."))
         .orElse(null);
   }
 
-  private void canvass(List<MemberState> voters, Callback<?> refused, Runnable allAgree) {
+  private void exchangeWith(
+      List<MemberState> participants, Callback<?> refused, Runnable allAgree) {
     members.announce(true);
     Gather.<MemberState, GossipMessage>each(
-        voters,
-        (voter, answer) ->
+        participants,
+        (participant, answer) ->
             gossipProtocol.canvass(
-                voter.address(), result -> answer.complete(result.then(of -> from(voter, of)))),
+                participant.address(),
+                result -> answer.complete(result.then(of -> from(participant, of)))),
         answers ->
             answers.stream()
                 .flatMap(ClusterInitializer::failureIn)
@@ -169,10 +173,11 @@ public final class ClusterInitializer {
                     failure -> refused.fail(failure.withOutcome(Outcome.REFUSED)), allAgree));
   }
 
-  private static Result<GossipMessage> from(MemberState voter, GossipMessage reply) {
-    return reply.sender().disk().equals(voter.disk())
+  private static Result<GossipMessage> from(MemberState participant, GossipMessage reply) {
+    return reply.sender().disk().equals(participant.disk())
         ? Result.ok(reply)
-        : Result.failed(notYet("The broker at " + voter.address() + " has changed: try again."));
+        : Result.failed(
+            notYet("The broker at " + participant.address() + " has changed: try again."));
   }
 
   private static Stream<Failure> failureIn(Result<GossipMessage> answer) {
@@ -182,10 +187,10 @@ public final class ClusterInitializer {
   }
 
   private void adopt(ClusterMap map, Callback<ClusterMap> done) {
-    saved.offer(map, () -> done.ok(map));
+    mapStore.offer(map, () -> done.ok(map));
   }
 
-  private List<MemberState> voters() {
+  private List<MemberState> participants() {
     return members.all().stream()
         .filter(memberState -> memberState.isUp() || memberState.initializing())
         .toList();
@@ -206,15 +211,16 @@ public final class ClusterInitializer {
     return memberState.disk().equals(members.self().disk());
   }
 
-  private static MemberState lowestOf(List<MemberState> voters) {
-    return Collections.min(voters, Comparator.comparingLong(voter -> voter.disk().value()));
+  private static MemberState lowestOf(List<MemberState> participants) {
+    return Collections.min(
+        participants, Comparator.comparingLong(participant -> participant.disk().value()));
   }
 
   private static Failure notYet(String message) {
     return Failure.refused(ErrorCode.UNAVAILABLE, message);
   }
 
-  private static Failure alreadyFounded() {
+  private static Failure alreadyInitialized() {
     return Failure.refused(ErrorCode.CONFLICT, "The cluster has already been initialized.");
   }
 }

@@ -20,10 +20,10 @@ public final class InitialClusterMap {
 
   private InitialClusterMap() {}
 
-  public static ClusterMap of(ClusterId id, List<Broker> founders, int vnodes, int maxRecordBytes) {
-    check(founders.size() >= REPLICAS, "a cluster has enough brokers for a vnode's replicas");
+  public static ClusterMap of(ClusterId id, List<Broker> brokers, int vnodes, int maxRecordBytes) {
+    check(brokers.size() >= REPLICAS, "a cluster has enough brokers for a vnode's replicas");
     List<Broker> roster =
-        founders.stream().sorted(Comparator.comparing(broker -> broker.id().value())).toList();
+        brokers.stream().sorted(Comparator.comparing(broker -> broker.id().value())).toList();
     List<DiskId> disks = roster.stream().map(Broker::disk).toList();
     long arc = Long.divideUnsigned(-1L, vnodes) + 1;
     List<Vnode> ring =
@@ -33,7 +33,7 @@ public final class InitialClusterMap {
                     new Vnode(
                         new VnodeId(i + 1),
                         Long.MIN_VALUE + i * arc,
-                        ReplicaSet.initial(deal(i, disks))))
+                        ReplicaSet.initial(roundRobin(i, disks))))
             .toList();
     int rootSize = ClusterMap.rootReplicasAmong(disks.size());
     List<DiskId> root = disks.reversed().stream().limit(rootSize).toList();
@@ -47,12 +47,12 @@ public final class InitialClusterMap {
    * first in every lap, so each lap starts one further on. The other two take turns at being
    * second, so that a dead broker's vnodes do not all fall to one.
    */
-  private static List<DiskId> deal(int vnode, List<DiskId> disks) {
-    int dealt = vnode * REPLICAS;
-    int first = dealt + (disks.size() % REPLICAS == 0 ? dealt / disks.size() : 0);
+  private static List<DiskId> roundRobin(int vnode, List<DiskId> disks) {
+    int assigned = vnode * REPLICAS;
+    int first = assigned + (disks.size() % REPLICAS == 0 ? assigned / disks.size() : 0);
     int turn = vnode / disks.size() % 2;
     return IntStream.of(first, first + 1 + turn, first + 2 - turn)
-        .mapToObj(seat -> disks.get(seat % disks.size()))
+        .mapToObj(index -> disks.get(index % disks.size()))
         .toList();
   }
 }

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * old.
  */
 public final class StartupRollbackCheck {
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * How long a majority waits for the rest, one of which may be the only witness of the last flush.
@@ -36,13 +36,13 @@ public final class StartupRollbackCheck {
   /**
    * The last run's final marks may still have been on their way to a peer when it first answered.
    */
-  private static final Duration SECOND_THOUGHTS = Duration.ofSeconds(2);
+  private static final Duration RECHECK_DELAY = Duration.ofSeconds(2);
 
   private enum State {
     ASKING,
     WAITING,
-    CLEARED,
-    REFUTED
+    PASSED,
+    FAILED
   }
 
   private final Loop loop;
@@ -50,7 +50,7 @@ public final class StartupRollbackCheck {
   private final MemberList members;
   private final RosterPeers rosterPeers;
   private final TimedCalls calls;
-  private final Consumer<String> onOldDisk;
+  private final Consumer<String> onRollback;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Set<BrokerId> asking = new HashSet<>();
   private final Set<BrokerId> answered = new HashSet<>();
@@ -63,17 +63,17 @@ public final class StartupRollbackCheck {
       MemberList members,
       RosterPeers rosterPeers,
       TimedCalls calls,
-      Consumer<String> onOldDisk) {
+      Consumer<String> onRollback) {
     this.loop = loop;
     this.identity = identity;
     this.members = members;
     this.rosterPeers = rosterPeers;
     this.calls = calls;
-    this.onOldDisk = onOldDisk;
-    this.state = identity.isNew() ? State.CLEARED : State.ASKING;
+    this.onRollback = onRollback;
+    this.state = identity.isNew() ? State.PASSED : State.ASKING;
     // Word of a broker, or of this one's first map, is worth more than a round to a start that
     // waits.
-    Deferred askAgain = new Deferred(loop, this::askWhoeverIsLeft);
+    Deferred askAgain = new Deferred(loop, this::askRemainingPeers);
     members.onChange(
         () -> {
           if (state == State.ASKING) {
@@ -82,20 +82,20 @@ public final class StartupRollbackCheck {
         });
   }
 
-  public boolean isCleared() {
-    return state == State.CLEARED;
+  public boolean hasPassed() {
+    return state == State.PASSED;
   }
 
-  public void whenCleared(Runnable listener) {
-    if (isCleared()) {
+  public void whenPassed(Runnable listener) {
+    if (hasPassed()) {
       listener.run();
     } else {
       listeners.add(listener);
     }
   }
 
-  public void askWhoeverIsLeft() {
-    if (identity.isNew() || state == State.REFUTED) {
+  public void askRemainingPeers() {
+    if (identity.isNew() || state == State.FAILED) {
       return;
     }
     for (Broker peer : rosterPeers.others()) {
@@ -105,49 +105,49 @@ public final class StartupRollbackCheck {
         ask(peer);
       }
     }
-    consider();
+    checkMajority();
   }
 
   private void ask(Broker peer) {
     calls.call(
         peer.address(),
         new GetWatermarks(requireNonNull(rosterPeers.cluster()), identity.disk()),
-        PATIENCE,
+        REQUEST_TIMEOUT,
         result -> {
           asking.remove(peer.id());
           if (result instanceof Result.Ok<GetWatermarks.PeerView>(var seen)) {
-            hear(seen);
+            onWatermarks(seen);
           }
-          consider();
+          checkMajority();
         });
   }
 
-  private void hear(GetWatermarks.PeerView seen) {
+  private void onWatermarks(GetWatermarks.PeerView seen) {
     dueAgain.remove(seen.peer());
     if (answered.add(seen.peer())) {
-      loop.schedule(SECOND_THOUGHTS, () -> dueAgain.add(seen.peer()));
+      loop.schedule(RECHECK_DELAY, () -> dueAgain.add(seen.peer()));
     }
-    if (state != State.REFUTED && seen.watermarks().stream().anyMatch(identity::isBehind)) {
-      state = State.REFUTED;
-      onOldDisk.accept(
+    if (state != State.FAILED && seen.watermarks().stream().anyMatch(identity::isBehind)) {
+      state = State.FAILED;
+      onRollback.accept(
           "This data directory is an old copy, or its journal has lost its end: broker %s saw disk %s flush more."
               .formatted(seen.peer(), identity.disk()));
     }
   }
 
-  private void consider() {
+  private void checkMajority() {
     if (state == State.ASKING && rosterPeers.isMajority(answered)) {
       state = State.WAITING;
-      loop.schedule(GRACE, this::clear);
+      loop.schedule(GRACE, this::pass);
     }
     if (asking.isEmpty()) {
-      clear();
+      pass();
     }
   }
 
-  private void clear() {
+  private void pass() {
     if (state == State.WAITING) {
-      state = State.CLEARED;
+      state = State.PASSED;
       listeners.forEach(Runnable::run);
     }
   }

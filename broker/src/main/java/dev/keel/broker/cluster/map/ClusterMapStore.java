@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterMapStore {
   private static final Duration SCRUB_PERIOD = Duration.ofSeconds(10);
-  private static final Duration WAIT_FOR_ROOM = Duration.ofMillis(250);
+  private static final Duration DISK_FULL_BACKOFF = Duration.ofMillis(250);
 
   private final Disk disk;
   private final Loop loop;
@@ -29,7 +29,7 @@ public final class ClusterMapStore {
   // These belong to the disk's loop.
   private final List<Runnable> awaitingSave = new ArrayList<>();
   private DiskIdentity identity;
-  private boolean awaitingRoom;
+  private boolean awaitingFreeSpace;
 
   public ClusterMapStore(DiskIdentity identity, Disk disk, Loop loop, Loop diskLoop) {
     this.identity = identity;
@@ -38,7 +38,7 @@ public final class ClusterMapStore {
     this.diskLoop = diskLoop;
     this.current = identity.map();
     this.newest = identity.map();
-    diskLoop.execute(() -> diskLoop.every(SCRUB_PERIOD, this::mend));
+    diskLoop.execute(() -> diskLoop.every(SCRUB_PERIOD, this::repairIfDamaged));
   }
 
   public @Nullable ClusterMap current() {
@@ -54,7 +54,7 @@ public final class ClusterMapStore {
   }
 
   /** Whether this broker has a cluster, or will have once a save that is under way ends. */
-  public boolean isSpokenFor() {
+  public boolean hasOrIsSavingMap() {
     return newest != null;
   }
 
@@ -71,7 +71,7 @@ public final class ClusterMapStore {
   public void offer(ClusterMap map) {
     if (wants(map.id(), map.epoch())) {
       newest = map;
-      diskLoop.execute(() -> take(map));
+      diskLoop.execute(() -> adopt(map));
     }
   }
 
@@ -80,7 +80,7 @@ public final class ClusterMapStore {
     offer(map);
     diskLoop.execute(
         () -> {
-          if (awaitingRoom) {
+          if (awaitingFreeSpace) {
             awaitingSave.add(then);
           } else {
             loop.execute(then);
@@ -88,9 +88,9 @@ public final class ClusterMapStore {
         });
   }
 
-  private void take(ClusterMap map) {
+  private void adopt(ClusterMap map) {
     identity = identity.with(map);
-    if (!awaitingRoom) {
+    if (!awaitingFreeSpace) {
       save();
     }
   }
@@ -99,11 +99,11 @@ public final class ClusterMapStore {
     try {
       identity.saveTo(disk);
     } catch (DiskFullException full) {
-      awaitingRoom = true;
-      diskLoop.schedule(WAIT_FOR_ROOM, this::save);
+      awaitingFreeSpace = true;
+      diskLoop.schedule(DISK_FULL_BACKOFF, this::save);
       return;
     }
-    awaitingRoom = false;
+    awaitingFreeSpace = false;
     ClusterMap map = identity.map();
     loop.execute(
         () -> {
@@ -115,8 +115,8 @@ public final class ClusterMapStore {
   }
 
   /** A file that has rotted would cost the next start the whole disk. */
-  private void mend() {
-    if (!awaitingRoom && !DiskIdentity.isWholeOn(disk)) {
+  private void repairIfDamaged() {
+    if (!awaitingFreeSpace && !DiskIdentity.isIntactOn(disk)) {
       save();
     }
   }

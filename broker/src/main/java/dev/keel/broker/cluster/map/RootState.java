@@ -32,25 +32,28 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   @Override
   public Result<ClusterMap> apply(RootCommand command, Term term) {
     return switch (command) {
-      case RootCommand.Initialize(var founding) -> settleOn(map == null ? founding : map);
-      case RootCommand.RegisterBroker(var broker, var replaces) -> enrol(begun(), broker, replaces);
+      case RootCommand.Initialize(var initial) -> setMap(map == null ? initial : map);
+      case RootCommand.RegisterBroker(var broker, var replaces) ->
+          register(initializedMap(), broker, replaces);
       case RootCommand.ReplaceMap(var next) ->
-          next.epoch() == begun().epoch() + 1
-              ? settleOn(next)
+          next.epoch() == initializedMap().epoch() + 1
+              ? setMap(next)
               : Result.refused(ErrorCode.CONFLICT, "The map has changed meanwhile.");
     };
   }
 
-  private ClusterMap begun() {
+  private ClusterMap initializedMap() {
     return requireNonNull(map, "The root is begun before all else.");
   }
 
-  private Result<ClusterMap> enrol(ClusterMap old, Broker broker, @Nullable DiskId replaces) {
+  private Result<ClusterMap> register(ClusterMap old, Broker broker, @Nullable DiskId replaces) {
     if (old.roster().contains(broker)) {
       return Result.ok(old);
     }
-    if (rivalOf(broker, old).filter(rival -> !rival.disk().equals(replaces)).isPresent()) {
-      return Result.failed(nameTaken(broker));
+    if (otherDiskWithIdOf(broker, old)
+        .filter(rival -> !rival.disk().equals(replaces))
+        .isPresent()) {
+      return Result.failed(idTaken(broker));
     }
     List<Broker> roster =
         Stream.concat(
@@ -59,24 +62,24 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
                     .filter(other -> !other.disk().equals(broker.disk())),
                 Stream.of(broker))
             .toList();
-    return settleOn(old.withRoster(roster).inNextEpoch());
+    return setMap(old.withRoster(roster).inNextEpoch());
   }
 
   /** The roster's broker of the same name, if it has another disk. */
-  public static Optional<Broker> rivalOf(Broker broker, ClusterMap map) {
+  public static Optional<Broker> otherDiskWithIdOf(Broker broker, ClusterMap map) {
     return map.roster().stream()
         .filter(other -> other.id().equals(broker.id()) && !other.disk().equals(broker.disk()))
         .findFirst();
   }
 
-  public static Failure nameTaken(Broker broker) {
+  public static Failure idTaken(Broker broker) {
     return Failure.refused(
         ErrorCode.CONFLICT,
         "Another broker is running with the id %s: stop it, or choose another id."
             .formatted(broker.id()));
   }
 
-  private Result<ClusterMap> settleOn(ClusterMap next) {
+  private Result<ClusterMap> setMap(ClusterMap next) {
     map = next;
     return Result.ok(next);
   }

@@ -131,7 +131,7 @@ public final class GossipProtocol {
   }
 
   private void adopt(ClusterMap map, Address from) {
-    if (saved.isSpokenFor()) {
+    if (saved.hasOrIsSavingMap()) {
       saved.offer(map);
     } else {
       // Whatever the cluster said before this broker belonged to it went unheard.

@@ -27,5 +27,5 @@ public interface Leadership<C, R> {
    * The state machine then reflects every command that was answered before the call. One round
    * serves all who wait. Fails with a refusal.
    */
-  void confirm(Callback<Term> done);
+  void readIndex(Callback<Term> done);
 }

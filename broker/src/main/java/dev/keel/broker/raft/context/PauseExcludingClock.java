@@ -23,20 +23,21 @@ public final class PauseExcludingClock extends Clock {
   private static final Duration TICK = Duration.ofMillis(20);
 
   /** Long enough that a loop which is merely busy still sends a heartbeat on every tick. */
-  private static final long LONGEST_STEP_NANOS =
+  private static final long MAX_STEP_NANOS =
       TimeUnit.MILLISECONDS.toNanos(RaftTimings.HEARTBEAT_MILLIS);
 
-  private record Alarm(long dueMillis, long order, Runnable task) {}
+  private record ScheduledTask(long dueMillis, long order, Runnable task) {}
 
   private final Loop loop;
-  private final Queue<Alarm> alarms =
+  private final Queue<ScheduledTask> scheduled =
       new PriorityQueue<>(
-          Comparator.comparingLong(Alarm::dueMillis).thenComparingLong(Alarm::order));
-  private long alarmsSet;
+          Comparator.comparingLong(ScheduledTask::dueMillis)
+              .thenComparingLong(ScheduledTask::order));
+  private long scheduledCount;
   private long lastTickNanos;
 
   /** MicroRaft takes zero for "never heard", so that must be long ago from the start. */
-  private long awakeNanos = Duration.ofDays(1).toNanos();
+  private long runningNanos = Duration.ofDays(1).toNanos();
 
   public PauseExcludingClock(Loop loop) {
     this.loop = loop;
@@ -49,21 +50,21 @@ public final class PauseExcludingClock extends Clock {
     if (delayMillis == RaftTimings.HEARTBEAT_MILLIS) {
       dueMillis -= dueMillis % RaftTimings.HEARTBEAT_MILLIS;
     }
-    alarms.add(new Alarm(dueMillis, alarmsSet++, task));
+    scheduled.add(new ScheduledTask(dueMillis, scheduledCount++, task));
   }
 
   private void tick() {
     long nowNanos = loop.nanoTime();
-    awakeNanos += Math.min(nowNanos - lastTickNanos, LONGEST_STEP_NANOS);
+    runningNanos += Math.min(nowNanos - lastTickNanos, MAX_STEP_NANOS);
     lastTickNanos = nowNanos;
-    while (!alarms.isEmpty() && alarms.element().dueMillis() <= millis()) {
-      alarms.remove().task().run();
+    while (!scheduled.isEmpty() && scheduled.element().dueMillis() <= millis()) {
+      scheduled.remove().task().run();
     }
   }
 
   @Override
   public long millis() {
-    return TimeUnit.NANOSECONDS.toMillis(awakeNanos);
+    return TimeUnit.NANOSECONDS.toMillis(runningNanos);
   }
 
   @Override

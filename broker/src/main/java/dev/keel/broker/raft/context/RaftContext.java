@@ -10,7 +10,7 @@ import java.util.function.Predicate;
  * What all the replicas on one host share.
  *
  * @param isFit whether a disk's broker should lead
- * @param isStrained whether it is slow just now, though fit
+ * @param isSlow whether it is slow just now, though fit
  */
 public record RaftContext(
     Loop loop,
@@ -18,4 +18,4 @@ public record RaftContext(
     RaftLogStore raftLogs,
     RaftTransport transport,
     Predicate<DiskId> isFit,
-    Predicate<DiskId> isStrained) {}
+    Predicate<DiskId> isSlow) {}

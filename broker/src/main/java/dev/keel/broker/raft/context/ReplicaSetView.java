@@ -46,17 +46,17 @@ public final class ReplicaSetView {
     return isFit.test(replica.disk());
   }
 
-  public boolean isFirstChoice(ReplicaIncarnation replica) {
+  public boolean isPreferredLeader(ReplicaIncarnation replica) {
     return replica.equals(replicaSet.hosts().getFirst()) && isFit(replica);
   }
 
   /** Who should lead, best first: the fit in the map's order, and then the others. */
-  public List<ReplicaIncarnation> succession() {
+  public List<ReplicaIncarnation> leaderPreference() {
     return replicaSet.hosts().stream().sorted(Comparator.comparing(host -> !isFit(host))).toList();
   }
 
   public boolean ranksAbove(ReplicaIncarnation peer) {
-    List<ReplicaIncarnation> succession = succession();
-    return !succession.contains(peer) || succession.indexOf(self) < succession.indexOf(peer);
+    List<ReplicaIncarnation> preference = leaderPreference();
+    return !preference.contains(peer) || preference.indexOf(self) < preference.indexOf(peer);
   }
 }

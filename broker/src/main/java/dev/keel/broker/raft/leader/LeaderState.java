@@ -30,25 +30,25 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
   private final VoterLivenessCheck voterCheck;
   private final RaftReconfiguration reconfiguration;
   private final LeadershipTransfer transfer;
-  private boolean over;
+  private boolean ended;
 
   public LeaderState(
-      RaftContext host,
+      RaftContext context,
       ReplicaSetView replicaSetView,
       MicroRaftNode node,
       Codec<C> codec,
       Deferred onChange) {
-    this.loop = host.loop();
+    this.loop = context.loop();
     this.node = node;
     this.codec = codec;
     this.onChange = onChange;
     this.term = node.term();
     this.proposals = new ProposalQueue<>(node, term);
     this.readIndex = new ReadIndexBatcher(node, term);
-    this.followers = new FollowerProgressTracker(node, host.clock());
-    this.voterCheck = new VoterLivenessCheck(node, host.clock(), followers);
+    this.followers = new FollowerProgressTracker(node, context.clock());
+    this.voterCheck = new VoterLivenessCheck(node, context.clock(), followers);
     this.reconfiguration = new RaftReconfiguration(node, replicaSetView.self(), followers);
-    this.transfer = new LeadershipTransfer(node, replicaSetView, host, followers);
+    this.transfer = new LeadershipTransfer(node, replicaSetView, context, followers);
   }
 
   @Override
@@ -58,12 +58,12 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
 
   @Override
   public void propose(C command, Callback<R> done) {
-    admit(over ? notLeader() : proposals.offer(codec.encode(command), done), done);
+    admit(ended ? notLeader() : proposals.offer(codec.encode(command), done), done);
   }
 
   @Override
-  public void confirm(Callback<Term> done) {
-    admit(over ? notLeader() : readIndex.offer(done), done);
+  public void readIndex(Callback<Term> done) {
+    admit(ended ? notLeader() : readIndex.offer(done), done);
   }
 
   private void admit(@Nullable Failure refusal, Callback<?> done) {
@@ -74,13 +74,13 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
     }
   }
 
-  public boolean stands() {
+  public boolean isCurrent() {
     return node.leads(term);
   }
 
-  public void heard(ReplicaIncarnation from, RaftRpc message) {
-    if (message instanceof RaftRpc.Appended ack && ack.term() == term.value()) {
-      followers.answered(from, ack.round());
+  public void onMessage(ReplicaIncarnation from, RaftRpc message) {
+    if (message instanceof RaftRpc.AppendAccepted ack && ack.term() == term.value()) {
+      followers.onAck(from, ack.round());
     }
   }
 
@@ -89,21 +89,21 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
   }
 
   /** Says whether an unhurried handover has now begun. */
-  public boolean review(boolean mayBegin) {
-    boolean begun = transfer.review(mayBegin);
-    followers.review();
+  public boolean tick(boolean mayBegin) {
+    boolean begun = transfer.tick(mayBegin);
+    followers.tick();
     return begun;
   }
 
   /** See {@code RaftHost.order}. */
-  public ReplicaMove.Stage order(ReplicaMove move) {
+  public ReplicaMove.Stage moveReplica(ReplicaMove move) {
     onChange.request();
-    return reconfiguration.order(move);
+    return reconfiguration.request(move);
   }
 
   /** See {@code RaftHost.callRoll}. */
-  public void callRoll(Callback<Boolean> done) {
-    confirm(voterCheck.begin(done));
+  public void checkVoters(Callback<Boolean> done) {
+    readIndex(voterCheck.begin(done));
   }
 
   public void answer() {
@@ -113,11 +113,11 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
 
   /** Hands MicroRaft what this turn has gathered. */
   public void advance() {
-    if (stands()) {
-      transfer.advance(reconfiguration.mustStepAside());
+    if (isCurrent()) {
+      transfer.advance(reconfiguration.mustTransferLeadership());
       if (!transfer.holdsProposals()) {
         reconfiguration.advance();
-        proposals.log();
+        proposals.appendToLog();
       }
       readIndex.beginRound();
       voterCheck.answer();
@@ -125,10 +125,10 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
   }
 
   public void end() {
-    over = true;
-    proposals.abandon(notLeader());
-    readIndex.abandon(notLeader());
-    voterCheck.abandon(notLeader());
+    ended = true;
+    proposals.failAll(notLeader());
+    readIndex.failAll(notLeader());
+    voterCheck.failAll(notLeader());
   }
 
   private Failure notLeader() {

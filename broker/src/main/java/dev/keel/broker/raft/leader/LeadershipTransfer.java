@@ -22,119 +22,120 @@ import org.jspecify.annotations.Nullable;
  * few elections, and its loss moves each group once.
  */
 final class LeadershipTransfer {
-  private static final int STEADY_REVIEWS = 12;
+  private static final int STEADY_TICKS = 12;
 
   /** A handover is work for both sides. It waits while either is slow, but that may be for good. */
-  private static final int STRAINED_REVIEWS = 120;
+  private static final int STEADY_TICKS_WHEN_SLOW = 120;
 
   /**
    * A leader that is in a hurry may be so because its disk is slow, and then so is the draining.
    */
-  private static final long HURRIED_DRAIN_MILLIS = 1_000;
+  private static final long URGENT_DRAIN_MILLIS = 1_000;
 
   private final MicroRaftNode node;
   private final ReplicaSetView replicaSetView;
   private final PauseExcludingClock clock;
-  private final Predicate<DiskId> isStrained;
+  private final Predicate<DiskId> isSlow;
   private final FollowerProgressTracker followers;
-  private @Nullable ReplicaIncarnation favourite;
-  private int steadyReviews;
+  private @Nullable ReplicaIncarnation preferred;
+  private int steadyTicks;
 
   /** To whom the log is draining. */
-  private @Nullable ReplicaIncarnation heir;
+  private @Nullable ReplicaIncarnation target;
 
-  private @Nullable ReplicaIncarnation lastHeir;
+  private @Nullable ReplicaIncarnation lastTarget;
   private long drainUntilMillis;
-  private long restUntilMillis;
+  private long backoffUntilMillis;
   private @Nullable CompletableFuture<?> transfer;
 
   LeadershipTransfer(
       MicroRaftNode node,
       ReplicaSetView replicaSetView,
-      RaftContext host,
+      RaftContext context,
       FollowerProgressTracker followers) {
     this.node = node;
     this.replicaSetView = replicaSetView;
-    this.clock = host.clock();
-    this.isStrained = host.isStrained();
+    this.clock = context.clock();
+    this.isSlow = context.isSlow();
     this.followers = followers;
   }
 
   /** Notes how the replica that should lead is doing, and says whether a handover has now begun. */
-  boolean review(boolean mayBegin) {
+  boolean tick(boolean mayBegin) {
     ReplicaIncarnation best =
-        heirs().filter(replicaSetView::isFirstChoice).findFirst().orElse(null);
-    boolean steady = best != null && best.equals(favourite) && followers.keepsUp(best);
-    steadyReviews = steady && !holdsProposals() ? steadyReviews + 1 : 0;
-    favourite = best;
-    if (best == null || !mayBegin || steadyReviews < reviewsBefore(best)) {
+        candidates().filter(replicaSetView::isPreferredLeader).findFirst().orElse(null);
+    boolean steady = best != null && best.equals(preferred) && followers.isCaughtUp(best);
+    steadyTicks = steady && !holdsProposals() ? steadyTicks + 1 : 0;
+    preferred = best;
+    if (best == null || !mayBegin || steadyTicks < ticksBefore(best)) {
       return false;
     }
-    begin(best, FollowerProgressTracker.REVIEW_MILLIS);
+    begin(best, FollowerProgressTracker.TICK_MILLIS);
     return true;
   }
 
-  private int reviewsBefore(ReplicaIncarnation next) {
-    return isStrained.test(next.disk()) || isStrained.test(replicaSetView.self().disk())
-        ? STRAINED_REVIEWS
-        : STEADY_REVIEWS;
+  private int ticksBefore(ReplicaIncarnation next) {
+    return isSlow.test(next.disk()) || isSlow.test(replicaSetView.self().disk())
+        ? STEADY_TICKS_WHEN_SLOW
+        : STEADY_TICKS;
   }
 
   void suspect(DiskId peer) {
-    if (favourite != null && favourite.disk().equals(peer)) {
-      steadyReviews = 0;
+    if (preferred != null && preferred.disk().equals(peer)) {
+      steadyTicks = 0;
     }
-    if (heir != null && heir.disk().equals(peer)) {
-      giveUp();
+    if (target != null && target.disk().equals(peer)) {
+      abort();
     }
   }
 
   void advance(boolean leaving) {
     if (transfer != null && transfer.isDone()) {
-      giveUp();
+      abort();
     }
     if (!holdsProposals() && (leaving || !replicaSetView.isFit(replicaSetView.self()))) {
-      hurry(leaving);
+      beginUrgently(leaving);
     }
-    if (heir == null) {
+    if (target == null) {
       return;
     }
-    if (node.isAllCommitted() && followers.has(heir, node.commitIndex())) {
-      transfer = node.transferTo(heir);
-      heir = null;
+    if (node.isAllCommitted() && followers.hasReplicated(target, node.commitIndex())) {
+      transfer = node.transferTo(target);
+      target = null;
     } else if (clock.millis() >= drainUntilMillis) {
-      giveUp();
+      abort();
     }
   }
 
   boolean holdsProposals() {
-    return heir != null || transfer != null;
+    return target != null || transfer != null;
   }
 
   /** An heir that has just failed to take over goes to the back of the line. */
-  private void hurry(boolean evenToTheUnfit) {
-    if (clock.millis() >= restUntilMillis) {
-      heirs()
+  private void beginUrgently(boolean evenToTheUnfit) {
+    if (clock.millis() >= backoffUntilMillis) {
+      candidates()
           .filter(
-              voter -> (evenToTheUnfit || replicaSetView.isFit(voter)) && followers.keepsUp(voter))
-          .min(Comparator.comparing(voter -> voter.equals(lastHeir)))
-          .ifPresent(voter -> begin(voter, HURRIED_DRAIN_MILLIS));
+              voter ->
+                  (evenToTheUnfit || replicaSetView.isFit(voter)) && followers.isCaughtUp(voter))
+          .min(Comparator.comparing(voter -> voter.equals(lastTarget)))
+          .ifPresent(voter -> begin(voter, URGENT_DRAIN_MILLIS));
     }
   }
 
-  private Stream<ReplicaIncarnation> heirs() {
-    return replicaSetView.succession().stream().filter(node.otherVoters()::contains);
+  private Stream<ReplicaIncarnation> candidates() {
+    return replicaSetView.leaderPreference().stream().filter(node.otherVoters()::contains);
   }
 
   private void begin(ReplicaIncarnation chosen, long drainMillis) {
-    heir = chosen;
-    lastHeir = chosen;
+    target = chosen;
+    lastTarget = chosen;
     drainUntilMillis = clock.millis() + drainMillis;
   }
 
-  private void giveUp() {
-    heir = null;
+  private void abort() {
+    target = null;
     transfer = null;
-    restUntilMillis = clock.millis() + FollowerProgressTracker.REVIEW_MILLIS;
+    backoffUntilMillis = clock.millis() + FollowerProgressTracker.TICK_MILLIS;
   }
 }

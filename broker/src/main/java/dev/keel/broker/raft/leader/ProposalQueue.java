@@ -58,7 +58,7 @@ final class ProposalQueue<R> {
     return null;
   }
 
-  void log() {
+  void appendToLog() {
     while (!queue.isEmpty() && logged.size() < MAX_UNCOMMITTED_ENTRIES) {
       List<Bytes> commands = new ArrayList<>();
       List<Callback<R>> waiting = new ArrayList<>();
@@ -87,7 +87,7 @@ final class ProposalQueue<R> {
    * What entered the log is unknown, whatever MicroRaft says of it: an entry that was truncated
    * here may live on elsewhere, and a later leader may commit it.
    */
-  void abandon(Failure refusal) {
+  void failAll(Failure refusal) {
     Failure unknown = refusal.withOutcome(Outcome.UNKNOWN);
     logged.forEach(entry -> entry.waiting().forEach(done -> done.fail(unknown)));
     queue.forEach(queued -> queued.done().fail(refusal));

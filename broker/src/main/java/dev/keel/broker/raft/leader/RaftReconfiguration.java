@@ -27,7 +27,7 @@ final class RaftReconfiguration {
   private final MicroRaftNode node;
   private final ReplicaIncarnation self;
   private final FollowerProgressTracker followers;
-  private @Nullable ReplicaMove ordered;
+  private @Nullable ReplicaMove requested;
   private @Nullable ReplicaMove toLog;
 
   /** A move that was found to be over, which saves looking at the members in every turn. */
@@ -41,68 +41,68 @@ final class RaftReconfiguration {
   }
 
   /** Takes up a move, unless it has been already, and says how far it has come. */
-  ReplicaMove.Stage order(ReplicaMove move) {
-    ReplicaMove aim = node.aim();
-    if (move.supersedes(aim) && move.supersedes(ordered)) {
-      ordered = move;
+  ReplicaMove.Stage request(ReplicaMove move) {
+    ReplicaMove committed = node.committedMove();
+    if (move.supersedes(committed) && move.supersedes(requested)) {
+      requested = move;
       toLog = move;
     }
-    return aim != null && aim.epoch() == move.epoch() && !node.isChangingMembers()
-        ? stageOf(aim, node.configuration())
+    return committed != null && committed.epoch() == move.epoch() && !node.isChangingMembers()
+        ? stageOf(committed, node.configuration())
         : ReplicaMove.Stage.UNDER_WAY;
   }
 
   /** Whether the next step is to remove this replica, which it cannot do itself. */
-  boolean mustStepAside() {
-    ReplicaMove move = underWay();
+  boolean mustTransferLeadership() {
+    ReplicaMove move = moveInProgress();
     return move != null && self.equals(nextToLeave(move, node.configuration()));
   }
 
   void advance() {
     if (toLog != null) {
-      node.aimAt(toLog);
+      node.replicateMove(toLog);
       toLog = null;
     }
-    ReplicaMove move = underWay();
+    ReplicaMove move = moveInProgress();
     if (move == null) {
       return;
     }
     RaftConfiguration configuration = node.configuration();
     ReplicaIncarnation leaver = nextToLeave(move, configuration);
     if (leaver == null) {
-      admit(requireNonNull(move.addedReplica()), configuration);
+      addOrPromote(requireNonNull(move.addedReplica()), configuration);
     } else if (!leaver.equals(self)) {
-      node.change(leaver, MembershipChangeMode.REMOVE_MEMBER);
+      node.changeMembership(leaver, MembershipChangeMode.REMOVE_MEMBER);
     }
   }
 
-  private void admit(ReplicaIncarnation newcomer, RaftConfiguration configuration) {
+  private void addOrPromote(ReplicaIncarnation newcomer, RaftConfiguration configuration) {
     if (!configuration.learners().contains(newcomer)) {
       // Or the newcomer would apply every commit since the last one, which takes far longer.
       node.takeSnapshot();
-      node.change(newcomer, MembershipChangeMode.ADD_LEARNER);
+      node.changeMembership(newcomer, MembershipChangeMode.ADD_LEARNER);
     } else if (hasCaughtUp(newcomer, configuration.index())) {
-      node.change(newcomer, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+      node.changeMembership(newcomer, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
     }
   }
 
   /** A slow disk never quite keeps up with a busy group, but is better than no third replica. */
   private boolean hasCaughtUp(ReplicaIncarnation newcomer, long joinedAt) {
-    return (followers.keepsUp(newcomer) && followers.has(newcomer, joinedAt))
-        || followers.trails(newcomer, joinedAt);
+    return (followers.isCaughtUp(newcomer) && followers.hasReplicated(newcomer, joinedAt))
+        || followers.hasBoundedLag(newcomer, joinedAt);
   }
 
   /** The logged move, if it has a step left and the last one is committed. */
-  private @Nullable ReplicaMove underWay() {
-    ReplicaMove aim = node.aim();
-    if (aim == null || aim.equals(ended) || node.isChangingMembers()) {
+  private @Nullable ReplicaMove moveInProgress() {
+    ReplicaMove committed = node.committedMove();
+    if (committed == null || committed.equals(ended) || node.isChangingMembers()) {
       return null;
     }
-    if (stageOf(aim, node.configuration()) != ReplicaMove.Stage.UNDER_WAY) {
-      ended = aim;
+    if (stageOf(committed, node.configuration()) != ReplicaMove.Stage.UNDER_WAY) {
+      ended = committed;
       return null;
     }
-    return aim;
+    return committed;
   }
 
   private static ReplicaMove.Stage stageOf(ReplicaMove move, RaftConfiguration configuration) {

@@ -42,7 +42,7 @@ final class ReadIndexBatcher {
 
   void beginRound() {
     if (round == null && !waiting.isEmpty()) {
-      round = new Round(node.beginRound(), waiting);
+      round = new Round(node.beginReadIndexRound(), waiting);
       waiting = new ArrayList<>();
     }
   }
@@ -56,7 +56,7 @@ final class ReadIndexBatcher {
     }
   }
 
-  void abandon(Failure refusal) {
+  void failAll(Failure refusal) {
     if (round != null) {
       waiting.addAll(0, round.served());
       round = null;

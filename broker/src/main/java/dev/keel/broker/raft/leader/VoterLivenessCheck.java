@@ -17,12 +17,13 @@ import java.util.Queue;
  * began after the question, so one that has just died is never counted.
  */
 final class VoterLivenessCheck {
-  private record Call(long afterRound, long index, long untilMillis, Callback<Boolean> done) {}
+  private record PendingCheck(
+      long afterRound, long index, long untilMillis, Callback<Boolean> done) {}
 
   private final MicroRaftNode node;
   private final PauseExcludingClock clock;
   private final FollowerProgressTracker followers;
-  private final Queue<Call> calls = new ArrayDeque<>();
+  private final Queue<PendingCheck> checks = new ArrayDeque<>();
 
   VoterLivenessCheck(
       MicroRaftNode node, PauseExcludingClock clock, FollowerProgressTracker followers) {
@@ -33,37 +34,39 @@ final class VoterLivenessCheck {
 
   /** Begins one. What it returns is to hear the end of a round that begins after this. */
   Callback<Term> begin(Callback<Boolean> done) {
-    long round = node.lastRound();
+    long round = node.lastReadIndexRound();
     long index = node.commitIndex();
     return done.delegateFailure(
         confirmed ->
-            calls.add(new Call(round, index, clock.millis() + RaftTimings.SILENCE_MILLIS, done)));
+            checks.add(
+                new PendingCheck(
+                    round, index, clock.millis() + RaftTimings.LEADER_TIMEOUT_MILLIS, done)));
   }
 
   void answer() {
-    while (!calls.isEmpty()) {
-      Call call = calls.element();
+    while (!checks.isEmpty()) {
+      PendingCheck check = checks.element();
       List<ReplicaIncarnation> awaited =
-          node.otherVoters().stream().filter(voter -> !isPresent(voter, call)).toList();
-      if (!awaited.isEmpty() && clock.millis() < call.untilMillis() && mayYetAnswer(awaited)) {
+          node.otherVoters().stream().filter(voter -> !isPresent(voter, check)).toList();
+      if (!awaited.isEmpty() && clock.millis() < check.untilMillis() && mayYetAnswer(awaited)) {
         return;
       }
-      calls.remove().done().ok(awaited.isEmpty());
+      checks.remove().done().ok(awaited.isEmpty());
     }
   }
 
-  void abandon(Failure refusal) {
-    calls.forEach(call -> call.done().fail(refusal));
-    calls.clear();
+  void failAll(Failure refusal) {
+    checks.forEach(check -> check.done().fail(refusal));
+    checks.clear();
   }
 
-  private boolean isPresent(ReplicaIncarnation voter, Call call) {
-    return followers.hasAnsweredAfter(voter, call.afterRound())
-        && followers.has(voter, call.index());
+  private boolean isPresent(ReplicaIncarnation voter, PendingCheck check) {
+    return followers.hasAnsweredAfter(voter, check.afterRound())
+        && followers.hasReplicated(voter, check.index());
   }
 
   private boolean mayYetAnswer(List<ReplicaIncarnation> voters) {
     return voters.stream()
-        .allMatch(voter -> followers.wasHeardWithin(voter, RaftTimings.SILENCE_MILLIS));
+        .allMatch(voter -> followers.wasHeardWithin(voter, RaftTimings.LEADER_TIMEOUT_MILLIS));
   }
 }

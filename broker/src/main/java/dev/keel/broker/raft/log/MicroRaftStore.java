@@ -1,10 +1,10 @@
 package dev.keel.broker.raft.log;
 
 import dev.keel.broker.raft.context.ReplicaSetView;
-import dev.keel.broker.raft.log.RaftLogRecord.Ballot;
+import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
 import dev.keel.broker.raft.log.RaftLogRecord.Opened;
-import dev.keel.broker.raft.log.RaftLogRecord.Piece;
+import dev.keel.broker.raft.log.RaftLogRecord.TermAndVote;
 import dev.keel.broker.raft.log.RaftLogRecord.Truncated;
 import dev.keel.storage.RaftLogStore;
 import io.microraft.RaftEndpoint;
@@ -60,10 +60,10 @@ public final class MicroRaftStore implements RaftStore {
     RaftLog log = state.log();
     List<RaftLogRecord> records = new ArrayList<>();
     records.add(new Opened(replicaSetView.self()));
-    records.add(ballot(state.term(), state.votedEndpoint()));
+    records.add(termAndVote(state.term(), state.votedEndpoint()));
     if (log.snapshotIndex() > 0) {
       for (Object chunk : (List<?>) log.snapshotEntry().getOperation()) {
-        records.add(Piece.of((SnapshotChunk) chunk));
+        records.add(Chunk.of((SnapshotChunk) chunk));
       }
     }
     for (long index = log.snapshotIndex() + 1; index <= log.lastLogOrSnapshotIndex(); index++) {
@@ -75,7 +75,8 @@ public final class MicroRaftStore implements RaftStore {
 
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState term) {
-    writes.add(() -> append(ballot(term.getTerm(), term.getVotedFor()), UnflushedWrites.WHOLE_LOG));
+    writes.add(
+        () -> append(termAndVote(term.getTerm(), term.getVotedFor()), UnflushedWrites.WHOLE_LOG));
   }
 
   @Override
@@ -114,7 +115,7 @@ public final class MicroRaftStore implements RaftStore {
     unflushed.wrote(firstIndex);
   }
 
-  private static Ballot ballot(int term, @Nullable RaftEndpoint votedFor) {
-    return new Ballot(term, votedFor == null ? null : ReplicaEndpoint.tenureOf(votedFor));
+  private static TermAndVote termAndVote(int term, @Nullable RaftEndpoint votedFor) {
+    return new TermAndVote(term, votedFor == null ? null : ReplicaEndpoint.incarnationOf(votedFor));
   }
 }

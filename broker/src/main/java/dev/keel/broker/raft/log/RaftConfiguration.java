@@ -32,9 +32,9 @@ public record RaftConfiguration(
         "a disk is in a group once");
   }
 
-  static RaftConfiguration founding(List<DiskId> founders) {
+  static RaftConfiguration initial(List<DiskId> initialVoters) {
     return new RaftConfiguration(
-        0, founders.stream().map(ReplicaIncarnation::initial).toList(), List.of());
+        0, initialVoters.stream().map(ReplicaIncarnation::initial).toList(), List.of());
   }
 
   public static RaftConfiguration of(RaftGroupMembers members) {
@@ -49,10 +49,10 @@ public record RaftConfiguration(
       long index, Collection<RaftEndpoint> all, Collection<RaftEndpoint> voting) {
     return new RaftConfiguration(
         index,
-        voting.stream().map(ReplicaEndpoint::tenureOf).toList(),
+        voting.stream().map(ReplicaEndpoint::incarnationOf).toList(),
         all.stream()
             .filter(each -> !voting.contains(each))
-            .map(ReplicaEndpoint::tenureOf)
+            .map(ReplicaEndpoint::incarnationOf)
             .toList());
   }
 

@@ -16,9 +16,9 @@ import java.util.List;
 public sealed interface RaftEntryPayload {
   static RaftEntryPayload of(LogEntry entry) {
     return entry.getOperation() instanceof UpdateRaftGroupMembersOp change
-        ? new Change(
+        ? new MembershipChange(
             RaftConfiguration.of(entry.getIndex(), change.getMembers(), change.getVotingMembers()),
-            ReplicaEndpoint.tenureOf(change.getEndpoint()))
+            ReplicaEndpoint.incarnationOf(change.getEndpoint()))
         : (RaftEntryPayload) entry.getOperation();
   }
 
@@ -54,7 +54,7 @@ public sealed interface RaftEntryPayload {
 
   /** Tells this and every later leader which move to carry out. */
   @Tag(2)
-  record Aim(ReplicaMove move) implements RaftEntryPayload {
+  record MoveIntent(ReplicaMove move) implements RaftEntryPayload {
     @Override
     public Object forLog() {
       return this;
@@ -63,7 +63,8 @@ public sealed interface RaftEntryPayload {
 
   /** Adds, promotes or removes one replica. MicroRaft applies it itself. */
   @Tag(3)
-  record Change(RaftConfiguration after, ReplicaIncarnation subject) implements RaftEntryPayload {
+  record MembershipChange(RaftConfiguration after, ReplicaIncarnation subject)
+      implements RaftEntryPayload {
     @Override
     public Object forLog() {
       RaftGroupMembersView view = after.view();

@@ -22,15 +22,15 @@ public sealed interface RaftLogRecord {
   record Opened(ReplicaIncarnation owner) implements RaftLogRecord {}
 
   @Tag(2)
-  record Ballot(int term, @Nullable ReplicaIncarnation votedFor) implements RaftLogRecord {}
+  record TermAndVote(int term, @Nullable ReplicaIncarnation votedFor) implements RaftLogRecord {}
 
   /** One piece of the snapshot that was taken at {@code index}. */
   @Tag(3)
-  record Piece(
+  record Chunk(
       long index, int term, int number, int count, RaftConfiguration configuration, Bytes state)
       implements RaftLogRecord {
-    public static Piece of(SnapshotChunk chunk) {
-      return new Piece(
+    public static Chunk of(SnapshotChunk chunk) {
+      return new Chunk(
           chunk.getIndex(),
           chunk.getTerm(),
           chunk.getSnapshotChunkIndex(),

@@ -3,10 +3,10 @@ package dev.keel.broker.raft.log;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.raft.context.ReplicaSetView;
-import dev.keel.broker.raft.log.RaftLogRecord.Ballot;
+import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
 import dev.keel.broker.raft.log.RaftLogRecord.Opened;
-import dev.keel.broker.raft.log.RaftLogRecord.Piece;
+import dev.keel.broker.raft.log.RaftLogRecord.TermAndVote;
 import dev.keel.broker.raft.log.RaftLogRecord.Truncated;
 import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
@@ -17,19 +17,19 @@ import java.util.List;
 
 /** Reads a ledger back into the state that MicroRaft starts from. */
 public final class RaftLogRecovery {
-  private final List<Piece> pieces = new ArrayList<>();
+  private final List<Chunk> chunks = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
   private final ReplicaSetView replicaSetView;
-  private Ballot ballot = new Ballot(0, null);
+  private TermAndVote termAndVote = new TermAndVote(0, null);
 
-  public RaftLogRecovery(ReplicaSetView replicaSetView, List<Bytes> ledger) {
+  public RaftLogRecovery(ReplicaSetView replicaSetView, List<Bytes> records) {
     this.replicaSetView = replicaSetView;
-    for (Bytes bytes : ledger) {
+    for (Bytes bytes : records) {
       switch (RaftLogRecord.CODEC.decode(bytes)) {
         case Opened(ReplicaIncarnation owner) ->
             check(owner.equals(replicaSetView.self()), "a ledger has one owner");
-        case Ballot latest -> ballot = latest;
-        case Piece piece -> pieces.add(piece);
+        case TermAndVote latest -> termAndVote = latest;
+        case Chunk chunk -> chunks.add(chunk);
         case Entry entry -> append(entry);
         case Truncated(long firstIndex) -> entries.removeIf(entry -> entry.index() >= firstIndex);
       }
@@ -37,7 +37,7 @@ public final class RaftLogRecovery {
   }
 
   private void append(Entry entry) {
-    long snapshotIndex = pieces.isEmpty() ? 0 : pieces.getFirst().index();
+    long snapshotIndex = chunks.isEmpty() ? 0 : chunks.getFirst().index();
     check(entry.index() == snapshotIndex + entries.size() + 1, "a ledger's log has no gaps");
     entries.add(entry);
   }
@@ -47,34 +47,34 @@ public final class RaftLogRecovery {
   }
 
   public RestoredRaftState state() {
-    ReplicaIncarnation votedFor = ballot.votedFor();
-    RaftConfiguration founders =
-        RaftConfiguration.founding(replicaSetView.replicaSet().initialVoters());
-    RaftConfiguration beforeLog = pieces.isEmpty() ? founders : pieces.getFirst().configuration();
+    ReplicaIncarnation votedFor = termAndVote.votedFor();
+    RaftConfiguration initial =
+        RaftConfiguration.initial(replicaSetView.replicaSet().initialVoters());
+    RaftConfiguration beforeLog = chunks.isEmpty() ? initial : chunks.getFirst().configuration();
     return new RestoredRaftState(
         MicroRaftModels.FACTORY
             .createRaftEndpointPersistentStateBuilder()
             .setLocalEndpoint(new ReplicaEndpoint(replicaSetView.self()))
             .setVoting(beforeLog.voters().contains(replicaSetView.self()))
             .build(),
-        founders.view(),
+        initial.view(),
         MicroRaftModels.FACTORY
             .createRaftTermPersistentStateBuilder()
-            .setTerm(ballot.term())
+            .setTerm(termAndVote.term())
             .setVotedFor(votedFor == null ? null : new ReplicaEndpoint(votedFor))
             .build(),
-        pieces.isEmpty() ? null : snapshot(),
+        chunks.isEmpty() ? null : snapshot(),
         entries.stream().map(Entry::toLogEntry).toList());
   }
 
   private SnapshotEntry snapshot() {
-    Piece first = pieces.getFirst();
-    check(pieces.size() == first.count(), "a ledger's snapshot is whole");
+    Chunk first = chunks.getFirst();
+    check(chunks.size() == first.count(), "a ledger's snapshot is whole");
     return MicroRaftModels.FACTORY
         .createSnapshotEntryBuilder()
         .setIndex(first.index())
         .setTerm(first.term())
-        .setSnapshotChunks(pieces.stream().map(Piece::toChunk).toList())
+        .setSnapshotChunks(chunks.stream().map(Chunk::toChunk).toList())
         .setGroupMembersView(first.configuration().view())
         .build();
   }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica as MicroRaft names it. */
 public record ReplicaEndpoint(ReplicaIncarnation incarnation) implements RaftEndpoint {
-  public static ReplicaIncarnation tenureOf(RaftEndpoint endpoint) {
+  public static ReplicaIncarnation incarnationOf(RaftEndpoint endpoint) {
     return ((ReplicaEndpoint) endpoint).incarnation();
   }
 

@@ -2,8 +2,8 @@ package dev.keel.broker.raft.message;
 
 import static dev.keel.broker.raft.log.MicroRaftModels.FACTORY;
 
+import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
-import dev.keel.broker.raft.log.RaftLogRecord.Piece;
 import dev.keel.broker.raft.log.ReplicaEndpoint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.VnodeId;
@@ -14,10 +14,10 @@ import java.util.List;
 public final class InboundRpcConverter {
   private InboundRpcConverter() {}
 
-  public static RaftMessage translate(VnodeId group, ReplicaIncarnation from, RaftRpc message) {
+  public static RaftMessage convert(VnodeId group, ReplicaIncarnation from, RaftRpc message) {
     ReplicaEndpoint sender = new ReplicaEndpoint(from);
     return switch (message) {
-      case RaftRpc.Append m ->
+      case RaftRpc.AppendEntries m ->
           FACTORY
               .createAppendEntriesRequestBuilder()
               .setGroupId(group)
@@ -30,7 +30,7 @@ public final class InboundRpcConverter {
               .setCommitIndex(m.commitIndex())
               .setLogEntries(m.entries().stream().map(Entry::toLogEntry).toList())
               .build();
-      case RaftRpc.Appended m ->
+      case RaftRpc.AppendAccepted m ->
           FACTORY
               .createAppendEntriesSuccessResponseBuilder()
               .setGroupId(group)
@@ -40,7 +40,7 @@ public final class InboundRpcConverter {
               .setFlowControlSequenceNumber(m.flow())
               .setLastLogIndex(m.lastIndex())
               .build();
-      case RaftRpc.Mismatch m ->
+      case RaftRpc.AppendRejected m ->
           FACTORY
               .createAppendEntriesFailureResponseBuilder()
               .setGroupId(group)
@@ -50,8 +50,8 @@ public final class InboundRpcConverter {
               .setFlowControlSequenceNumber(m.flow())
               .setExpectedNextIndex(m.nextIndex())
               .build();
-      case RaftRpc.Snapshot m -> snapshot(group, sender, m);
-      case RaftRpc.PieceWanted m ->
+      case RaftRpc.InstallSnapshot m -> snapshot(group, sender, m);
+      case RaftRpc.RequestChunk m ->
           FACTORY
               .createInstallSnapshotResponseBuilder()
               .setGroupId(group)
@@ -62,7 +62,7 @@ public final class InboundRpcConverter {
               .setSnapshotIndex(m.lastIndex())
               .setRequestedSnapshotChunkIndex(m.number())
               .build();
-      case RaftRpc.AskPreVote m ->
+      case RaftRpc.RequestPreVote m ->
           FACTORY
               .createPreVoteRequestBuilder()
               .setGroupId(group)
@@ -79,7 +79,7 @@ public final class InboundRpcConverter {
               .setTerm(m.term())
               .setGranted(m.granted())
               .build();
-      case RaftRpc.AskVote m ->
+      case RaftRpc.RequestVote m ->
           FACTORY
               .createVoteRequestBuilder()
               .setGroupId(group)
@@ -97,7 +97,7 @@ public final class InboundRpcConverter {
               .setTerm(m.term())
               .setGranted(m.granted())
               .build();
-      case RaftRpc.TakeOver m ->
+      case RaftRpc.TimeoutNow m ->
           FACTORY
               .createTriggerLeaderElectionRequestBuilder()
               .setGroupId(group)
@@ -109,8 +109,9 @@ public final class InboundRpcConverter {
     };
   }
 
-  private static RaftMessage snapshot(VnodeId group, ReplicaEndpoint leader, RaftRpc.Snapshot m) {
-    Piece piece = m.piece();
+  private static RaftMessage snapshot(
+      VnodeId group, ReplicaEndpoint leader, RaftRpc.InstallSnapshot m) {
+    Chunk chunk = m.chunk();
     return FACTORY
         .createInstallSnapshotRequestBuilder()
         .setGroupId(group)
@@ -121,8 +122,8 @@ public final class InboundRpcConverter {
         .setSenderLeader(true)
         .setSnapshotIndex(m.lastIndex())
         .setSnapshotTerm(m.lastTerm())
-        .setTotalSnapshotChunkCount(m.pieceCount())
-        .setSnapshotChunk(piece == null ? null : piece.toChunk())
+        .setTotalSnapshotChunkCount(m.chunkCount())
+        .setSnapshotChunk(chunk == null ? null : chunk.toChunk())
         .setSnapshottedMembers(List.of(leader))
         .setGroupMembersView(m.configuration().view())
         .build();

@@ -3,8 +3,8 @@ package dev.keel.broker.raft.message;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.raft.log.RaftConfiguration;
+import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
-import dev.keel.broker.raft.log.RaftLogRecord.Piece;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -28,11 +28,11 @@ public final class OutboundRpcConverter {
 
   private OutboundRpcConverter() {}
 
-  public static RaftRpc translate(RaftMessage message) {
+  public static RaftRpc convert(RaftMessage message) {
     int term = message.getTerm();
     return switch (message) {
       case AppendEntriesRequest m ->
-          new RaftRpc.Append(
+          new RaftRpc.AppendEntries(
               term,
               m.getQuerySequenceNumber(),
               m.getFlowControlSequenceNumber(),
@@ -41,33 +41,33 @@ public final class OutboundRpcConverter {
               m.getCommitIndex(),
               prefixThatFits(m.getLogEntries()));
       case AppendEntriesSuccessResponse m ->
-          new RaftRpc.Appended(
+          new RaftRpc.AppendAccepted(
               term,
               m.getQuerySequenceNumber(),
               m.getFlowControlSequenceNumber(),
               m.getLastLogIndex());
       case AppendEntriesFailureResponse m ->
-          new RaftRpc.Mismatch(
+          new RaftRpc.AppendRejected(
               term,
               m.getQuerySequenceNumber(),
               m.getFlowControlSequenceNumber(),
               m.getExpectedNextIndex());
       case InstallSnapshotRequest m -> snapshot(m);
       case InstallSnapshotResponse m ->
-          new RaftRpc.PieceWanted(
+          new RaftRpc.RequestChunk(
               term,
               m.getQuerySequenceNumber(),
               m.getFlowControlSequenceNumber(),
               m.getSnapshotIndex(),
               m.getRequestedSnapshotChunkIndex());
       case PreVoteRequest m ->
-          new RaftRpc.AskPreVote(term, m.getLastLogIndex(), m.getLastLogTerm());
+          new RaftRpc.RequestPreVote(term, m.getLastLogIndex(), m.getLastLogTerm());
       case PreVoteResponse m -> new RaftRpc.PreVote(term, m.isGranted());
       case VoteRequest m ->
-          new RaftRpc.AskVote(term, m.getLastLogIndex(), m.getLastLogTerm(), m.isSticky());
+          new RaftRpc.RequestVote(term, m.getLastLogIndex(), m.getLastLogTerm(), m.isSticky());
       case VoteResponse m -> new RaftRpc.Vote(term, m.isGranted());
       case TriggerLeaderElectionRequest m ->
-          new RaftRpc.TakeOver(term, m.getLastLogIndex(), m.getLastLogTerm());
+          new RaftRpc.TimeoutNow(term, m.getLastLogIndex(), m.getLastLogTerm());
       default -> throw new IllegalArgumentException("Not a Raft message: " + message);
     };
   }
@@ -75,7 +75,7 @@ public final class OutboundRpcConverter {
   private static RaftRpc snapshot(InstallSnapshotRequest request) {
     check(request.isSenderLeader(), "only a leader sends snapshots");
     SnapshotChunk chunk = request.getSnapshotChunk();
-    return new RaftRpc.Snapshot(
+    return new RaftRpc.InstallSnapshot(
         request.getTerm(),
         request.getQuerySequenceNumber(),
         request.getFlowControlSequenceNumber(),
@@ -83,7 +83,7 @@ public final class OutboundRpcConverter {
         request.getSnapshotTerm(),
         request.getTotalSnapshotChunkCount(),
         RaftConfiguration.of(request.getGroupMembersView()),
-        chunk == null ? null : Piece.of(chunk));
+        chunk == null ? null : Chunk.of(chunk));
   }
 
   private static List<Entry> prefixThatFits(List<LogEntry> entries) {

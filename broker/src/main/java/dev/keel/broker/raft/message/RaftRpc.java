@@ -1,8 +1,8 @@
 package dev.keel.broker.raft.message;
 
 import dev.keel.broker.raft.log.RaftConfiguration;
+import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
-import dev.keel.broker.raft.log.RaftLogRecord.Piece;
 import dev.keel.protocol.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RaftRpc {
 
   @Tag(1)
-  record Append(
+  record AppendEntries(
       int term,
       long round,
       long flow,
@@ -27,41 +27,41 @@ public sealed interface RaftRpc {
       implements RaftRpc {}
 
   @Tag(2)
-  record Appended(int term, long round, long flow, long lastIndex) implements RaftRpc {}
+  record AppendAccepted(int term, long round, long flow, long lastIndex) implements RaftRpc {}
 
   @Tag(3)
-  record Mismatch(int term, long round, long flow, long nextIndex) implements RaftRpc {}
+  record AppendRejected(int term, long round, long flow, long nextIndex) implements RaftRpc {}
 
-  /** Offers a snapshot, or with a {@code piece}, delivers part of it. */
+  /** Offers a snapshot, or with a {@code chunk}, delivers part of it. */
   @Tag(4)
-  record Snapshot(
+  record InstallSnapshot(
       int term,
       long round,
       long flow,
       long lastIndex,
       int lastTerm,
-      int pieceCount,
+      int chunkCount,
       RaftConfiguration configuration,
-      @Nullable Piece piece)
+      @Nullable Chunk chunk)
       implements RaftRpc {}
 
   @Tag(5)
-  record PieceWanted(int term, long round, long flow, long lastIndex, int number)
+  record RequestChunk(int term, long round, long flow, long lastIndex, int number)
       implements RaftRpc {}
 
   @Tag(6)
-  record AskPreVote(int term, long lastIndex, int lastTerm) implements RaftRpc {}
+  record RequestPreVote(int term, long lastIndex, int lastTerm) implements RaftRpc {}
 
   @Tag(7)
   record PreVote(int term, boolean granted) implements RaftRpc {}
 
   /** A voter that has a live leader refuses it if it is {@code sticky}. */
   @Tag(8)
-  record AskVote(int term, long lastIndex, int lastTerm, boolean sticky) implements RaftRpc {}
+  record RequestVote(int term, long lastIndex, int lastTerm, boolean sticky) implements RaftRpc {}
 
   @Tag(9)
   record Vote(int term, boolean granted) implements RaftRpc {}
 
   @Tag(10)
-  record TakeOver(int term, long lastIndex, int lastTerm) implements RaftRpc {}
+  record TimeoutNow(int term, long lastIndex, int lastTerm) implements RaftRpc {}
 }

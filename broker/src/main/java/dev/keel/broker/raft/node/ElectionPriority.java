@@ -3,8 +3,8 @@ package dev.keel.broker.raft.node;
 import dev.keel.broker.raft.context.PauseExcludingClock;
 import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.message.RaftRpc;
-import dev.keel.broker.raft.message.RaftRpc.AskPreVote;
 import dev.keel.broker.raft.message.RaftRpc.PreVote;
+import dev.keel.broker.raft.message.RaftRpc.RequestPreVote;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.Term;
 import io.microraft.model.log.BaseLogEntry;
@@ -21,16 +21,16 @@ import java.util.Set;
  * favourite that cannot win holds nobody up for long.
  */
 public final class ElectionPriority {
-  private static final long GIVE_WAY_MILLIS = 200;
+  private static final long YIELD_MILLIS = 200;
   private static final long HEAD_START_MILLIS = 1_000;
 
   private final ReplicaSetView replicaSetView;
   private final PauseExcludingClock clock;
   private final MicroRaftNode node;
-  private final Set<ReplicaIncarnation> rivalsMet = new HashSet<>();
+  private final Set<ReplicaIncarnation> candidatesSeen = new HashSet<>();
   private final Set<ReplicaIncarnation> awaitedSinceStart = new HashSet<>();
-  private Term termOfRivals = Term.NONE;
-  private long givingWayUntilMillis;
+  private Term termOfCandidates = Term.NONE;
+  private long yieldUntilMillis;
   private long headStartUntilMillis;
 
   public ElectionPriority(
@@ -47,53 +47,53 @@ public final class ElectionPriority {
 
   /** The preferred replica's head start counts from when an election first became possible. */
   public void reachable(ReplicaIncarnation peer) {
-    rivalsMet.remove(peer);
+    candidatesSeen.remove(peer);
     if (awaitedSinceStart.remove(peer)) {
       headStartUntilMillis = clock.millis() + HEAD_START_MILLIS;
     }
   }
 
   public void leaderFound() {
-    rivalsMet.clear();
-    givingWayUntilMillis = 0;
+    candidatesSeen.clear();
+    yieldUntilMillis = 0;
     endHeadStart();
   }
 
-  public boolean letsOut(RaftRpc message) {
-    return !(message instanceof AskPreVote) || mayCampaign();
+  public boolean allowsOutbound(RaftRpc message) {
+    return !(message instanceof RequestPreVote) || mayCampaign();
   }
 
-  public boolean letsIn(ReplicaIncarnation from, RaftRpc message) {
+  public boolean allowsInbound(ReplicaIncarnation from, RaftRpc message) {
     return switch (message) {
-      case AskPreVote request -> meet(from, request);
+      case RequestPreVote request -> onPreVoteRequest(from, request);
       case PreVote answer -> !answer.granted() || mayCampaign();
       default -> true;
     };
   }
 
-  private boolean meet(ReplicaIncarnation rival, AskPreVote request) {
+  private boolean onPreVoteRequest(ReplicaIncarnation candidate, RequestPreVote request) {
     if (request.term() > node.term().value()) {
       // If this is the leader, it has restarted or stepped down.
-      node.suspect(rival.disk());
+      node.suspect(candidate.disk());
     }
-    if (!node.term().equals(termOfRivals)) {
-      termOfRivals = node.term();
-      rivalsMet.clear();
+    if (!node.term().equals(termOfCandidates)) {
+      termOfCandidates = node.term();
+      candidatesSeen.clear();
     }
-    if (!node.isLeaderlessFollower() || !rivalsMet.add(rival)) {
+    if (!node.isLeaderlessFollower() || !candidatesSeen.add(candidate)) {
       return true;
     }
-    if (!goesBefore(rival, request)) {
-      givingWayUntilMillis = clock.millis() + GIVE_WAY_MILLIS;
+    if (!hasPriorityOver(candidate, request)) {
+      yieldUntilMillis = clock.millis() + YIELD_MILLIS;
       return true;
     }
     // The rival may have refused us while it still trusted the old leader, so ask again.
     endHeadStart();
-    node.reachable(rival);
+    node.reachable(candidate);
     return false;
   }
 
-  private boolean goesBefore(ReplicaIncarnation rival, AskPreVote request) {
+  private boolean hasPriorityOver(ReplicaIncarnation candidate, RequestPreVote request) {
     BaseLogEntry last = node.lastEntry();
     if (last.getTerm() != request.lastTerm()) {
       return last.getTerm() > request.lastTerm();
@@ -101,11 +101,11 @@ public final class ElectionPriority {
     if (last.getIndex() != request.lastIndex()) {
       return last.getIndex() > request.lastIndex();
     }
-    return replicaSetView.ranksAbove(rival);
+    return replicaSetView.ranksAbove(candidate);
   }
 
   private boolean mayCampaign() {
-    return node.isVoter() && clock.millis() >= Math.max(givingWayUntilMillis, headStartUntilMillis);
+    return node.isVoter() && clock.millis() >= Math.max(yieldUntilMillis, headStartUntilMillis);
   }
 
   private void endHeadStart() {

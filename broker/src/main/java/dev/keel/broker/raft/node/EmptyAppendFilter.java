@@ -31,8 +31,8 @@ public final class EmptyAppendFilter {
     this.clock = clock;
   }
 
-  public boolean letsOut(ReplicaIncarnation to, RaftRpc message) {
-    if (!(message instanceof RaftRpc.Append append)) {
+  public boolean allowsOutbound(ReplicaIncarnation to, RaftRpc message) {
+    if (!(message instanceof RaftRpc.AppendEntries append)) {
       return true;
     }
     LastSent last = sent.computeIfAbsent(to.disk(), unused -> new LastSent());

@@ -17,15 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** MicroRaft's state machine: it decodes each committed entry and applies it to the real one. */
 public final class EntryApplier<C, R> implements io.microraft.statemachine.StateMachine {
-  private static final long LEAST_BYTES_BETWEEN_SNAPSHOTS = 1 << 20;
-  private static final long LEAST_BYTES_WORTH_COMPACTING = 64 << 10;
+  private static final long MIN_BYTES_BETWEEN_SNAPSHOTS = 1 << 20;
+  private static final long MIN_BYTES_WORTH_COMPACTING = 64 << 10;
 
   /** The first piece of a snapshot. The state machine's own follow it. */
-  record Head(@Nullable ReplicaMove aim) {}
+  record SnapshotHeader(@Nullable ReplicaMove committedMove) {}
 
   private final Codec<C> codec;
   private final StateMachine<C, R> machine;
-  private @Nullable ReplicaMove aim;
+  private @Nullable ReplicaMove committedMove;
   private long snapshotBytes;
   private long bytesSinceSnapshot;
   private @Nullable Throwable failure;
@@ -36,12 +36,12 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
   }
 
   /** The latest move that has been committed. */
-  @Nullable ReplicaMove aim() {
-    return aim;
+  @Nullable ReplicaMove committedMove() {
+    return committedMove;
   }
 
   /** Throws what the state machine threw. MicroRaft would log it and apply the next entry. */
-  void throwIfBroken() {
+  void throwIfFailed() {
     if (failure != null) {
       throw new IllegalStateException("A committed command could not be applied.", failure);
     }
@@ -49,18 +49,18 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
 
   /** Waiting for the log to outgrow the state keeps a large state from being copied too often. */
   boolean wantsSnapshot() {
-    return bytesSinceSnapshot > Math.max(LEAST_BYTES_BETWEEN_SNAPSHOTS, snapshotBytes);
+    return bytesSinceSnapshot > Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, snapshotBytes);
   }
 
   /** Whether a ledger that must be rewritten anyway would be much smaller as a snapshot. */
   boolean isWorthCompacting() {
-    return bytesSinceSnapshot > Math.max(LEAST_BYTES_WORTH_COMPACTING, snapshotBytes / 2);
+    return bytesSinceSnapshot > Math.max(MIN_BYTES_WORTH_COMPACTING, snapshotBytes / 2);
   }
 
   @Override
   public List<Result<R>> runOperation(long index, Object operation) {
-    if (operation instanceof RaftEntryPayload.Aim(ReplicaMove move)) {
-      aim = move.supersedes(aim) ? move : aim;
+    if (operation instanceof RaftEntryPayload.MoveIntent(ReplicaMove move)) {
+      committedMove = move.supersedes(committedMove) ? move : committedMove;
       return List.of();
     }
     Commands commands = (Commands) operation;
@@ -80,19 +80,20 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
 
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunks) {
-    throwIfBroken();
-    List<Bytes> pieces = machine.snapshot();
-    measure(pieces);
-    chunks.accept(Codec.of(Head.class).encode(new Head(aim)));
-    pieces.forEach(chunks);
+    throwIfFailed();
+    List<Bytes> stateChunks = machine.snapshot();
+    measure(stateChunks);
+    chunks.accept(Codec.of(SnapshotHeader.class).encode(new SnapshotHeader(committedMove)));
+    stateChunks.forEach(chunks);
   }
 
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
-    aim = Codec.of(Head.class).decode((Bytes) chunks.getFirst()).aim();
-    List<Bytes> pieces = chunks.stream().skip(1).map(Bytes.class::cast).toList();
-    measure(pieces);
-    machine.restore(pieces);
+    committedMove =
+        Codec.of(SnapshotHeader.class).decode((Bytes) chunks.getFirst()).committedMove();
+    List<Bytes> stateChunks = chunks.stream().skip(1).map(Bytes.class::cast).toList();
+    measure(stateChunks);
+    machine.restore(stateChunks);
   }
 
   @Override
@@ -100,12 +101,12 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
     return Commands.NONE;
   }
 
-  private void measure(List<Bytes> pieces) {
-    check(!pieces.isEmpty(), "a snapshot has at least one piece");
+  private void measure(List<Bytes> stateChunks) {
+    check(!stateChunks.isEmpty(), "a snapshot has at least one piece");
     check(
-        pieces.stream().allMatch(piece -> piece.length() <= Network.MAX_FRAME_BYTES / 2),
+        stateChunks.stream().allMatch(chunk -> chunk.length() <= Network.MAX_FRAME_BYTES / 2),
         "each piece of a snapshot fits in a frame");
-    snapshotBytes = pieces.stream().mapToLong(Bytes::length).sum();
+    snapshotBytes = stateChunks.stream().mapToLong(Bytes::length).sum();
     bytesSinceSnapshot = 0;
   }
 }

@@ -6,8 +6,8 @@ import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.log.UnflushedWrites;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.message.RaftRpc;
-import dev.keel.broker.raft.message.RaftRpc.Append;
-import dev.keel.broker.raft.message.RaftRpc.Appended;
+import dev.keel.broker.raft.message.RaftRpc.AppendAccepted;
+import dev.keel.broker.raft.message.RaftRpc.AppendEntries;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 
 /**
@@ -26,7 +26,7 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
 public final class FlushBarrier {
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final RaftContext host;
+  private final RaftContext context;
   private final ReplicaSetView replicaSetView;
   private final UnflushedWrites unflushed;
   private final MicroRaftNode node;
@@ -34,32 +34,32 @@ public final class FlushBarrier {
   private long laggingSinceMillis = NEVER;
 
   public FlushBarrier(
-      RaftContext host,
+      RaftContext context,
       ReplicaSetView replicaSetView,
       UnflushedWrites unflushed,
       MicroRaftNode node) {
-    this.host = host;
+    this.context = context;
     this.replicaSetView = replicaSetView;
     this.unflushed = unflushed;
     this.node = node;
   }
 
   public void send(ReplicaIncarnation to, RaftRpc message) {
-    if (message instanceof Append || unflushed.isEmpty()) {
+    if (message instanceof AppendEntries || unflushed.isEmpty()) {
       transmit(to, message);
-    } else if (message instanceof Appended ack) {
+    } else if (message instanceof AppendAccepted ack) {
       holdAck(to, ack);
     } else {
       holdUntilFlushed(to, message);
     }
-    if (message instanceof Appended ack) {
+    if (message instanceof AppendAccepted ack) {
       lastRoundAnswered = ack.round();
     }
   }
 
-  private void holdAck(ReplicaIncarnation leader, Appended ack) {
+  private void holdAck(ReplicaIncarnation leader, AppendAccepted ack) {
     if (ack.round() != lastRoundAnswered || unflushed.ageMillis() > 0) {
-      transmit(leader, receipt(ack));
+      transmit(leader, termOnlyAck(ack));
     }
     // The leader waits for no answer to a heartbeat, and a receipt has said all that it would.
     if (ack.flow() != 0) {
@@ -73,15 +73,17 @@ public final class FlushBarrier {
 
   private void transmit(ReplicaIncarnation to, RaftRpc message) {
     RaftEnvelope envelope = new RaftEnvelope(replicaSetView.self().since(), to.since(), message);
-    host.transport().send(to.disk(), replicaSetView.group(), RaftEnvelope.CODEC.encode(envelope));
+    context
+        .transport()
+        .send(to.disk(), replicaSetView.group(), RaftEnvelope.CODEC.encode(envelope));
   }
 
   public void deliver(ReplicaIncarnation from, RaftRpc message) {
-    if (message instanceof Appended ack
+    if (message instanceof AppendAccepted ack
         && ack.lastIndex() > 0
         && unflushed.hold(ack.lastIndex(), () -> release(from, ack))) {
-      laggingSinceMillis = Math.min(laggingSinceMillis, host.clock().millis());
-      node.handle(from, receipt(ack));
+      laggingSinceMillis = Math.min(laggingSinceMillis, context.clock().millis());
+      node.handle(from, termOnlyAck(ack));
     } else {
       node.handle(from, message);
     }
@@ -92,16 +94,16 @@ public final class FlushBarrier {
   }
 
   private boolean ownDiskLags() {
-    return unflushed.ageMillis() >= RaftTimings.SILENCE_MILLIS
-        && host.clock().millis() - laggingSinceMillis >= RaftTimings.SILENCE_MILLIS;
+    return unflushed.ageMillis() >= RaftTimings.LEADER_TIMEOUT_MILLIS
+        && context.clock().millis() - laggingSinceMillis >= RaftTimings.LEADER_TIMEOUT_MILLIS;
   }
 
-  private void release(ReplicaIncarnation from, Appended ack) {
+  private void release(ReplicaIncarnation from, AppendAccepted ack) {
     laggingSinceMillis = NEVER;
     node.handle(from, ack);
   }
 
-  private static Appended receipt(Appended ack) {
-    return new Appended(ack.term(), ack.round(), 0, 0);
+  private static AppendAccepted termOnlyAck(AppendAccepted ack) {
+    return new AppendAccepted(ack.term(), ack.round(), 0, 0);
   }
 }

@@ -8,52 +8,52 @@ import java.util.Map;
 
 /** How one leader's followers are keeping up. */
 public final class FollowerProgressTracker {
-  public static final long REVIEW_MILLIS = 250;
+  public static final long TICK_MILLIS = 250;
 
-  private static final int REVIEWS_A_STRETCH = 8;
+  private static final int TICKS_PER_WINDOW = 8;
 
   private final MicroRaftNode node;
   private final PauseExcludingClock clock;
   private final Map<ReplicaIncarnation, Long> lastRounds = new HashMap<>();
-  private long committedAtReview;
-  private long committedAtStretch;
-  private long committedAtStretchBefore;
-  private long reviews;
+  private long committedAtTick;
+  private long committedAtWindow;
+  private long committedAtPreviousWindow;
+  private long ticks;
 
   public FollowerProgressTracker(MicroRaftNode node, PauseExcludingClock clock) {
     this.node = node;
     this.clock = clock;
-    this.committedAtReview = node.commitIndex();
+    this.committedAtTick = node.commitIndex();
   }
 
-  public void answered(ReplicaIncarnation follower, long round) {
+  public void onAck(ReplicaIncarnation follower, long round) {
     lastRounds.merge(follower, round, Math::max);
   }
 
-  public void review() {
-    committedAtReview = node.commitIndex();
-    if (++reviews % REVIEWS_A_STRETCH == 0) {
-      committedAtStretchBefore = committedAtStretch;
-      committedAtStretch = committedAtReview;
+  public void tick() {
+    committedAtTick = node.commitIndex();
+    if (++ticks % TICKS_PER_WINDOW == 0) {
+      committedAtPreviousWindow = committedAtWindow;
+      committedAtWindow = committedAtTick;
     }
   }
 
   /** Whether a follower has been heard lately, and has what was committed by the last review. */
-  public boolean keepsUp(ReplicaIncarnation follower) {
-    return has(follower, committedAtReview) && wasHeardWithin(follower, REVIEW_MILLIS);
+  public boolean isCaughtUp(ReplicaIncarnation follower) {
+    return hasReplicated(follower, committedAtTick) && wasHeardWithin(follower, TICK_MILLIS);
   }
 
   /**
    * Whether a follower, which joined at {@code index} some seconds ago, is no more than those
    * behind.
    */
-  public boolean trails(ReplicaIncarnation follower, long index) {
-    return committedAtStretchBefore >= index
-        && has(follower, committedAtStretchBefore)
-        && wasHeardWithin(follower, REVIEW_MILLIS);
+  public boolean hasBoundedLag(ReplicaIncarnation follower, long index) {
+    return committedAtPreviousWindow >= index
+        && hasReplicated(follower, committedAtPreviousWindow)
+        && wasHeardWithin(follower, TICK_MILLIS);
   }
 
-  public boolean has(ReplicaIncarnation follower, long index) {
+  public boolean hasReplicated(ReplicaIncarnation follower, long index) {
     FollowerState state = node.follower(follower);
     return state != null && state.matchIndex() >= index;
   }

@@ -19,10 +19,10 @@ import java.util.function.BiConsumer;
  * throw. The tasks are run, and the messages sent, from outside it.
  */
 final class MicroRaftExecutor implements RaftNodeExecutor, Transport {
-  private record Letter(RaftEndpoint to, RaftMessage message) {}
+  private record OutgoingMessage(RaftEndpoint to, RaftMessage message) {}
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final Queue<Letter> outbox = new ArrayDeque<>();
+  private final Queue<OutgoingMessage> outbox = new ArrayDeque<>();
   private final PauseExcludingClock clock;
   private final Runnable onTimer;
   private boolean closed;
@@ -50,11 +50,12 @@ final class MicroRaftExecutor implements RaftNodeExecutor, Transport {
     return task != null;
   }
 
-  void emptyOutbox(BiConsumer<ReplicaIncarnation, RaftRpc> post) {
+  void drainOutbox(BiConsumer<ReplicaIncarnation, RaftRpc> send) {
     while (!outbox.isEmpty()) {
-      Letter letter = outbox.remove();
-      post.accept(
-          ReplicaEndpoint.tenureOf(letter.to()), OutboundRpcConverter.translate(letter.message()));
+      OutgoingMessage outgoing = outbox.remove();
+      send.accept(
+          ReplicaEndpoint.incarnationOf(outgoing.to()),
+          OutboundRpcConverter.convert(outgoing.message()));
     }
   }
 
@@ -80,7 +81,7 @@ final class MicroRaftExecutor implements RaftNodeExecutor, Transport {
 
   @Override
   public void send(RaftEndpoint to, RaftMessage message) {
-    outbox.add(new Letter(to, message));
+    outbox.add(new OutgoingMessage(to, message));
   }
 
   @Override

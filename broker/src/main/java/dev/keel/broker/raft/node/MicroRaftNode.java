@@ -49,7 +49,7 @@ public final class MicroRaftNode {
   private static final RaftConfig CONFIG =
       RaftConfig.newBuilder()
           .setLeaderHeartbeatPeriodMillis(RaftTimings.HEARTBEAT_MILLIS)
-          .setLeaderHeartbeatTimeoutMillis(RaftTimings.SILENCE_MILLIS)
+          .setLeaderHeartbeatTimeoutMillis(RaftTimings.LEADER_TIMEOUT_MILLIS)
           .setLeaderElectionTimeoutMillis(150)
           .setCommitCountToTakeSnapshot(2_000)
           .setMaxPendingLogEntryCount(500)
@@ -62,91 +62,91 @@ public final class MicroRaftNode {
   private final MicroRaftStore store;
   private final EntryApplier<?, ?> applier;
   private final Deferred onChange;
-  private final MicroRaftExecutor bench;
+  private final MicroRaftExecutor executor;
   private final RaftNodeImpl raft;
 
   public MicroRaftNode(
-      RaftContext host,
+      RaftContext context,
       RaftLogRecovery recovery,
       UnflushedWrites unflushed,
       EntryApplier<?, ?> applier,
       Deferred onChange) {
     this.replicaSetView = recovery.replicaSetView();
-    this.store = new MicroRaftStore(host.raftLogs(), replicaSetView, unflushed);
+    this.store = new MicroRaftStore(context.raftLogs(), replicaSetView, unflushed);
     this.applier = applier;
     this.onChange = onChange;
-    this.bench = new MicroRaftExecutor(host.clock(), this::work);
+    this.executor = new MicroRaftExecutor(context.clock(), this::process);
     this.raft =
         (RaftNodeImpl)
             RaftNode.newBuilder()
                 .setGroupId(replicaSetView.group())
                 .setRestoredState(recovery.state())
                 .setConfig(CONFIG)
-                .setExecutor(bench)
-                .setTransport(bench)
+                .setExecutor(executor)
+                .setTransport(executor)
                 .setStore(store)
                 .setStateMachine(applier)
                 .setModelFactory(MicroRaftModels.FACTORY)
-                .setClock(host.clock())
-                .setRandom(Random.from(host.loop().random()))
+                .setClock(context.clock())
+                .setRandom(Random.from(context.loop().random()))
                 .build();
   }
 
   public void start() {
     finish(raft.start());
-    work();
+    process();
   }
 
   public void stop() {
-    bench.close();
+    executor.close();
   }
 
   void handle(ReplicaIncarnation from, RaftRpc message) {
     // MicroRaft would go on serving a snapshot after stepping down. Here only a leader sends one.
-    if (raft.state().role() == RaftRole.LEADER || !(message instanceof RaftRpc.PieceWanted)) {
-      raft.handle(InboundRpcConverter.translate(replicaSetView.group(), from, message));
-      work();
+    if (raft.state().role() == RaftRole.LEADER || !(message instanceof RaftRpc.RequestChunk)) {
+      raft.handle(InboundRpcConverter.convert(replicaSetView.group(), from, message));
+      process();
     }
   }
 
   /** Gives up on the leader, if that is on this disk. */
   public void suspect(DiskId peer) {
     RaftEndpoint leader = raft.state().leader();
-    if (leader != null && ReplicaEndpoint.tenureOf(leader).disk().equals(peer)) {
+    if (leader != null && ReplicaEndpoint.incarnationOf(leader).disk().equals(peer)) {
       raft.suspect(leader);
-      work();
+      process();
     }
   }
 
   public void reachable(ReplicaIncarnation peer) {
     raft.reachable(new ReplicaEndpoint(peer));
-    work();
+    process();
   }
 
   public <T> CompletableFuture<Ordered<T>> replicate(Commands commands) {
-    return worked(raft.replicate(commands));
+    return processed(raft.replicate(commands));
   }
 
-  public void aimAt(ReplicaMove move) {
-    begin(raft.replicate(new RaftEntryPayload.Aim(move)));
+  public void replicateMove(ReplicaMove move) {
+    begin(raft.replicate(new RaftEntryPayload.MoveIntent(move)));
   }
 
-  public void change(ReplicaIncarnation subject, MembershipChangeMode mode) {
+  public void changeMembership(ReplicaIncarnation subject, MembershipChangeMode mode) {
     begin(raft.changeMembership(new ReplicaEndpoint(subject), mode, configuration().index()));
   }
 
-  public CompletableFuture<?> beginRound() {
-    return worked(
+  public CompletableFuture<?> beginReadIndexRound() {
+    return processed(
         raft.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
   }
 
-  public CompletableFuture<?> transferTo(ReplicaIncarnation heir) {
-    return worked(raft.transferLeadership(new ReplicaEndpoint(heir)));
+  public CompletableFuture<?> transferTo(ReplicaIncarnation target) {
+    return processed(raft.transferLeadership(new ReplicaEndpoint(target)));
   }
 
   void stepDown() {
     raft.toFollower(raft.state().term());
-    work();
+    process();
   }
 
   public void takeSnapshot() {
@@ -154,7 +154,7 @@ public final class MicroRaftNode {
   }
 
   /** The logs of hundreds of vnodes, each too short for a snapshot, could outgrow a full disk. */
-  public void rewriteLedger() {
+  public void rewriteLog() {
     if (applier.isWorthCompacting()) {
       takeSnapshot();
     } else {
@@ -162,8 +162,8 @@ public final class MicroRaftNode {
     }
   }
 
-  public void emptyOutbox(BiConsumer<ReplicaIncarnation, RaftRpc> post) {
-    bench.emptyOutbox(post);
+  public void drainOutbox(BiConsumer<ReplicaIncarnation, RaftRpc> send) {
+    executor.drainOutbox(send);
   }
 
   public Term term() {
@@ -215,7 +215,7 @@ public final class MicroRaftNode {
   }
 
   /** The number of a leader's latest confirming round. */
-  public long lastRound() {
+  public long lastReadIndexRound() {
     return raft.state().leaderState().queryState().querySequenceNumber();
   }
 
@@ -230,7 +230,7 @@ public final class MicroRaftNode {
   }
 
   public List<ReplicaIncarnation> otherVoters() {
-    return raft.state().remoteVotingMembers().stream().map(ReplicaEndpoint::tenureOf).toList();
+    return raft.state().remoteVotingMembers().stream().map(ReplicaEndpoint::incarnationOf).toList();
   }
 
   boolean isVoter() {
@@ -241,17 +241,18 @@ public final class MicroRaftNode {
     return raft.getEffectiveMembers().getLogIndex() != raft.getCommittedMembers().getLogIndex();
   }
 
-  public @Nullable ReplicaMove aim() {
-    return applier.aim();
+  public @Nullable ReplicaMove committedMove() {
+    return applier.committedMove();
   }
 
   private @Nullable LeaderHint hint(@Nullable RaftEndpoint endpoint) {
     return endpoint == null
         ? null
-        : new LeaderHint(replicaSetView.group(), term(), ReplicaEndpoint.tenureOf(endpoint).disk());
+        : new LeaderHint(
+            replicaSetView.group(), term(), ReplicaEndpoint.incarnationOf(endpoint).disk());
   }
 
-  private void work() {
+  private void process() {
     runTasks();
     if (applier.wantsSnapshot()) {
       takeSnapshot();
@@ -260,20 +261,20 @@ public final class MicroRaftNode {
   }
 
   private void runTasks() {
-    while (bench.runNext()) {
-      applier.throwIfBroken();
+    while (executor.runNext()) {
+      applier.throwIfFailed();
       store.write(raft.state());
     }
   }
 
-  private <F> F worked(F future) {
-    work();
+  private <F> F processed(F future) {
+    process();
     return future;
   }
 
   /** For an entry whose commit shows in the state, so that nobody need wait for its future. */
   private void begin(CompletableFuture<?> entry) {
-    work();
+    process();
     check(!entry.isCompletedExceptionally(), "a leader's entry enters its log");
   }
 

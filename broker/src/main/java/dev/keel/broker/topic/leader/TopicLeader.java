@@ -155,13 +155,13 @@ public final class TopicLeader {
           .suspects()
           .forEach(writerFailover::onWriterSuspected); // It only proposes, so it need not wait.
     }
-    context.leadership().confirm(done.delegateFailure(term -> serve(request, done)));
+    context.leadership().readIndex(done.delegateFailure(term -> serve(request, done)));
   }
 
   public void reportDamage(ReportDamage report, Callback<ReportDamage.Accepted> done) {
     context
         .leadership()
-        .confirm(
+        .readIndex(
             done.delegateFailure(
                 term -> damageRepair.repair(report.replica(), report.segments(), done)));
   }
@@ -169,7 +169,7 @@ public final class TopicLeader {
   public void revoke(RevokePermits request, Callback<RevokePermits.Revoked> done) {
     context
         .leadership()
-        .confirm(done.delegateFailure(term -> revoker.revoke(request.readers(), done)));
+        .readIndex(done.delegateFailure(term -> revoker.revoke(request.readers(), done)));
   }
 
   public void reportLoad(List<SegmentLoad> loads) {

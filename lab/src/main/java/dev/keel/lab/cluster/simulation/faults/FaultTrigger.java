@@ -31,7 +31,8 @@ public enum FaultTrigger {
   CHANGING_MEMBERS(
       seen -> seen.concerns(GroupRequest.Join.class) || seen.concerns(GroupRequest.Leave.class)),
   VOTING(
-      seen -> seen.subject() instanceof RaftRpc.AskVote || seen.subject() instanceof RaftRpc.Vote),
+      seen ->
+          seen.subject() instanceof RaftRpc.RequestVote || seen.subject() instanceof RaftRpc.Vote),
   /** Any kind of message that is new to the run. So nothing that is rare goes untried. */
   NOVELTY(seen -> seen.timesBefore() < 2);
 

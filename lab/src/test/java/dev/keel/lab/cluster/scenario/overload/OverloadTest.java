@@ -117,9 +117,9 @@ class OverloadTest {
     SortedFileSettings usual = USUAL.sorted();
     return new SortedFileSettings(
         usual.blockBytes(),
-        usual.pageExtents(),
+        usual.blocksPerPage(),
         stepBytes,
-        usual.mergeWidth(),
+        usual.compactionWidth(),
         usual.longRunBytes(),
         smallFileBytes,
         usual.largestFileBytes(),

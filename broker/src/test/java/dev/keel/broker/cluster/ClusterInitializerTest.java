@@ -1,0 +1,209 @@
+package dev.keel.broker.cluster;
+
+import static dev.keel.broker.cluster.MembershipCluster.INIT;
+import static dev.keel.broker.cluster.MembershipCluster.MOMENT;
+import static dev.keel.broker.cluster.MembershipCluster.WHILE;
+import static dev.keel.broker.cluster.MembershipCluster.allSeeEachOther;
+import static dev.keel.broker.cluster.MembershipCluster.failureOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.ClusterRequest.Init;
+import dev.keel.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterInitializerTest {
+  private static List<ClusterId> clustersOf(List<MembershipNode> nodes) {
+    return nodes.stream()
+        .filter(MembershipNode::isFormed)
+        .map(node -> node.view().map().id())
+        .distinct()
+        .toList();
+  }
+
+  private static List<MembershipNode> byDisk(List<MembershipNode> nodes) {
+    return nodes.stream().sorted(Comparator.comparingLong(node -> node.disk().value())).toList();
+  }
+
+  @SeededTest
+  void threeBrokersFormOnceAndAllAdoptTheSameMap(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes = MembershipCluster.form(world, "a", 3);
+    world.runFor(MOMENT);
+
+    ClusterMap map = nodes.getFirst().view().map();
+    assertThat(map.roster()).isEqualTo(nodes.stream().map(MembershipNode::broker).toList());
+    for (MembershipNode node : nodes) {
+      assertThat(node.view().map()).isEqualTo(map);
+      assertThat(node.announced).last().isEqualTo(node.view());
+      assertThat(failureOf(node.ask(INIT)).code()).isEqualTo(ErrorCode.CONFLICT);
+    }
+  }
+
+  @Test
+  void brokersNeverFoundAClusterByThemselves() {
+    var world = new World(1);
+    List<MembershipNode> nodes = MembershipCluster.start(world, "a", 3);
+    world.runFor(Duration.ofMinutes(1));
+
+    for (MembershipNode node : nodes) {
+      assertThat(failureOf(node.ask(new ClusterRequest.View())).code())
+          .isEqualTo(ErrorCode.NOT_INITIALIZED);
+    }
+  }
+
+  @Test
+  void tooFewBrokersIsATransientRefusalAndBadSettingsAFinalOne() {
+    var world = new World(1);
+    MembershipNode first = MembershipCluster.start(world, "a", 2).getFirst();
+    world.runFor(MOMENT);
+
+    assertThat(failureOf(first.ask(INIT)))
+        .matches(Failure::isTransient)
+        .matches(failure -> failure.message().startsWith("Only 2 of the 3"));
+    assertThat(failureOf(first.ask(new Init(5, 64, 1))).message()).startsWith("Only 2 of the 5");
+    for (Init bad : List.of(new Init(3, 0, 1), new Init(3, 64, 9 << 20))) {
+      assertThat(failureOf(first.ask(bad)).code()).isEqualTo(ErrorCode.BAD_REQUEST);
+    }
+  }
+
+  @Test
+  void twoBrokersOfOneNameCannotBothBeFounders() {
+    var world = new World(1);
+    MembershipNode first = MembershipCluster.start(world, "a", 3).getFirst();
+    new MembershipNode(world, "twin", "a1").start(first);
+    world.runFor(MOMENT);
+
+    assertThat(failureOf(first.ask(INIT)).message()).contains("Two brokers have the id a1");
+  }
+
+  @SeededTest
+  void aBrokerThatDiedBeforehandIsLeftOut(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 4));
+    world.runFor(MOMENT);
+    nodes.getFirst().machine.kill();
+    world.runFor(WHILE);
+
+    assertThat(nodes.getLast().ask(INIT).map(view -> view.map().roster().size()))
+        .isEqualTo(Result.ok(3));
+  }
+
+  @SeededTest
+  void initsThatRaceWhileBrokersAreStillMeetingMakeOneCluster(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes =
+        IntStream.range(0, 7).mapToObj(i -> new MembershipNode(world, "a" + i, "a" + i)).toList();
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.get(i).start(nodes.get(i < 4 ? 2 : 4), nodes.get(3));
+    }
+    List<List<Result<ClusterView>>> answers = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      answers.add(nodes.get(i % nodes.size()).send(INIT));
+      world.runFor(Duration.ofNanos(world.random().nextLong(i * 20_000 + 1)));
+    }
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+    assertThat(answers.stream().flatMap(List::stream).filter(Result.Ok.class::isInstance))
+        .hasSize(1);
+  }
+
+  @SeededTest
+  void aFounderThatIsCutOffBeforeItCanTellAnyoneStillHasNoRival(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 4));
+    MembershipNode founder = nodes.getFirst();
+    List<MembershipNode> others = nodes.subList(1, 4);
+    world.runFor(MOMENT);
+    founder.send(INIT);
+    world.runUntil(founder::isFormed);
+    world.partition(List.of(founder.machine), MembershipCluster.machines(others));
+    world.runFor(WHILE);
+
+    others.forEach(other -> assertThat(failureOf(other.ask(INIT)).isTransient()).isTrue());
+    world.heal();
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+    assertThat(clustersOf(nodes)).hasSize(1);
+  }
+
+  @Test
+  void aFounderThatIsCutOffIsRememberedForLongerThanTheDead() {
+    var world = new World(1);
+    List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 4));
+    MembershipNode founder = nodes.getFirst();
+    world.runFor(MOMENT);
+    founder.send(INIT);
+    world.runUntil(founder::isFormed);
+    founder.machine.cutPower();
+
+    world.runFor(Duration.ofMinutes(70));
+    nodes.getLast().ask(INIT);
+    founder.start(nodes.getLast());
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+  }
+
+  @SeededTest
+  void theTwoSidesOfAPartitionDoNotEachFoundACluster(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes = MembershipCluster.start(world, "a", 7);
+    world.runFor(MOMENT);
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 3)),
+        MembershipCluster.machines(nodes.subList(3, 7)));
+    world.runFor(WHILE);
+
+    nodes.getFirst().ask(INIT);
+    nodes.getLast().ask(INIT);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+    world.heal();
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+  }
+
+  @SeededTest
+  void newcomersThatMeetEachOtherFirstDoNotFoundARivalToTheirSeed(long seed) {
+    var world = new World(seed);
+    MembershipNode member = MembershipCluster.form(world, "a", 3).getFirst();
+    List<MembershipNode> newcomers =
+        IntStream.range(0, 3).mapToObj(i -> new MembershipNode(world, "b" + i, "b" + i)).toList();
+    for (MembershipNode newcomer : newcomers) {
+      world.setLatency(member.machine, newcomer.machine, MOMENT.dividedBy(6), MOMENT.dividedBy(5));
+      newcomer.start(member, newcomers.getFirst());
+    }
+    world.runFor(MOMENT.dividedBy(3));
+
+    assertThat(failureOf(newcomers.getLast().ask(INIT)).code()).isEqualTo(ErrorCode.CONFLICT);
+    world.runFor(WHILE);
+    assertThat(clustersOf(newcomers)).containsExactly(member.view().map().id());
+  }
+
+  @SeededTest
+  void aPowerCutAtTheFounderLeavesOneClusterOrNone(long seed) {
+    var world = new World(seed);
+    List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 3));
+    MembershipNode founder = nodes.getFirst();
+    world.runFor(MOMENT);
+    founder.send(INIT);
+    world.runFor(Duration.ofNanos(world.random().nextLong(5_000_000)));
+    founder.machine.cutPower();
+    founder.start(nodes.getLast());
+    world.runFor(WHILE);
+    nodes.getLast().ask(INIT);
+    world.runUntil(() -> allSeeEachOther(nodes), WHILE);
+
+    assertThat(clustersOf(nodes)).hasSize(1);
+  }
+}

@@ -1,0 +1,117 @@
+package dev.keel.broker.raft;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.runtime.Disk;
+import dev.keel.simulator.World;
+import org.junit.jupiter.api.Test;
+
+class CatchUpTest {
+  private static final VnodeId BUSY = new VnodeId(0);
+  private static final VnodeId IDLE = new VnodeId(1);
+
+  private final RaftCluster cluster = RaftCluster.of(2).startAll();
+  private final World world = cluster.world;
+  private final RaftMachine leader = cluster.preferred(BUSY);
+  private final RaftMachine laggard = cluster.sites.get(2);
+
+  @Test
+  void aReplicaThatMissedManyEntriesInstallsASnapshotAndKeepsIt() {
+    cluster.kill(laggard);
+    cluster.commit(BUSY, 2_100, 0);
+
+    cluster.start(laggard);
+    cluster.converge(BUSY);
+    assertThat(laggard.seat(BUSY).notebook().restores()).isEqualTo(1);
+
+    world.runFor(ofMillis(200));
+    cluster.sites.forEach(site -> site.machine().cutPower());
+    cluster.start(laggard);
+    world.runFor(ofMillis(10));
+    assertThat(laggard.seat(BUSY).notebook().ids()).hasSizeGreaterThan(1_990);
+  }
+
+  @Test
+  void aFewLargeEntriesAlsoEndInASnapshot() {
+    cluster.kill(laggard);
+    cluster.commit(BUSY, 40, 100_000);
+
+    cluster.start(laggard);
+    cluster.converge(BUSY);
+
+    assertThat(laggard.seat(BUSY).notebook().restores()).isEqualTo(1);
+  }
+
+  @Test
+  void aSnapshotCrossesASlowLink() {
+    cluster.kill(laggard);
+    cluster.commit(BUSY, 2_300, 0);
+    cluster.transport.setLatency(ofMillis(120));
+
+    cluster.start(laggard);
+    cluster.converge(BUSY);
+
+    assertThat(laggard.seat(BUSY).notebook().restores()).isEqualTo(1);
+  }
+
+  @Test
+  void aNewLeaderFindsALaggardsPlaceInFewRoundTrips() {
+    cluster.kill(laggard);
+    cluster.commit(BUSY, 1_000, 0);
+    cluster.kill(leader);
+
+    cluster.start(laggard);
+
+    world.runUntil(() -> laggard.seat(BUSY).notebook().ids().size() == 1_000, ofMillis(500));
+  }
+
+  @Test
+  void anIdleGroupDoesNotKeepTheJournalLong() {
+    cluster.commit(IDLE, 3, 0);
+
+    cluster.commit(BUSY, 2_000, 4_000);
+    world.runFor(ofSeconds(5));
+
+    assertThat(bytesOn(leader.machine().disk())).isLessThan(2_000 * 4_000 / 3);
+    cluster.sites.forEach(site -> site.machine().cutPower());
+    cluster.startAll().groups.forEach(cluster::converge);
+  }
+
+  @Test
+  void aLongLogThatMustBeRewrittenBecomesASnapshot() {
+    cluster.commit(IDLE, 9, 100_000);
+
+    cluster.commit(BUSY, 100, 4_000);
+    world.runFor(ofSeconds(5));
+
+    assertThat(bytesOn(leader.machine().disk())).isLessThan(9 * 100_000 / 2);
+  }
+
+  @Test
+  void aLedgerWhoseGroupIsNotYetStartedIsKept() {
+    cluster.commit(IDLE, 3, 0);
+    cluster.converge(IDLE);
+    world.runFor(ofMillis(100));
+    cluster.kill(laggard);
+    laggard.boot();
+    cluster.join(laggard, BUSY);
+
+    cluster.commit(BUSY, 2_000, 4_000);
+    world.runFor(ofSeconds(5));
+    assertThat(bytesOn(laggard.machine().disk())).isLessThan(2_000 * 4_000 / 3);
+
+    cluster.sites.forEach(site -> site.machine().cutPower());
+    // With the other copies gone or down, the notes can come only from the ledger that was kept.
+    leader.machine().wipe();
+    cluster.start(leader);
+    cluster.start(laggard);
+    cluster.converge(IDLE);
+  }
+
+  private static long bytesOn(Disk disk) {
+    return disk.list().stream().mapToLong(name -> disk.readAll(name).orElseThrow().length()).sum();
+  }
+}

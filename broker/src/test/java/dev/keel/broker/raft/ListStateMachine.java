@@ -1,0 +1,69 @@
+package dev.keel.broker.raft;
+
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.broker.raft.api.StateMachine;
+import dev.keel.protocol.Bytes;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.result.Result;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A state machine that lists the notes it was given, and answers each with its place in the list.
+ */
+final class ListStateMachine implements StateMachine<ListCommand, Integer> {
+  /** A note that breaks the state machine. */
+  static final long POISON = -1;
+
+  private static final int IDS_PER_PAGE = 500;
+
+  private record Page(List<Long> ids) {}
+
+  private final RaftHistory history;
+  private final List<Long> ids = new ArrayList<>();
+  private int restores;
+
+  ListStateMachine(RaftHistory history) {
+    this.history = history;
+  }
+
+  List<Long> ids() {
+    return ids;
+  }
+
+  int restores() {
+    return restores;
+  }
+
+  @Override
+  public Result<Integer> apply(ListCommand note, Term term) {
+    check(note.id() != POISON, "no note is poisoned");
+    check(note.term().equals(term), "a command is applied in the term that proposed it");
+    write(note.id());
+    return Result.ok(ids.size());
+  }
+
+  @Override
+  public List<Bytes> snapshot() {
+    List<Bytes> pages = new ArrayList<>();
+    for (int from = 0; from <= ids.size(); from += IDS_PER_PAGE) {
+      int to = Math.min(ids.size(), from + IDS_PER_PAGE);
+      pages.add(Codec.of(Page.class).encode(new Page(ids.subList(from, to))));
+    }
+    return pages;
+  }
+
+  @Override
+  public void restore(List<Bytes> snapshot) {
+    restores++;
+    ids.clear();
+    snapshot.forEach(page -> Codec.of(Page.class).decode(page).ids().forEach(this::write));
+  }
+
+  private void write(long id) {
+    history.applied(ids.size(), id);
+    ids.add(id);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.keel.broker.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Codec;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Loop;
+import dev.keel.simulator.Machine;
+import dev.keel.storage.Storage;
+import dev.keel.storage.StorageSettings;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated machine that runs a {@link RaftHost} on real storage. */
+final class RaftMachine {
+  private record Running(
+      Loop loop, StallingRaftLogStore ledgers, RaftHost raft, Map<VnodeId, ReplicaProbe> seats) {}
+
+  private final Machine machine;
+  private final DiskId disk;
+  private final FaultyRaftTransport transport;
+  private final StorageSettings settings;
+  private final Map<VnodeId, ReplicaSet> savedMap = new HashMap<>();
+  private @Nullable Running process;
+
+  RaftMachine(
+      Machine machine, DiskId disk, FaultyRaftTransport transport, StorageSettings settings) {
+    this.machine = machine;
+    this.disk = disk;
+    this.transport = transport;
+    this.settings = settings;
+  }
+
+  void boot() {
+    Host host = machine.start();
+    Loop loop = host.newLoop("control");
+    Storage storage =
+        Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, units -> {});
+    var ledgers = new StallingRaftLogStore(storage.raftLogs(), loop);
+    var raft =
+        new RaftHost(
+            loop,
+            disk,
+            ledgers,
+            (to, group, bytes) -> transport.send(disk, to, group, bytes),
+            transport::isFit,
+            transport::isStrained);
+    process = new Running(loop, ledgers, raft, new HashMap<>());
+  }
+
+  /** Saves a lineup, as a broker saves the map, and then acts on it. */
+  void learn(VnodeId group, ReplicaSet replicaSet, RaftHistory history) {
+    ReplicaSet old = savedMap.put(group, replicaSet);
+    if (replicaSet.incarnationOf(disk).isEmpty()
+        || old == null
+        || !old.incarnationOf(disk).equals(replicaSet.incarnationOf(disk))) {
+      process().seats().remove(group);
+    }
+    ReplicaProbe seat =
+        process()
+            .seats()
+            .computeIfAbsent(group, unused -> new ReplicaProbe(disk, process().loop(), history));
+    tell(
+        raft -> {
+          if (raft.update(group, replicaSet)) {
+            raft.start(group, replicaSet, Codec.of(ListCommand.class), seat.notebook(), seat);
+          }
+        });
+  }
+
+  Optional<ReplicaSet> saved(VnodeId group) {
+    return Optional.ofNullable(savedMap.get(group));
+  }
+
+  /** Restarts the process, only to see which ledgers the disk holds. */
+  Set<VnodeId> ledgersOnDisk() {
+    machine.kill();
+    Host host = machine.start();
+    Loop loop = host.newLoop("control");
+    return Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, mark -> {})
+        .raftLogs()
+        .takeRecovered()
+        .keySet();
+  }
+
+  /** Calls the host on its loop, unless the machine is down. */
+  void tell(Consumer<RaftHost> call) {
+    if (machine.isRunning()) {
+      RaftHost raft = process().raft();
+      process().loop().execute(() -> call.accept(raft));
+    }
+  }
+
+  boolean leads(VnodeId group) {
+    return machine.isRunning() && process().seats().containsKey(group) && seat(group).isLeading();
+  }
+
+  ReplicaProbe seat(VnodeId group) {
+    return requireNonNull(process().seats().get(group));
+  }
+
+  StallingRaftLogStore ledgers() {
+    return process().ledgers();
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  DiskId disk() {
+    return disk;
+  }
+
+  private Running process() {
+    return requireNonNull(process);
+  }
+
+  @Override
+  public String toString() {
+    return machine.name();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.keel.broker.raft;
+
+import dev.keel.protocol.cluster.ReplicaMove;
+import dev.keel.protocol.cluster.VnodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Does at random all that the root may: it orders moves and calls them off, repeats old orders, and
+ * lets each site hear of the map when it will. It changes who is fit as well.
+ */
+final class RandomController {
+  private record Order(VnodeId group, ReplicaMove move) {}
+
+  private final RaftCluster cluster;
+  private final RandomGenerator random;
+  private final List<Order> given = new ArrayList<>();
+
+  RandomController(RaftCluster cluster) {
+    this.cluster = cluster;
+    this.random = cluster.world.random();
+  }
+
+  void act() {
+    VnodeId group = pick(cluster.groups);
+    ReplicaMove move = cluster.replicaSet(group).move();
+    int dice = random.nextInt(100);
+    if (dice < 8) {
+      cluster.inform(pick(cluster.sites));
+    } else if (dice < 9) {
+      cluster.transport.setFit(pick(cluster.sites), random.nextInt(4) > 0);
+    } else if (dice < 12 && !given.isEmpty()) {
+      give(pick(given));
+    } else if (move == null) {
+      plan(group);
+    } else if (dice < 14 && move.in() != null) {
+      cluster.callOff(group);
+    } else if (dice < 60) {
+      given.add(new Order(group, move));
+      give(given.getLast());
+    }
+  }
+
+  void finish() {
+    cluster.sites.forEach(site -> cluster.transport.setFit(site, true));
+    cluster.groups.forEach(cluster::finishMove);
+  }
+
+  private void plan(VnodeId group) {
+    List<RaftMachine> in =
+        cluster.replicaSet(group).disks().stream().map(cluster::withDisk).toList();
+    List<RaftMachine> out = cluster.sites.stream().filter(site -> !in.contains(site)).toList();
+    if (out.isEmpty() || (in.size() > 3 && random.nextBoolean())) {
+      cluster.plan(group, null, pick(in));
+    } else {
+      cluster.plan(group, pick(out), random.nextInt(5) == 0 ? null : pick(in));
+    }
+  }
+
+  private void give(Order order) {
+    cluster.sites.forEach(site -> cluster.order(site, order.group(), order.move()));
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
