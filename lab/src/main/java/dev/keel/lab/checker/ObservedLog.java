@@ -1,14 +1,21 @@
 package dev.keel.lab.checker;
 
 import dev.keel.lab.checker.rules.KeyLog;
+import java.util.List;
 
 /** One key's records, and what clients can tell of where its end was at some time. */
 final class ObservedLog extends KeyLog<SentRecord> {
   private final TopicKey key;
   private final HighestPositions acknowledged = new HighestPositions();
 
+  private TimestampContradictions contradictions = new TimestampContradictions(List.of());
+
   ObservedLog(TopicKey key) {
     this.key = key;
+  }
+
+  TimestampContradictions contradictions() {
+    return contradictions;
   }
 
   TopicKey key() {
@@ -16,7 +23,8 @@ final class ObservedLog extends KeyLog<SentRecord> {
   }
 
   /** To be called once the audit has been taken. */
-  void close() {
+  void close(TimestampContradictions ofTopic) {
+    contradictions = ofTopic;
 
     for (SentRecord record : stored()) {
 

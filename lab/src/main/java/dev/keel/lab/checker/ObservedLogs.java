@@ -37,7 +37,11 @@ final class ObservedLogs {
         .forEach(each -> add(each.getKey(), each.getValue(), findings));
     history.all(Receiving.class).forEach(page -> take(page, findings));
     history.all(Identify.class).forEach(this::stamp);
-    all().forEach(ObservedLog::close);
+    for (List<ObservedLog> topic : topics.values()) {
+      var contradictions =
+          new TimestampContradictions(topic.stream().flatMap(log -> log.sent().stream()).toList());
+      topic.forEach(log -> log.close(contradictions));
+    }
   }
 
   Collection<ObservedLog> all() {

@@ -7,6 +7,7 @@ import java.util.function.ToIntFunction;
 
 /** A record that was sent, perhaps several times, and what became of it. */
 final class SentRecord extends RecordOutcome {
+  private final ObservedLog log;
   private final AppRecord event;
   private final CallRecord call;
   private OptionalLong timestampMillis = OptionalLong.empty();
@@ -20,6 +21,7 @@ final class SentRecord extends RecordOutcome {
       List<CallRecord> attempts,
       ToIntFunction<String> producers) {
     super(log, producers.applyAsInt(decisive(attempts).client()), offered(attempts));
+    this.log = log;
     this.event = event;
     this.call = decisive(attempts);
     if (call.isOk()) {
@@ -36,6 +38,12 @@ final class SentRecord extends RecordOutcome {
   /** Known only for a record that was delivered. */
   OptionalLong timestampMillis() {
     return timestampMillis;
+  }
+
+  /** Whether its timestamp lies before a time, or is missing, or is shown to be from the future. */
+  boolean mayPredate(long millis) {
+    return timestampMillis.orElse(Long.MIN_VALUE) < millis
+        || log.contradictions().showsSentBefore(this, millis);
   }
 
   void stamp(long millis) {

@@ -35,9 +35,7 @@ record StartRequest(long fromMillis, long askedNanos, long resolvedNanos) {
 
   /** Whether the reading may begin beyond this record, although it is kept. */
   boolean mayPass(SentRecord record) {
-    return !isEarliest()
-        && record.offeredNanos() <= resolvedNanos
-        && record.timestampMillis().orElse(Long.MIN_VALUE) < fromMillis;
+    return !isEarliest() && record.offeredNanos() <= resolvedNanos && record.mayPredate(fromMillis);
   }
 
   /** Whether it may begin beyond all of a key's records up to a position. */
@@ -51,7 +49,9 @@ record StartRequest(long fromMillis, long askedNanos, long resolvedNanos) {
         first.isStored()
             ? first.position() < log.acknowledgedBefore(askedNanos)
             : first.acknowledgedNanos() < askedNanos;
-    if (wasAcknowledged && first.timestampMillis().orElse(Long.MAX_VALUE - 1) < fromMillis) {
+    if (wasAcknowledged
+        && (isLatest() || !log.contradictions().mayPrecede(first))
+        && first.timestampMillis().orElse(Long.MAX_VALUE - 1) < fromMillis) {
       return mismatch(Promise.NO_WRONG_ANSWERS, first, "which lies before its start");
     }
     return first.position() == RecordOutcome.NOT_STORED || mayPassAll(log, first.position())

@@ -101,6 +101,23 @@ class StartsTest {
     assertThat(story.broken("a1 a2")).contains(Promise.CURSOR_NEVER_BACK);
   }
 
+  /** The first record's timestamp is 90 s, and later ones show it to be wrong. */
+  @ParameterizedTest(name = "from {0}, {1}: {2}")
+  @CsvSource({
+    "20000, a3000,",
+    "20000, a9000 a2 a3000,",
+    "20000, '', NO_GAPS",
+    "4000, a3000, NO_GAPS"
+  })
+  void aTimestampFromTheFutureMayBePassedOnlyIfItsRecordIsShownToBeOlder(
+      long millis, String read, @Nullable Promise broken) {
+    publish("a9000 a2 a3000");
+    story.read("reader", new ReadStart.Time(millis), read);
+    story.add(new Finish(story.ok("reader")));
+
+    assertBroken("a9000 a2 a3000", broken);
+  }
+
   @Test
   void aRecordHasOneTimestamp() {
     publish("a1");

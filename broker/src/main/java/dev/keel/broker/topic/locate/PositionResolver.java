@@ -7,6 +7,7 @@ import dev.keel.broker.topic.state.Topic;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
@@ -149,8 +150,9 @@ public final class PositionResolver {
   }
 
   /**
-   * A key's stamps fall only after a wrong one, which the segment's date caps. So whole segments
-   * can be passed over, and only one has to be searched.
+   * Passes over whole segments for as long as their last timestamps, capped by their dates, lie
+   * before the time, and searches the next. A key stops at its first segment that does not: a later
+   * one may have lower timestamps, from a wrong clock.
    */
   private void positionsAtTimestamp(Topic topic, long time, Callback<StepFunction> done) {
     acknowledgedEnds(
@@ -158,11 +160,14 @@ public final class PositionResolver {
         done.delegateFailure(
             tail -> {
               StepFunction from = topic.floor();
+              KeySet passing = KeySet.ALL;
               for (SealedSegment sealed : topic.sealedSegments().all()) {
-                from =
-                    sealed.lastTimestampMillis() < time
-                        ? from.max(StepFunction.over(sealed.segment().keys(), sealed.end()))
-                        : from;
+                KeyRange keys = sealed.segment().keys();
+                if (sealed.lastTimestampMillis() < time) {
+                  from = from.max(passing.select(StepFunction.over(keys, sealed.end())));
+                } else {
+                  passing = passing.minus(KeySet.of(keys));
+                }
               }
               forEachLocation(
                   topic,

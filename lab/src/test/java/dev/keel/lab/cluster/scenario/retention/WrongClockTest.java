@@ -11,6 +11,7 @@ import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Clock;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +154,23 @@ class WrongClockTest {
             .alterTopic(TOPIC, old -> old.withRetention(10_000, TopicSettings.UNLIMITED)));
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEmpty();
+  }
+
+  @Test
+  void aTimestampFromThePastHidesNoEarlierRecord() {
+    cluster.createTopic(TOPIC);
+    Start beforeAll = new Start.At(trueMillis() - 1000);
+    publishAndSplit("a0");
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.brokers().forEach(broker -> broker.machine().clock().jump(A_YEAR.negated()));
+    for (String value : List.of("a1", "a2", "a3")) {
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.publish(TOPIC, value);
+    }
+    cluster.await(cluster.admin().split(TOPIC, Bytes.utf8("a")));
+    cluster.brokers().forEach(broker -> broker.machine().clock().correct());
+
+    assertThat(cluster.readValues(TOPIC, beforeAll)).containsExactly("a0", "a1", "a2", "a3");
   }
 
   /** It takes a majority of wrong clocks, and a record after each change to have them polled. */
