@@ -79,7 +79,7 @@ final class RecordCompiler {
       write.visitInsn(LCONST_0);
       write.visitInsn(LCMP);
     } else if (!component.type().isPrimitive()) {
-      call(write, RecordField.class, "isWorthWriting", boolean.class, Object.class);
+      call(write, RecordField.class, "mustWrite", boolean.class, Object.class);
     }
     write.visitJumpInsn(IFEQ, after);
     write.visitLdcInsn(component.number());
@@ -180,7 +180,7 @@ final class RecordCompiler {
     pushUnlessPrimitive(read, component);
     local(read, ILOAD, component);
     if (!component.type().isPrimitive()) {
-      call(read, RecordField.class, "orAssumed", Object.class, Object.class);
+      call(read, RecordField.class, "orDefault", Object.class, Object.class);
       read.visitTypeInsn(CHECKCAST, Type.getInternalName(component.type()));
     }
   }
