@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A view of part of an array that nobody changes, so slicing and passing it on copy nothing. */
+/** An immutable slice of a byte array, so slicing and passing it on copy nothing. */
 public final class Bytes {
   public static final Bytes EMPTY = wrap(new byte[0]);
 

@@ -1,6 +1,8 @@
 package dev.keel.protocol;
 
-/** Checks that stay on in production: a process that has broken its own rules must not go on. */
+/**
+ * Assertions that stay on in production: a process that has broken its own rules must not go on.
+ */
 public final class Invariant {
   private Invariant() {}
 

@@ -4,7 +4,7 @@ import dev.keel.protocol.Bytes;
 
 /** One end of a stream of frames. It is used only on the loop that owns it. */
 public interface Connection {
-  /** Hears from a connection, on its loop, and never from inside a call to it. */
+  /** Receives a connection's frames, on its loop, and never from inside a call to it. */
   interface Handler {
     /** The frame's bytes are the handler's to keep. */
     void onFrame(Bytes frame);
@@ -22,6 +22,8 @@ public interface Connection {
   /** How many bytes are queued and not yet taken by the network. It may fall at any moment. */
   long backlogBytes();
 
-  /** Closes, after handing the network what it will take at once. The handler hears no more. */
+  /**
+   * Closes, after handing the network what it will take at once. The handler is not called again.
+   */
   void close();
 }

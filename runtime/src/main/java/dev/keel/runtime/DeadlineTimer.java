@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A timer for deadlines that are mostly overtaken by later ones. Setting it later than it is set
- * already costs nothing, so it may ring early: its owner looks at the time, and sets it again.
+ * already costs nothing, so it may fire early: its owner looks at the time, and sets it again.
  */
 public final class DeadlineTimer {
   private final Loop loop;

@@ -7,9 +7,9 @@ import java.util.Optional;
 
 /**
  * One directory of files. Every call blocks, and throws {@link java.io.UncheckedIOException} if it
- * fails, which is a {@link DiskFullException} if it was for want of room. A power cut may undo any
- * write that was not flushed, wholly or in part, and any creation, renaming or deletion since the
- * last {@link #flushDirectory}.
+ * fails, which is a {@link DiskFullException} if the disk is full. A power cut may undo any write
+ * that was not flushed, wholly or in part, and any creation, renaming or deletion since the last
+ * {@link #flushDirectory}.
  */
 public interface Disk {
   /** The names of the files, sorted. */
@@ -20,8 +20,8 @@ public interface Disk {
 
   /**
    * Does as {@link #open}, for one loop at a time that moves bytes which nobody will read again
-   * soon. They pass the system's cache by, if it allows that. A write may put zeros over the few
-   * kilobytes that follow it, and lengthen the file by as much.
+   * soon. They bypass the page cache (direct I/O), where the system allows that. A write may put
+   * zeros over the few kilobytes that follow it, and lengthen the file by as much.
    */
   default DiskFile openUncached(String name) {
     return open(name);

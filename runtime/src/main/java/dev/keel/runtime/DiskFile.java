@@ -14,7 +14,10 @@ public interface DiskFile extends AutoCloseable {
 
   void truncate(long size);
 
-  /** Returns once everything written so far, and the file's size, would survive a power cut. */
+  /**
+   * An fsync: returns once everything written so far, and the file's size, would survive a power
+   * cut.
+   */
   void flush();
 
   @Override

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /**
- * A single thread of control. Each piece of state belongs to one loop, and other loops reach it
+ * A single-threaded event loop. Each piece of state belongs to one loop, and other loops reach it
  * only through {@link #execute}. Every other method must be called on the loop itself.
  */
 public interface Loop {
@@ -30,8 +30,7 @@ public interface Loop {
 
   /**
    * The same, but on the nearest multiples of {@code period}, so a gap may be up to half longer or
-   * shorter. Light chores that keep in step share one waking, which on an idle loop is most of what
-   * they cost.
+   * shorter. Aligned timers share one wake-up, which on an idle loop is most of what they cost.
    */
   default Timer everyAligned(Duration period, Runnable task) {
     long nanos = period.toNanos();
@@ -44,7 +43,7 @@ public interface Loop {
   /** A clock for deciding when to act. No answer's rightness may rest on it. */
   long nanoTime();
 
-  /** The time of day, for stamping records. */
+  /** The time of day, for records' timestamps. */
   long wallMillis();
 
   RandomGenerator random();

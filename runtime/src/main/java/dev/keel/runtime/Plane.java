@@ -1,6 +1,9 @@
 package dev.keel.runtime;
 
-/** Which of a broker's loops serves a connection. Control traffic never queues behind records. */
+/**
+ * The kind of a connection, which decides which of a broker's loops serves it. Control traffic
+ * never queues behind records.
+ */
 public enum Plane {
   CONTROL,
   DATA,

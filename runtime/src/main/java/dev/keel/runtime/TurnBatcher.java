@@ -7,7 +7,10 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 
-/** Gathers what one turn of a loop has for each destination, so that it can go in one message. */
+/**
+ * Batches the items that one turn of a loop produces for each destination, so that they go in one
+ * message.
+ */
 public final class TurnBatcher<K, T> {
   private final int maxBatchSize;
   private final BiConsumer<K, List<T>> send;

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Callbacks that wait, for a limited time, for something to happen to a key. */
+/** Callbacks that wait, for a limited time, to be woken by their key. */
 public final class Waiters<K> {
   private final class Waiter {
     final Callback<Done> done;

@@ -3,9 +3,9 @@ package dev.keel.simulator;
 import java.util.ArrayDeque;
 
 /**
- * The timing of one disk, which serves one call at a time. A call changes the disk's contents at
- * once, since the task that made it cannot be suspended, and leaves a way to undo that in case the
- * process dies before the call's time has come.
+ * The latency model of one disk, which serves one call at a time. A call changes the disk's
+ * contents at once, since the task that made it cannot be suspended, and leaves a way to undo that
+ * in case the process dies before the call's time has come.
  */
 final class Device {
   private static final Latency ACCESS = Latency.micros(2, 20);

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
-/** A machine's disk, as the hand of fate sees it. Files may be damaged under a running process. */
+/** Injects faults into a machine's disk. Files may be damaged under a running process. */
 public final class Drive {
   /** All of a disk's files at one moment, flushed or not. */
   public static final class Copy {

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** What joins the machines: it finds them by name, and keeps track of frames that cannot pass. */
+/** The simulated network: it finds machines by name, and keeps track of frames that cannot pass. */
 final class Fabric {
   private final Timeline timeline;
   private final Map<String, NetworkCard> cards = new LinkedHashMap<>();

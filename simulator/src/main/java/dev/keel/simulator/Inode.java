@@ -28,7 +28,8 @@ final class Inode {
   private List<Change> unflushed = new ArrayList<>();
 
   /**
-   * What a failed flush gave up on. No later flush saves such a sector, unless it is written again.
+   * The changes that a failed flush did not save. No later flush saves such a sector, unless it is
+   * written again.
    */
   private final List<Change> failedFlushChanges = new ArrayList<>();
 
@@ -43,7 +44,7 @@ final class Inode {
     return copy;
   }
 
-  /** The size, to an onlooker who does not wait for the device. */
+  /** The size, without waiting for the device. */
   long length() {
     return size;
   }

@@ -2,7 +2,7 @@ package dev.keel.simulator;
 
 import java.util.random.RandomGenerator;
 
-/** How long something takes: any time from the least to the most. */
+/** A uniformly distributed delay. */
 record Latency(long minNanos, long maxNanos) {
   static Latency micros(long least, long most) {
     return new Latency(least * 1_000, most * 1_000);

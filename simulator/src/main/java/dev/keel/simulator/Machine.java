@@ -10,7 +10,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A computer with a disk, which runs one process at a time, and the faults that can befall it. */
+/**
+ * A simulated computer with a disk, which runs one process at a time, and the faults that can be
+ * injected into it.
+ */
 public final class Machine {
   private final String name;
   private final Timeline timeline;
@@ -105,7 +108,7 @@ public final class Machine {
     }
   }
 
-  /** Makes each task take up to this long, as on a machine that limps. Zero ends the fault. */
+  /** Makes each task take up to this long, as on a degraded machine. Zero ends the fault. */
   public void slowTasksBy(Duration most) {
     maxTaskNanos = most.toNanos();
   }

@@ -16,7 +16,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One machine's place on the network: its ports, its connections, and its paths to the others. */
+/**
+ * One machine's simulated network interface: its ports, its connections, and its paths to the
+ * others.
+ */
 final class NetworkCard implements Network {
   static final long FIRST_RETRANSMISSION_NANOS = 200_000_000;
   static final int MAX_RETRANSMISSIONS = 4;

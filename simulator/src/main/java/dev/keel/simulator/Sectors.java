@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The bytes of a file. A sector is replaced and never changed, and one of zeros takes no room. */
+/**
+ * The bytes of a file. A sector is replaced and never changed, and one of zeros takes no memory.
+ */
 final class Sectors {
   static final int BYTES = 512;
   private static final byte[] ZEROS = new byte[BYTES];

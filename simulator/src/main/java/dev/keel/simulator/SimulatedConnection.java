@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a connection. It has two halves: what the machine does as packets arrive, even while
- * the process is paused, and what the handler then hears on its loop.
+ * the process is paused, and what the handler then receives on its loop.
  */
 final class SimulatedConnection implements Connection {
   private static final Handler DISCARDING_HANDLER =

@@ -6,7 +6,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The world's clock, and all that is due to happen, in order of time and then of planning. */
+/** The simulation's clock and event queue. Events run in order of time, and then of scheduling. */
 final class Timeline {
   private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
     @Override

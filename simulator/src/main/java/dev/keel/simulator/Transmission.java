@@ -3,7 +3,7 @@ package dev.keel.simulator;
 import dev.keel.protocol.Bytes;
 import java.time.Duration;
 
-/** A frame that is about to leave its machine, and what can be done to it. */
+/** A frame that is about to leave its machine, which a test can delay or duplicate. */
 public final class Transmission {
   private final SimulatedConnection sender;
   private final Bytes frame;

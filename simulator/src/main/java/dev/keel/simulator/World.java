@@ -7,7 +7,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Many machines, simulated on the caller's thread. Time passes only inside the run methods. */
+/**
+ * A deterministic simulation of many machines, on the caller's thread. Time passes only inside the
+ * run methods.
+ */
 public final class World {
   /** The most that {@link #losePackets} delays a frame. */
   public static final Duration MAX_RETRANSMISSION_DELAY =

@@ -1,13 +1,13 @@
 package dev.keel.protocol.cluster;
 
 /**
- * What a broker that is up says of its own fitness for work. It steers work away from that broker,
- * and no answer's rightness rests on it.
+ * A running broker's fitness for work, as it reports that by gossip. It steers work away from that
+ * broker, and no answer's rightness rests on it.
  *
  * @param stopping it has been asked to stop, and waits for its work to be taken over
  * @param slow it is somewhat slow, as every broker is when the whole cluster is overloaded
  * @param degraded its process keeps stalling, its disk is slow, or it is in a minority
- * @param full its disk has no room for more records
+ * @param full its disk has no free space for more records
  */
 public record BrokerCondition(boolean stopping, boolean slow, boolean degraded, boolean full) {
   public static final BrokerCondition HEALTHY = new BrokerCondition(false, false, false, false);

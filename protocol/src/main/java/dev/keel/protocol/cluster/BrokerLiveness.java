@@ -3,7 +3,7 @@ package dev.keel.protocol.cluster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What gossip last said of a broker: which run of it is at which address, and whether it is up.
+ * A broker's last gossiped state: its boot, its address, and whether it is up.
  *
  * @param http where it serves HTTP, if it does
  */
@@ -14,7 +14,7 @@ public record BrokerLiveness(
     boolean up,
     @Nullable Address http,
     BrokerCondition condition) {
-  /** The same, but not taken to be limping. */
+  /** The same, but not marked as degraded. */
   public BrokerLiveness withoutDegraded() {
     return new BrokerLiveness(disk, boot, address, up, http, condition.withDegraded(false));
   }

@@ -2,7 +2,10 @@ package dev.keel.protocol.cluster;
 
 import java.util.HexFormat;
 
-/** Drawn at random when a cluster is founded, so that two clusters are never mistaken for one. */
+/**
+ * A cluster's identity, drawn at random when it is initialized, so that two clusters are never
+ * mistaken for one.
+ */
 public record ClusterId(long value) {
   @Override
   public String toString() {

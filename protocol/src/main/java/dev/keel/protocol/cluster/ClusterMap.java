@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * What the root group agrees on. Every broker keeps a copy on its own disk, so the root is never on
- * the path of a record or a commit.
+ * The cluster's roster and vnode placement, which the root Raft group replicates. Every broker
+ * keeps a copy on its own disk, so the root is never on the path of a record or a commit.
  *
  * @param epoch rises with each change
  * @param maxRecordBytes the most that one record's key, value and headers may hold together
@@ -23,7 +23,9 @@ public record ClusterMap(
     List<DiskId> lost) {
   public static final int DEFAULT_MAX_RECORD_BYTES = 1 << 20;
 
-  /** The highest limit on records that a cluster may choose. It leaves room within a frame. */
+  /**
+   * The highest limit on records that a cluster may choose. Such a record still fits in a frame.
+   */
   public static final int HIGHEST_MAX_RECORD_BYTES = 8 << 20;
 
   /** How many replicas the root has, where so many brokers serve. */

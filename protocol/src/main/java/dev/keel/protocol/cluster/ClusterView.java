@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * One broker's picture of the cluster: the agreed map, and the hints that gossip adds to it.
+ * One broker's view of the cluster: the agreed map, and the hints that gossip adds to it.
  *
  * @param inMinority whether that broker can reach fewer than half of the roster, itself included
  */
@@ -24,7 +24,7 @@ public record ClusterView(
     return seen != null && seen.up();
   }
 
-  /** Whether a broker should be given work: it is up, and neither stopping nor limping. */
+  /** Whether a broker should be given work: it is up, and neither stopping nor degraded. */
   public boolean isFit(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
     return seen != null

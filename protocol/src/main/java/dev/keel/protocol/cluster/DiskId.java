@@ -4,7 +4,7 @@ import java.util.HexFormat;
 
 /**
  * The identity of one data directory, drawn at random when it is first used. Votes and copies
- * belong to a disk, so a broker that comes back empty is a stranger and answers for nothing.
+ * belong to a disk, so a broker that comes back empty is a new member, with no votes and no copies.
  */
 public record DiskId(long value) {
   @Override

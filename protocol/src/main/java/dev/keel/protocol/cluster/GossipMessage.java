@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What rides on every probe between brokers, and on its answer.
+ * The gossip that is piggybacked on every probe between brokers, and on its reply.
  *
  * @param cluster the sender's, or null if it has none yet
  * @param epoch of the sender's map, or zero

@@ -1,4 +1,4 @@
 package dev.keel.protocol.cluster;
 
-/** Who was last seen to lead a vnode. It may be out of date, and proves nothing. */
+/** The last known leader of a vnode. It may be out of date, and proves nothing. */
 public record LeaderHint(VnodeId vnode, Term term, DiskId leader) {}

@@ -4,11 +4,12 @@ import dev.keel.protocol.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one broker believes of another, or of itself.
+ * One broker's entry in SWIM's member list.
  *
  * @param http where it serves HTTP, if it does
- * @param incarnation raised only by the broker itself, to overrule all that was said of it before
- * @param initializing whether it has begun to found a cluster, which it may have finished unseen
+ * @param incarnation raised only by the broker itself, to supersede all earlier gossip about it
+ * @param initializing whether it has begun to initialize a cluster, which it may have finished
+ *     unseen
  */
 public record MemberState(
     Broker broker,
@@ -19,7 +20,7 @@ public record MemberState(
     boolean initializing,
     BrokerCondition condition) {
 
-  /** Within one incarnation, a later constant overrules an earlier one. */
+  /** Within one incarnation, a later constant supersedes an earlier one. */
   public enum Health {
     @Tag(0)
     ALIVE,
@@ -57,7 +58,7 @@ public record MemberState(
         broker, boot, http, newIncarnation, Health.ALIVE, nowInitializing, condition);
   }
 
-  /** A broker's word that its condition has changed. */
+  /** The state by which a broker announces that its condition has changed. */
   public MemberState withCondition(BrokerCondition changed) {
     return new MemberState(
         broker, boot, http, incarnation + 1, Health.ALIVE, initializing, changed);

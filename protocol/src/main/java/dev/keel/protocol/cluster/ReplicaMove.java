@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * other. The root orders it, and the group says how it ended.
  *
  * @param epoch of the map that ordered it
- * @param cancelled the root no longer wants the newcomer, though the move may have been made
+ * @param cancelled the root no longer wants the added replica, though the move may have been made
  *     already
  */
 public record ReplicaMove(
@@ -33,7 +33,7 @@ public record ReplicaMove(
     return new ReplicaMove(epoch, in, out, true);
   }
 
-  /** Whether the root said this after {@code other}. */
+  /** Whether the root issued this after {@code other}. */
   public boolean supersedes(@Nullable ReplicaMove other) {
     return other == null
         || (epoch != other.epoch ? epoch > other.epoch : cancelled && !other.cancelled);

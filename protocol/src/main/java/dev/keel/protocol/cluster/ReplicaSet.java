@@ -28,7 +28,7 @@ public record ReplicaSet(
     return replicas.stream().map(ReplicaIncarnation::disk).toList();
   }
 
-  /** The replicas and any newcomer, which ranks just above the one that it replaces. */
+  /** The replicas and any replica being added, which ranks just above the one that it replaces. */
   public List<ReplicaIncarnation> hosts() {
     ReplicaIncarnation added = move == null ? null : move.addedReplica();
     if (move == null || added == null) {
@@ -43,7 +43,10 @@ public record ReplicaSet(
     return hosts().stream().filter(incarnation -> incarnation.disk().equals(disk)).findFirst();
   }
 
-  /** Whether a tenure has ended. One that began under a later map than this is merely unknown. */
+  /**
+   * Whether a replica incarnation has ended. One that began under a later map than this is merely
+   * unknown.
+   */
   public boolean hasEnded(ReplicaIncarnation incarnation) {
     return incarnation.since() <= epoch && !hosts().contains(incarnation);
   }
@@ -52,7 +55,7 @@ public record ReplicaSet(
     return new ReplicaSet(replicas, ordered, ordered.epoch(), initialVoters);
   }
 
-  /** The lineup once any move has been made. */
+  /** The replica set once any move has been made. */
   public ReplicaSet moved() {
     DiskId out = move == null ? null : move.out();
     List<ReplicaIncarnation> staying =
@@ -60,7 +63,7 @@ public record ReplicaSet(
     return new ReplicaSet(staying, null, epoch, initialVoters);
   }
 
-  /** The lineup once its move has been undone. */
+  /** The replica set once its move has been undone. */
   public ReplicaSet unmoved() {
     return new ReplicaSet(replicas, null, epoch, initialVoters);
   }

@@ -16,7 +16,7 @@ public record Ring(List<Vnode> vnodes) {
   /** The vnode that owns the topic or group of this name. */
   public VnodeId ownerOf(String name) {
     long hash = Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8));
-    // Arcs are equal when they are founded, so there is a good first guess.
+    // Arcs are equal when they are first made, so there is a good first guess.
     int guess = (int) Math.unsignedMultiplyHigh(hash - Long.MIN_VALUE, vnodes.size());
     boolean notBefore = vnodes.get(guess).start() <= hash;
     boolean notAfter = guess + 1 == vnodes.size() || hash < vnodes.get(guess + 1).start();

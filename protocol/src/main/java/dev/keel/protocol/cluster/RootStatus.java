@@ -3,7 +3,7 @@ package dev.keel.protocol.cluster;
 import java.util.List;
 
 /**
- * What the root's leader says of its group, and of the brokers.
+ * The health of the root Raft group and of the brokers, as the root's leader reports it.
  *
  * @param unresponsive those that serve by the map of that {@code epoch}, but did not answer just
  *     now

@@ -1,6 +1,6 @@
 package dev.keel.protocol.cluster;
 
-/** Counts a vnode's elections. A term has at most one leader. */
+/** A Raft term. A term has at most one leader. */
 public record Term(long value) {
   public static final Term NONE = new Term(0);
 

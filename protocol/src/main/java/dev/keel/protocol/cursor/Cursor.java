@@ -49,7 +49,10 @@ public record Cursor(Map<TopicId, StepFunction> positions, Cursor.@Nullable Issu
     this.issuer = issuer;
   }
 
-  /** A member's cursor speaks only for keys that the member has held unbroken since then. */
+  /**
+   * A member's cursor is valid only for keys that the member has owned without a break since that
+   * generation.
+   */
   public record Issuer(GroupName group, Generation generation, MemberId member) {
     public Issuer {
       requireNonNull(group);

@@ -21,7 +21,7 @@ public sealed interface Start {
   @Tag(2)
   record Latest() implements Start {}
 
-  /** At the first record that a broker stamped at or after a time. */
+  /** At the first record with a timestamp at or after a time. */
   @Tag(3)
   record At(long timestampMillis) implements Start {}
 

@@ -4,10 +4,13 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
 import java.util.List;
 
-/** What the coordinator tells a member: its token, and its share of each topic. */
+/**
+ * A member's fencing token and the keys that it owns in each topic, as the coordinator reports
+ * them.
+ */
 public record Assignment(
     MemberId member, FencingToken token, List<Assignment.TopicAssignment> topics) {
-  /** A holding, and the group's committed positions for its keys. */
+  /** The member's keys in one topic, and the group's committed positions for them. */
   public record TopicAssignment(TopicId topic, OwnedKeys ownedKeys, StepFunction committed) {}
 
   /** Whether the member should commit and release. */

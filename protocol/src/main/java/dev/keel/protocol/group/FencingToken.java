@@ -8,7 +8,8 @@ import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a fetch or commit must carry. It is good only while both parts are the group's current ones.
+ * The coordinator's term and the group's generation, which every fetch and commit carries. The
+ * token is valid only while both are current.
  */
 public record FencingToken(Term term, Generation generation) {
   public FencingToken {
@@ -16,7 +17,7 @@ public record FencingToken(Term term, Generation generation) {
     requireNonNull(generation);
   }
 
-  /** Why this token is not good, given the current one; or null if it is. */
+  /** The refusal of this token if it is stale, or null if it is current. */
   public @Nullable Failure refusalIfStale(FencingToken current) {
     if (!term.equals(current.term)) {
       return Failure.refused(

@@ -6,7 +6,8 @@ import dev.keel.protocol.segment.TopicId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A serving broker's question: may this member have records of these keys now?
+ * A broker's request to the coordinator, to confirm that a member may be sent records of these keys
+ * now.
  *
  * @param active the range of the segment, if that is still being written
  */

@@ -1,6 +1,9 @@
 package dev.keel.protocol.group;
 
-/** Counts the changes to a group's members and to what they hold. No value is used twice. */
+/**
+ * A group's generation, which rises with each change of members or assignment. No value is used
+ * twice.
+ */
 public record Generation(long value) {
   public static final Generation NONE = new Generation(0);
 

@@ -2,7 +2,7 @@ package dev.keel.protocol.group;
 
 import dev.keel.protocol.topic.NameRules;
 
-/** A group's name, which also decides its vnode. */
+/** A consumer group's name, which also decides its vnode. */
 public record GroupName(String value) {
   public GroupName {
     NameRules.require("group", value);

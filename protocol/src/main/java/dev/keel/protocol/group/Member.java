@@ -5,12 +5,15 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A member, with a holding (perhaps of no keys) for each topic that it subscribes to. */
+/**
+ * A consumer group's member, with the keys (perhaps none) that it owns (perhaps of no keys) in each
+ * topic that it subscribes to.
+ */
 public record Member(MemberId id, List<OwnedKeys> ownedKeys) {
-  /** A member that is silent this long, or takes this long to release, loses its place. */
+  /** A member is expired after this long without a heartbeat, or without releasing revoked keys. */
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(10);
 
-  /** How often the client library shows that its members are alive. */
+  /** How often the client library sends its members' heartbeats. */
   public static final Duration HEARTBEAT_PERIOD = SESSION_TIMEOUT.dividedBy(5);
 
   public @Nullable OwnedKeys ownedKeysIn(TopicName topic) {

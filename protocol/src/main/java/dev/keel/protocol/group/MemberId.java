@@ -7,8 +7,9 @@ import dev.keel.protocol.result.KeelException;
 import java.util.HexFormat;
 
 /**
- * Names one stay in a group. The client draws the nonce, so that a repeated join is harmless; the
- * generation makes sure that a late copy of a join can never bring back a member that has left.
+ * Identifies one member session in a group. The client draws the nonce, so that a repeated join is
+ * harmless; the generation makes sure that a late copy of a join can never bring back a member that
+ * has left.
  */
 public record MemberId(Generation joined, long nonce) {
   public MemberId {

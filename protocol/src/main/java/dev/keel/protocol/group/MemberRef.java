@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 
-/** One member of one group. */
+/** Identifies one member of one group. */
 public record MemberRef(GroupName group, MemberId member) {
   public MemberRef {
     requireNonNull(group);

@@ -5,10 +5,10 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.topic.TopicName;
 
 /**
- * The keys of one topic that a member holds.
+ * The keys of one topic that a group member owns.
  *
- * @param since for each of them, the generation from which the member has held it unbroken
- * @param revoking those of them that it is asked to commit and release
+ * @param since for each key, the generation since which the member has owned it without a break
+ * @param revoking the keys that the member is asked to commit and release
  */
 public record OwnedKeys(TopicName topic, StepFunction since, KeySet revoking) {
   public KeySet keys() {
@@ -23,12 +23,12 @@ public record OwnedKeys(TopicName topic, StepFunction since, KeySet revoking) {
     return new OwnedKeys(topic, keys().minus(gone).select(since), revoking.minus(gone));
   }
 
-  /** What a cursor issued in {@code generation} says of the keys that have been lost since. */
+  /** The positions, of a cursor issued in {@code generation}, for the keys lost since then. */
   public StepFunction lostPositions(StepFunction positions, Generation generation) {
     return KeySet.ALL.minus(heldSince(generation)).select(positions);
   }
 
-  /** The keys that a cursor issued in {@code generation} still speaks for. */
+  /** The keys that a cursor issued in {@code generation} may still commit. */
   public KeySet heldSince(Generation generation) {
     return KeySet.where(since, first -> first <= generation.value());
   }

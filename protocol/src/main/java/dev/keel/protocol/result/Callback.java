@@ -3,8 +3,8 @@ package dev.keel.protocol.result;
 import java.util.function.Consumer;
 
 /**
- * Takes the result of an operation, once, on the loop that began it. Protocol logic uses this and
- * not futures, because a future would swallow the exception of a broken invariant.
+ * Receives the result of an asynchronous operation, once, on the loop that began it. Protocol logic
+ * uses this and not futures, because a future would swallow the exception of a broken invariant.
  */
 @FunctionalInterface
 public interface Callback<T> {
@@ -36,7 +36,10 @@ public interface Callback<T> {
     fail(Failure.refused(code, message));
   }
 
-  /** A callback for an earlier step: its value goes to {@code next}, and its failure comes here. */
+  /**
+   * A callback for a step that runs before this one: it hands the step's value to {@code next}, and
+   * delegates the step's failure to this callback.
+   */
   default <U> Callback<U> delegateFailure(Consumer<U> next) {
     return of(next, this::fail);
   }

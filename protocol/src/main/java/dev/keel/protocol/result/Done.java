@@ -1,6 +1,6 @@
 package dev.keel.protocol.result;
 
-/** The value of an operation that has nothing to say but that it succeeded. */
+/** The result of a successful operation that returns no value. */
 public record Done() {
   public static final Done DONE = new Done();
 }

@@ -29,7 +29,7 @@ public enum ErrorCode {
   /** The member has left or timed out, or never joined. */
   @Tag(9)
   UNKNOWN_MEMBER,
-  /** The member does not hold the keys that it asked for. */
+  /** The member does not own the keys that it asked for. */
   @Tag(10)
   NOT_OWNER,
   /** The brokers that could answer cannot be reached just now. */
@@ -58,7 +58,7 @@ public enum ErrorCode {
   /** This broker can reach fewer than half of the cluster's brokers. Libraries try elsewhere. */
   @Tag(19)
   MINORITY,
-  /** The brokers that would store the record have no room for it. Libraries keep trying. */
+  /** The brokers that would store the record have no free space. Libraries keep trying. */
   @Tag(20)
   DISK_FULL
 }

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Waits for several operations that run side by side. */
+/** Combines the results of several asynchronous operations. */
 public final class Gather {
   private Gather() {}
 

@@ -2,12 +2,12 @@ package dev.keel.protocol.result;
 
 import dev.keel.protocol.codec.Tag;
 
-/** What a failed operation did. */
+/** Whether a failed operation may have taken effect. */
 public enum Outcome {
-  /** It had no effect, for certain, and never will. */
+  /** The operation had no effect, for certain, and never will. */
   @Tag(0)
   REFUSED,
-  /** It may have taken effect, or may still. */
+  /** The operation may have taken effect, or may still. */
   @Tag(1)
   UNKNOWN
 }

@@ -4,7 +4,7 @@ import java.util.Map;
 
 /**
  * What one copy of a segment holds. Copies are prefixes of one sequence, so two with the same end
- * have the same tally.
+ * have the same summary.
  *
  * @param end the position after the last record, or 0 if there is none
  * @param bytes the size of the packed records

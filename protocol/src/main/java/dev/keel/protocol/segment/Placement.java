@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where a segment lives.
+ * A segment's replicas: its writer and its followers.
  *
  * @param boot the one run of the writer's broker that may write it
  */

@@ -6,8 +6,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.random.RandomGenerator;
 
 /**
- * Names a source of numbered records, so that one which is sent twice is stored once. Those made
- * from a name are negative.
+ * Identifies a producer, so that a record that it sends twice is stored once. Ids made from a name
+ * are negative.
  */
 public record ProducerId(long value) {
   /** The identity of every producer that goes by this name. */

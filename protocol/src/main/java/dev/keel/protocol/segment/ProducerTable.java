@@ -11,29 +11,32 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The number of each producer's last stored record, by key. A segment inherits it from those that
- * it follows, so a record that is sent again after a roll, split or merge is still stored only
- * once.
+ * The state behind idempotent produce: each producer's last stored sequence number, by key. A
+ * segment inherits it from those that it follows, so a record that is sent again after a roll,
+ * split or merge is still stored only once.
  *
- * <p>It must fit in one message. A nameless producer knows when it is resending, so it may be
- * forgotten early and told so. A named one may be a successor that does not know, so it is kept for
- * the whole of {@link #EXPIRATION}, and new names are refused while there is no room.
+ * <p>The table must fit in one message. An anonymous producer knows when it is resending, so it may
+ * be forgotten early and told so. A named one may be a successor that does not know, so it is kept
+ * for the whole of {@link #EXPIRATION}, and new names are refused while the table is full.
  *
  * @param forgottenThrough the number of the latest segment with a record of a forgotten producer
  * @param asOfMillis the time of the last seal. It may fall, so that one clock far ahead does not
- *     stop the counting of silences for good
+ *     stop the counting of idle time for good
  */
 public record ProducerTable(
     Map<ProducerId, ProducerTable.Entry> entries, long forgottenThrough, long asOfMillis) {
   public static final ProducerTable EMPTY = new ProducerTable(Map.of(), 0, 0);
 
-  /** How long a silent producer is remembered: far longer than any library retries. */
+  /** How long an idle producer is remembered: far longer than any library retries. */
   public static final Duration EXPIRATION = Duration.ofDays(1);
 
-  /** The most that one segment adds to a silence, so that no jump of a clock wipes the table. */
+  /**
+   * The most that one segment adds to a producer's idle time, so that no jump of a clock wipes the
+   * table.
+   */
   public static final Duration MAX_AGING_PER_SEGMENT = Duration.ofHours(1);
 
-  /** How many nameless producers a range remembers, and how many names it takes. */
+  /** How many anonymous producers a range remembers, and how many names it takes. */
   public static final int MAX_PRODUCERS = 50_000;
 
   /** Likewise for all their entries' steps: a merge leaves a step for each range that it joined. */

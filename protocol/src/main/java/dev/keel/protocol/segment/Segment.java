@@ -3,7 +3,7 @@ package dev.keel.protocol.segment;
 import dev.keel.protocol.keys.KeyRange;
 
 /**
- * The facts about a segment. Only its followers can change, and only until a seal begins.
+ * A segment's metadata. Only its followers can change, and only until a seal begins.
  *
  * @param start its first position, which is the highest end among the segments that it follows
  */

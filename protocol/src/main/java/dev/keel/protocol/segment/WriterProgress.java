@@ -1,7 +1,7 @@
 package dev.keel.protocol.segment;
 
 /**
- * How far a writer has got.
+ * A segment writer's high watermark.
  *
  * @param end the position after the last record that a majority has flushed
  */

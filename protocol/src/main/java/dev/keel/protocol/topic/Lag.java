@@ -1,7 +1,7 @@
 package dev.keel.protocol.topic;
 
 /**
- * How far a cursor is behind.
+ * Consumer lag: how far a cursor is behind the end of a topic.
  *
  * @param records exact, except for history that the cursor has passed for only some of its keys
  * @param millis the age of the oldest record ahead of it

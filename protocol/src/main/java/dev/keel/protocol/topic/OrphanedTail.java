@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record OrphanedTail(
     TopicName topic, SegmentId segment, long from, long to, DiskId holder, List<DiskId> peers) {
-  /** What an operator calls it. */
+  /** The name by which an operator refers to this tail. */
   public String name() {
     return topic + "/" + segment.number() + "/" + holder;
   }

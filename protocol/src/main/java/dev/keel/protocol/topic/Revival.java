@@ -9,7 +9,7 @@ public record Revival(List<Revival.Kept> ranges) {
    * The records of the offline segment that its surviving copy had. Any that were acknowledged
    * after them are lost. Earlier segments are not affected.
    *
-   * @param lastTimestampMillis the stamp of the last one, or 0 if there is none
+   * @param lastTimestampMillis the timestamp of the last one, or 0 if there is none
    */
   public record Kept(KeyRange keys, long records, long lastTimestampMillis) {}
 }

@@ -4,9 +4,10 @@ import dev.keel.protocol.segment.SegmentId;
 import java.time.Duration;
 
 /**
- * What one active segment has taken lately.
+ * The recent write rate of one active segment, which drives splits and merges.
  *
- * @param dominance by how many percent of it the busiest key outweighs all the others together
+ * @param dominance by how many percent of the load the busiest key outweighs all the others
+ *     together
  */
 public record SegmentLoad(
     TopicName topic, SegmentId segment, long recordsPerSecond, long bytesPerSecond, int dominance) {
@@ -16,7 +17,7 @@ public record SegmentLoad(
   private static final long FULL_RECORDS_PER_SECOND = 2_000;
   private static final long FULL_BYTES_PER_SECOND = 2 << 20;
 
-  /** The load as a part of what one range should carry. */
+  /** The load as a fraction of what one range should carry. */
   private double utilization() {
     return Math.max(
         (double) recordsPerSecond / FULL_RECORDS_PER_SECOND,

@@ -8,7 +8,7 @@ import dev.keel.protocol.segment.SegmentId;
 import java.util.List;
 
 /**
- * The next segment for some keys.
+ * Where to read or write next for some keys: a segment and its replicas.
  *
  * @param end where it is sealed, or {@link #OPEN} if it is the active one
  * @param sources the replicas that may serve it, likeliest first
@@ -17,7 +17,7 @@ public record SegmentLocation(
     SegmentId segment, KeyRange range, long start, long end, KeySet keys, List<DiskId> sources) {
   public static final long OPEN = Long.MAX_VALUE;
 
-  /** A position beyond every sealed segment, from which all legs are active ones. */
+  /** A position beyond every sealed segment, from which all locations are active ones. */
   public static final long TAIL = OPEN - 1;
 
   public static SegmentLocation of(Segment segment, long end, KeySet keys, List<DiskId> sources) {

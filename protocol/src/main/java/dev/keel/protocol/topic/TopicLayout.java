@@ -5,7 +5,7 @@ import dev.keel.protocol.segment.TopicId;
 import java.util.List;
 
 /**
- * How a topic's keys are divided, which is all that a group needs to know of it.
+ * A topic's current key ranges, which a coordinator assigns to members.
  *
  * @param version rises with each change, and when the topic is made again under the same name
  */

@@ -13,12 +13,14 @@ import java.util.List;
 
 /** Requests about the cluster itself. */
 public sealed interface ClusterRequest<R> extends Request<R> {
-  /** Founds a cluster of the brokers that have found each other, if there are enough of them. */
+  /**
+   * Initializes a cluster of the brokers that have found each other, if there are enough of them.
+   */
   @Tag(501)
   record Init(int expectedBrokers, int vnodes, int maxRecordBytes)
       implements ClusterRequest<ClusterView> {}
 
-  /** Asks any broker for its picture of the cluster. */
+  /** Asks any broker for its view of the cluster. */
   @Tag(502)
   record View() implements ClusterRequest<ClusterView> {}
 
@@ -30,28 +32,30 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   @Tag(504)
   record DecideInit(Init init) implements ClusterRequest<ClusterView>, BetweenBrokers {}
 
-  /** The {@link Exchange} that comes before a founding. A broker that has a cluster refuses it. */
+  /**
+   * The {@link Exchange} that comes before initialization. A broker that has a cluster refuses it.
+   */
   @Tag(505)
   record PreInitExchange(GossipMessage gossip)
       implements ClusterRequest<GossipMessage>, BetweenBrokers {}
 
-  /** Asks for a sign of life, and trades recent news. */
+  /** SWIM's ping, which also exchanges recent member states. */
   @Tag(506)
   record Ping(GossipMessage gossip) implements ClusterRequest<GossipMessage>, BetweenBrokers {}
 
-  /** Trades all that two brokers believe. */
+  /** Exchanges two brokers' whole member lists, for anti-entropy. */
   @Tag(507)
   record Exchange(GossipMessage gossip) implements ClusterRequest<GossipMessage>, BetweenBrokers {}
 
-  /** Asks a broker to ping a third, which has not answered the caller. */
+  /** SWIM's indirect probe: asks a broker to ping a third, which has not answered the caller. */
   @Tag(508)
   record Probe(Broker target) implements ClusterRequest<Probed>, BetweenBrokers {}
 
   record Probed(boolean reached) {}
 
   /**
-   * Asks how far a disk's journal was seen to get. A broker answers even before it is cleared
-   * itself.
+   * Asks a peer for the flush watermarks that it has seen of a disk. A broker answers even before
+   * it has passed its own startup rollback check.
    */
   @Tag(509)
   record GetWatermarks(ClusterId cluster, DiskId disk)

@@ -26,7 +26,7 @@ public sealed interface DataRequest<R> extends Request<R> {
    * Appends records, and answers once a majority has flushed them.
    *
    * @param previous the last number in the batch that this one must not overtake, or 0 if all the
-   *     producer's earlier records in this range are settled
+   *     producer's earlier records in this range are acknowledged or failed
    * @param sequences the producer's number for each record, rising, from 1
    * @param triedSince the number of the earliest segment that may have stored any of these records
    */
@@ -83,7 +83,7 @@ public sealed interface DataRequest<R> extends Request<R> {
     public record Rejections(Map<Integer, Rejection> byIndex) {}
   }
 
-  /** Has the writer take up its segment, if it has not, and say how far it is. */
+  /** Has the writer open its segment, if it has not, and report its progress. */
   @Tag(104)
   record Open(
       TopicName topic,
@@ -98,7 +98,7 @@ public sealed interface DataRequest<R> extends Request<R> {
   record Stop(Segment segment) implements DataRequest<CopySummary>, BetweenBrokers {}
 
   /**
-   * Has the writer do without a follower for good, and ask its vnode for another. It refuses if the
+   * Has the writer drop a follower for good, and ask its vnode for another. It refuses if the
    * segment had better be rolled.
    */
   @Tag(106)
@@ -116,7 +116,7 @@ public sealed interface DataRequest<R> extends Request<R> {
   record FillCopy(Segment segment, long end, DiskId source)
       implements DataRequest<Done>, BetweenBrokers {}
 
-  /** Work that a vnode keeps on record until a replica has done it. */
+  /** A task that a vnode keeps in its Raft log until a replica has done it. */
   sealed interface ReplicaTask extends DataRequest<ReplicaTask.CopyEnd>, BetweenBrokers {
     SegmentId id();
 
@@ -140,7 +140,7 @@ public sealed interface DataRequest<R> extends Request<R> {
       implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
 
   /**
-   * Succeeds only if the broker's journal holds all that these marks of its disk say it flushed.
+   * Succeeds only if the broker's journal holds all that these flush watermarks of its disk cover.
    */
   @Tag(111)
   record CheckWatermarks(List<FlushWatermark> watermarks)
@@ -153,7 +153,10 @@ public sealed interface DataRequest<R> extends Request<R> {
     public record Batches(List<Batch> batches) {}
   }
 
-  /** Finds the first record stamped at or after a time, in a copy that must reach {@code end}. */
+  /**
+   * Finds the first record with a timestamp at or after a time, in a copy that must reach {@code
+   * end}.
+   */
   @Tag(113)
   record Seek(SegmentId segment, long timestampMillis, long end)
       implements DataRequest<Seek.Found>, BetweenBrokers {

@@ -26,7 +26,7 @@ public sealed interface Frame
   Codec<Frame> CODEC = Codec.of(Frame.class);
 
   /**
-   * Opens a conversation.
+   * The first frame of a connection.
    *
    * @param from the caller's disk, if it is a broker
    * @param to the disk that it wants; any other closes the connection
@@ -48,7 +48,7 @@ public sealed interface Frame
   @Tag(5)
   record Refusal(long id, Failure failure) implements Frame {}
 
-  /** Asks for a sign of life, and is echoed as one. */
+  /** A keepalive request, which the server echoes. */
   @Tag(6)
   record Ping() implements Frame {}
 
@@ -70,11 +70,11 @@ public sealed interface Frame
   @Tag(8)
   record Alive() implements Frame {}
 
-  /** A sign of life for a caller whose ping is held up behind a frame that is slow to arrive. */
+  /** A keepalive for a caller whose ping is held up behind a frame that is slow to arrive. */
   @Tag(9)
   record Hearing() implements Frame {}
 
-  /** From one broker to another, in either direction: how far the sender's journal is flushed. */
+  /** From one broker to another, in either direction: the sender's flush watermark. */
   @Tag(10)
   record Flushed(FlushWatermark watermark) implements Frame, BetweenBrokers {}
 }

@@ -27,7 +27,9 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
     return ring.ownerOf(group().value());
   }
 
-  /** Joins, making the group if need be. {@code start} counts only for topics new to the group. */
+  /**
+   * Joins, creating the group if need be. {@code start} counts only for topics new to the group.
+   */
   @Tag(301)
   record Join(GroupName group, long nonce, List<TopicName> topics, Start start)
       implements GroupRequest<Assignment> {

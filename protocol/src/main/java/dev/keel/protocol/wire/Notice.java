@@ -15,7 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message that has no answer. A stream of records is named by a number that its client chooses.
+ * A one-way message, which has no reply. A stream of records is named by a number that its client
+ * chooses.
  */
 public sealed interface Notice extends Frame {
   /** From one Raft replica to another. */
@@ -49,7 +50,8 @@ public sealed interface Notice extends Frame {
    * Opens a stream of one segment's records.
    *
    * @param from the keys wanted, and the first position wanted for each
-   * @param until the segment's committed end, or {@link Leg#OPEN} to follow its writer
+   * @param until the segment's committed end, or {@link
+   *     dev.keel.protocol.topic.SegmentLocation#OPEN} to follow its writer
    * @param memberToken set if the reader is a member of a group
    * @param windowBytes how much may be sent before the next {@link Grant}
    */

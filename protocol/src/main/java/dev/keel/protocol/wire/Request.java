@@ -14,7 +14,7 @@ import dev.keel.protocol.result.Callback;
 import java.util.List;
 
 /**
- * Something to ask of a broker. Every request is safe to send again.
+ * An RPC request to a broker. Every request is safe to send again.
  *
  * @param <R> its reply
  */
@@ -29,15 +29,15 @@ public sealed interface Request<R>
         Request.Heartbeat,
         Request.Renew {
   /**
-   * Asks a replica who leads. It waits briefly for a leader of a later term than {@code
-   * suspectedTerm}.
+   * Asks a replica for its vnode's leader. It waits briefly for a leader of a later term than
+   * {@code suspectedTerm}.
    *
-   * @param sameLeader the other vnodes that the caller takes the doubted leader to lead
+   * @param sameLeader the other vnodes that the caller has cached with the suspected leader
    */
   @Tag(1)
   record FindLeader(VnodeId vnode, Term suspectedTerm, List<VnodeId> sameLeader)
       implements Request<FindLeader.Found> {
-    /** {@code others} is what the broker has heard of those vnodes. */
+    /** {@code others} is the broker's leader hints for those vnodes. */
     public record Found(LeaderHint leader, List<LeaderHint> others) {}
   }
 

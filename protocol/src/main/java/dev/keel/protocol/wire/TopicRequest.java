@@ -81,8 +81,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record Roll(TopicName topic, SegmentId segment) implements TopicRequest<Done>, BetweenBrokers {}
 
   /**
-   * A writer has dismissed a follower, and asks for another. It is told the segment's placement,
-   * once that names the dismissed one no more.
+   * A writer has dropped a follower, and asks for a replacement. The reply is the segment's
+   * placement, once that no longer includes the dropped follower.
    */
   @Tag(209)
   record ReplaceFollower(TopicName topic, SegmentId segment, DiskId dropped)
@@ -98,10 +98,10 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   record Locate(TopicName topic, @Nullable TopicId id, StepFunction from, List<SegmentId> suspects)
       implements TopicRequest<Locate.Locations> {
     /**
-     * Keys whose writer is still being replaced are left out. There is at least one leg, unless a
-     * range is offline.
+     * Keys whose writer is still being replaced are left out. There is at least one location,
+     * unless a range is offline.
      *
-     * @param successors the active legs that directly follow a sealed one, which spares another
+     * @param successors the active segments that directly follow a sealed one, which spares another
      *     look-up
      */
     public record Locations(

@@ -19,7 +19,7 @@ public sealed interface VnodeRequest<R> extends Request<R>
     permits TopicRequest, GroupRequest, VnodeRequest.ById {
   VnodeId vnodeIn(Ring ring);
 
-  /** Whether it only looks at what is there, and hands out neither a writer nor an assignment. */
+  /** Whether the request is read-only, and hands out neither a writer nor an assignment. */
   default boolean isServedInMinority() {
     return (this instanceof ById && !(this instanceof RevokePermits))
         || this instanceof TopicRequest.DescribeTopic
@@ -55,26 +55,28 @@ public sealed interface VnodeRequest<R> extends Request<R>
     public record Decisions(Map<Integer, Failure> refusals, List<Integer> withoutPermit) {}
   }
 
-  /** Has it seen to that no writer can deliver anything new by a permit that these have now. */
+  /** Revokes these groups' permits, so that no writer delivers anything new under them. */
   @Tag(405)
   record RevokePermits(VnodeId vnode, List<GroupTopic> readers)
       implements ById<RevokePermits.Revoked>, BetweenBrokers {
     /** A group, in one of the vnode's topics. */
     public record GroupTopic(GroupName group, TopicId topic) {}
 
-    /** Those for which that is done, by their index: at least one. The rest must be asked again. */
+    /**
+     * The indexes of the permits that are revoked: at least one. The rest must be requested again.
+     */
     public record Revoked(List<Integer> indexes) {}
   }
 
-  /** Tells of the segments that are not quiet. */
+  /** Reports the load of the segments that are not quiet. */
   @Tag(406)
   record ReportLoad(VnodeId vnode, List<SegmentLoad> loads) implements ById<Done>, BetweenBrokers {}
 
-  /** Tells of a replica's damaged copies, some of which may be of this vnode's segments. */
+  /** Reports a replica's damaged copies, some of which may be of this vnode's segments. */
   @Tag(407)
   record ReportDamage(VnodeId vnode, DiskId replica, List<SegmentId> segments)
       implements ById<ReportDamage.Accepted>, BetweenBrokers {
-    /** Those that the vnode will have mended. */
+    /** The segments that the vnode will repair. */
     public record Accepted(List<SegmentId> segments) {}
   }
 }

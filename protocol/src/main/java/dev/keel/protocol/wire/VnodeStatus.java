@@ -6,7 +6,7 @@ import dev.keel.protocol.topic.OrphanedTail;
 import java.util.List;
 
 /**
- * What a vnode's leader says of it.
+ * A vnode's health, as its leader reports it.
  *
  * @param underReplicated how many of its segments lack a whole copy on a broker that is up
  * @param missingDisks the disks that are not serving, but are still named by one of its segments

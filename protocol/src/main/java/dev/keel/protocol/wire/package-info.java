@@ -1,6 +1,6 @@
 /**
  * Everything that crosses a connection. These records are the schema: add components only at the
- * end, and do not rename a record, since its name is its tag.
+ * end, and never change or reuse a tag.
  */
 @NullMarked
 package dev.keel.protocol.wire;

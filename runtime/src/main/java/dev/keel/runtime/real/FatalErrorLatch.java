@@ -3,7 +3,7 @@ package dev.keel.runtime.real;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** Shared by a host's loops. The first exception blows it, and then nothing runs on any of them. */
+/** Stops all of a host's loops at the first uncaught exception on any of them. */
 final class FatalErrorLatch {
   private final AtomicBoolean tripped = new AtomicBoolean();
   private final Consumer<Throwable> onFatal;

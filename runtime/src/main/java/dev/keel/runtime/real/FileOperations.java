@@ -37,7 +37,9 @@ final class FileOperations {
     }
   }
 
-  /** The same for an operation that may need room, and that harms nothing if it finds none. */
+  /**
+   * The same for an operation that may need free space, and that harms nothing if it finds none.
+   */
   static <T> T grow(String verb, Path path, Query<T> query) {
     try {
       return query.get();

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a stream into frames, each led by its length in four bytes. Room for a frame grows with what
+ * Cuts a stream into frames, each led by its length in four bytes. A frame's buffer grows with what
  * has arrived of it, so announcing a long one costs the receiver nothing.
  */
 final class FrameReader {

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/** Carries tasks from one loop to another in order, all of a turn's in one crossing. */
+/** Hands tasks from one loop to another in order, all of a turn's in one batch. */
 final class HandoffQueue {
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
 
-  /** The other loop may have stopped, and then takes nothing in. */
+  /** The other loop may have stopped, and then never frees capacity. */
   private static final long MAX_WAIT_MILLIS = 1_000;
 
   private final RealLoop destination;
@@ -25,10 +25,10 @@ final class HandoffQueue {
   }
 
   /**
-   * Sends off what is aboard.
+   * Hands over the pending tasks.
    *
-   * @param backpressure whether to hold this loop up while the other is behind, which leaves what
-   *     it has not read in its sockets. Of two loops, only one may.
+   * @param backpressure whether to block this loop while the other is behind, which leaves unread
+   *     input in its sockets. Of two loops, only one may.
    */
   void flush(boolean backpressure) {
     if (pending.isEmpty()) {

@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Loops that do nothing but read and write clients' sockets. With many small streams, those system
- * calls are a third of all a broker's work, and would otherwise fall to its busiest loop.
+ * The I/O threads: loops that do nothing but read and write clients' sockets. With many small
+ * streams, those system calls are a third of all a broker's work, and would otherwise fall to its
+ * busiest loop.
  *
- * <p>A porter that is busy writes more with each call, so one costs less than two. Its turn can
- * grow only to a call for each of its connections, so those decide how many there are.
+ * <p>An I/O thread that is busy writes more with each call, so one costs less than two. Its turn
+ * can grow only to a call for each of its connections, so those decide how many there are.
  */
 final class IoThreads {
   private static final int CORES_PER_THREAD = 8;

@@ -12,7 +12,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 
-/** How Netty reaches the kernel. */
+/** Netty's transport: epoll where that is available, and otherwise NIO. */
 record NettyTransport(
     IoHandlerFactory poller,
     ChannelFactory<Channel> sockets,

@@ -14,7 +14,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.time.Duration;
 import java.util.Map;
 
-/** An incoming socket, until its preamble has said which loop it belongs to. */
+/**
+ * Reads an incoming socket's preamble, and then moves the socket to the loop that serves its plane.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails ends up closed.
 final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final IoThreads ioThreads;

@@ -17,8 +17,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection, which takes frames from the start and sends them once it has a socket. That socket
- * is read and written on the connection's own loop, or by a porter.
+ * A TCP connection, which queues frames from the start and sends them once it has a socket. That
+ * socket is read and written on the connection's own loop, or on an I/O thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails ends up closed.
 final class RealConnection implements Connection {
@@ -136,7 +136,10 @@ final class RealConnection implements Connection {
     }
   }
 
-  /** The socket's loop says that it is of no more use. The frames that came before still count. */
+  /**
+   * The socket's loop reports that the socket is closed or broken. The frames that came before
+   * still count.
+   */
   private void onSocketLost() {
     socketLoop.post(loop, this::abandon);
   }

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/** A directory that this process has to itself until it closes it, or dies. */
+/** A real directory, which this process has to itself until it closes it, or dies. */
 public final class RealDisk implements Disk, AutoCloseable {
   /**
    * The JDK moves a heap buffer through a direct one as large, and the thread then keeps that for

@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
-/** One thread, which both polls its sockets and runs the logic that they feed. */
+/** A loop on one real thread, which both polls its sockets and runs the logic that they feed. */
 final class RealLoop implements Loop {
   /** Tasks that defer each other for longer than this go on after a look at the sockets. */
   private static final int DEFERRED_ROUNDS_PER_TURN = 64;

@@ -6,24 +6,25 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A loop's long timers, of which there may be tens of thousands, nearly all to be cancelled. Those
- * that fall due within a few milliseconds of each other share a page, and the loop's own timer is
- * set only for the next page. So setting or cancelling one costs the same however many there are.
+ * A timing wheel for a loop's long timers, of which there may be tens of thousands, nearly all to
+ * be cancelled. Those that fall due within a few milliseconds of each other share a tick, and the
+ * loop's own timer is set only for the next tick. So setting or cancelling one costs the same
+ * however many there are.
  */
 final class TimerWheel {
   static final long SHORTEST_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long LONGEST_NANOS = Long.MAX_VALUE / 2;
 
-  /** A page covers two to this power of nanoseconds, which is about two milliseconds. */
+  /** A tick covers two to this power of nanoseconds, which is about two milliseconds. */
   private static final int TICK_BITS = 21;
 
-  /** They are used in rotation. The few timers beyond these 17 s are left to the loop. */
+  /** The slots are used in rotation. The few timers beyond these 17 s are left to the loop. */
   private static final int SLOTS = 1 << 13;
 
   private static final long NO_TICK = Long.MAX_VALUE;
 
-  /** A link in a page's ring. */
+  /** A node in one slot's circular list. */
   private final class Entry implements Timer {
     final int slot;
     final Runnable task;

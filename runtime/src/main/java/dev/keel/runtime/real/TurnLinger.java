@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Keeps a busy loop from taking a turn for every frame. Most of what a turn costs, in system calls,
- * flushes and the waking of other threads, is the same for one frame as for fifty. So a loop that
- * hears from many at once rests until its turn has lasted a little while. One that is quiet, or has
- * a single caller waiting for each answer, never does.
+ * Makes a busy loop linger, so that each turn batches many frames. Most of what a turn costs, in
+ * system calls, flushes and the waking of other threads, is the same for one frame as for fifty. So
+ * a loop that receives many frames parks until its turn has lasted a little while. One that is
+ * quiet, or has a single caller waiting for each answer, never does.
  *
- * <p>A loop that wakes late from its rests is on a machine that is short of cores, and rests
- * longer, unless its turn held enough work to be worth the waking.
+ * <p>A loop that wakes late from parking is on a machine that is short of cores, and parks longer,
+ * unless its turn held enough work to be worth the waking.
  */
 final class TurnLinger {
   private static final long SHORTEST_TURN_NANOS = Duration.ofMillis(1).toNanos();

@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.SequencedMap;
 
 /**
- * Lets only so much of one kind of work into each turn of a loop, so that however much is offered,
- * turns stay short and everything else is served promptly. The rest waits, each caller's in its
- * order and the callers in rotation. What has waited too long is refused, which costs far less than
- * doing it. The {@link RpcServer}'s bound on calls in progress is the bound on what waits.
+ * Admission control that is fair among connections. Each turn of a loop admits a bounded weight of
+ * work, so turns stay short under any load. The rest is queued per connection, in order, and
+ * connections are served round-robin. Work that has waited too long is refused, which costs far
+ * less than doing it. The {@link RpcServer}'s bound on calls in progress bounds the queues.
  */
 public final class FairQueue {
   private static final Failure BUSY =
@@ -53,7 +53,7 @@ public final class FairQueue {
         .add(new Waiting(loop.nanoTime(), weight, done, work));
   }
 
-  /** Lets nothing pass until {@link #resume} has been called as often. */
+  /** Admits nothing until {@link #resume} has been called as often. */
   public void pause() {
     pauses++;
   }

@@ -4,8 +4,8 @@ import dev.keel.runtime.Loop;
 import java.time.Duration;
 
 /**
- * Decides when to try again. Each operation backs off with jitter, and all share one budget, so
- * that however many fail at once, they come back at a bounded rate.
+ * Schedules retries. Each operation backs off with jitter, and all share one budget, so that
+ * however many fail at once, they come back at a bounded rate.
  */
 public final class RetryBudget {
   private static final long INITIAL_BACKOFF_NANOS = Duration.ofMillis(4).toNanos();

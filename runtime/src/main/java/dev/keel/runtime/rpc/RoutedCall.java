@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One request on its way to a vnode's leader, through as many attempts as its time allows. */
+/** One request to a vnode's leader, retried until it is answered or times out. */
 final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
   private final Supplier<? extends Request<R>> request;
   private final VnodeRoute route;

@@ -4,7 +4,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 
-/** What a broker's loop does with the calls and notices that reach it. */
+/** Handles the requests and notices that reach one of a broker's loops. */
 public interface RpcHandler {
   /** Must complete {@code done} in the end, on this loop. */
   <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done);

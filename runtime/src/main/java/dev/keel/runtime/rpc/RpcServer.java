@@ -6,7 +6,7 @@ import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 
-/** Takes one plane's incoming connections, and closes those whose other end has vanished. */
+/** Accepts one plane's incoming connections, and closes those whose other end has vanished. */
 public final class RpcServer {
   private static final Duration IDLE_SWEEP_PERIOD = Duration.ofSeconds(60);
 

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The answering end of a conversation. Whatever it cannot make sense of closes only this one. */
+/**
+ * The server's end of an RPC connection. A malformed or forbidden frame closes only this
+ * connection.
+ */
 public final class ServerConnection implements Connection.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
   private static final long MAX_OPEN_BYTES = 128 << 20;
@@ -144,7 +147,10 @@ public final class ServerConnection implements Connection.Handler {
     return connection.backlogBytes() + partBytes;
   }
 
-  /** A link that is in use says something every few seconds, and one that is not closes itself. */
+  /**
+   * A peer sends a frame every few seconds while it uses a connection, and closes one that it does
+   * not use.
+   */
   void closeIfIdle() {
     if (!receivedSinceSweep) {
       onClosed();

@@ -16,7 +16,7 @@ final class ServerConnections {
   private static final int MAX_CONNECTIONS = 100_000;
   private static final long MAX_OPEN_BYTES = 256 << 20;
 
-  /** A client may always have this much in progress, so that greedy ones cannot shut it out. */
+  /** A client may always have this much in progress, so that other clients cannot starve it. */
   private static final long GUARANTEED_OPEN_BYTES = 16 << 10;
 
   private static final long MAX_BUFFERED_BYTES = 256 << 20;

@@ -13,12 +13,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who leads one vnode, as far as this process knows. While that is in doubt, calls wait here and a
- * single look-up goes round the replicas, however many topics and groups the vnode has. Its answer
- * also mends the routes that went to the same broker.
+ * The cached leader of one vnode. While the leader is unknown, calls wait here and a single look-up
+ * asks the replicas in turn, however many topics and groups the vnode has. Its reply also updates
+ * the other routes that had the same leader.
  */
 final class VnodeRoute {
-  /** What waits for a leader. */
+  /** A call that waits for the leader to be known. */
   interface LeaderWaiter {
     void sendTo(LeaderHint leader);
   }
@@ -31,7 +31,9 @@ final class VnodeRoute {
   private List<DiskId> replicas = List.of();
   private @Nullable LeaderHint hint;
 
-  /** A replica that still followed the leader, when there was no link to the leader from here. */
+  /**
+   * A replica that still followed the leader, when there was no connection to the leader from here.
+   */
   private @Nullable DiskId relay;
 
   private boolean trusted;
@@ -114,7 +116,8 @@ final class VnodeRoute {
   }
 
   /**
-   * Sends what waits, if there is a leader to send it to. A look-up may be stuck at a dead replica.
+   * Sends the waiting calls, if there is a leader to send it to. A look-up may be stuck at a dead
+   * replica.
    */
   void sendWaiting() {
     LeaderHint leader = waiting.isEmpty() ? null : leader();

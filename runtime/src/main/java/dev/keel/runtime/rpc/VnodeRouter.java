@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Takes requests to the leaders of vnodes, with one cached route for each vnode. */
+/** Routes requests to the leaders of vnodes, with one cached route for each vnode. */
 public final class VnodeRouter {
   private final Loop loop;
   private final ConnectionPool connections;
@@ -54,7 +54,7 @@ public final class VnodeRouter {
         });
   }
 
-  /** Takes in a newer picture of the cluster. There must be one before the first call. */
+  /** Applies a newer view of the cluster. There must be one before the first call. */
   public void update(ClusterView view) {
     if (map == null || map.epoch() < view.map().epoch()) {
       map = view.map();
@@ -74,7 +74,9 @@ public final class VnodeRouter {
     route(hint.vnode()).learn(hint);
   }
 
-  /** Others have missed a broker. Its link checks that, or if it has none, its routes do. */
+  /**
+   * Peers suspect a broker. The connection to it verifies that, or if there is none, its routes do.
+   */
   public void suspect(DiskId broker) {
     if (!connections.accuse(broker)) {
       routes.values().forEach(route -> route.invalidateIfLedBy(broker));
@@ -87,12 +89,15 @@ public final class VnodeRouter {
     return route == null ? null : route.lastKnown();
   }
 
-  /** Names who hears that no replica of a vnode knew its leader. They may all have moved. */
+  /**
+   * Sets the listener for when no replica of a vnode knows its leader. The replicas may all have
+   * moved.
+   */
   public void onLost(Runnable listener) {
     onLost = listener;
   }
 
-  /** Names who hears that some vnode is about to be known to have a later term. */
+  /** Sets the listener for when some vnode is about to be known to have a later term. */
   public void onNewTerm(Runnable listener) {
     onNewTerm = listener;
   }
@@ -101,7 +106,7 @@ public final class VnodeRouter {
     return requireNonNull(map, "The router has not been told of a cluster.").ring();
   }
 
-  /** Who is taken to lead a vnode just now, if anyone. */
+  /** The cached leader of a vnode, if it is trusted. */
   public @Nullable DiskId leaderOf(VnodeId vnode) {
     LeaderHint hint = route(vnode).leader();
     return hint == null ? null : hint.leader();

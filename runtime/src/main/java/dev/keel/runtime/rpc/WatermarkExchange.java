@@ -6,12 +6,12 @@ import dev.keel.runtime.Connection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one loop of a broker tells other brokers of its journal, and hears of theirs. A mark that
- * has moved goes ahead of the next frame on each connection, so whoever gets a vote or an
- * acknowledgment is a witness of the flush behind it.
+ * Exchanges flush watermarks between one loop of a broker and its peers. A watermark that has
+ * advanced is sent ahead of the next frame on each connection, so a peer that receives a vote or an
+ * acknowledgment also learns of the flush behind it.
  */
 public interface WatermarkExchange {
-  /** For a client, which has no journal and witnesses nothing. */
+  /** For a client, which has no journal and keeps no peer's watermark. */
   WatermarkExchange NONE =
       new WatermarkExchange() {
         @Override
@@ -23,12 +23,12 @@ public interface WatermarkExchange {
         public void onPeerWatermark(FlushWatermark watermark) {}
       };
 
-  /** This broker's mark, unless it has none to tell. */
+  /** This broker's flush watermark, if it has one. */
   @Nullable FlushWatermark own();
 
   void onPeerWatermark(FlushWatermark watermark);
 
-  /** Sends this broker's mark if it is not the one last {@code lastSent}, and returns it. */
+  /** Sends this broker's flush watermark if it differs from {@code lastSent}, and returns it. */
   default @Nullable FlushWatermark sendIfChanged(
       Connection connection, @Nullable FlushWatermark lastSent) {
     FlushWatermark own = own();

@@ -1,6 +1,6 @@
 /**
- * Calls over connections, for brokers and clients alike: one link to each peer, quick suspicion of
- * silent ones, and routes to vnode leaders that settle without a storm.
+ * RPC for brokers and clients alike: one connection to each peer, fast detection of unresponsive
+ * peers, and cached routes to vnode leaders that recover without a retry storm.
  */
 @NullMarked
 package dev.keel.runtime.rpc;

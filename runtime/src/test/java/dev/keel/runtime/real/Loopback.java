@@ -27,8 +27,8 @@ final class Loopback implements AutoCloseable {
   final Loop client;
   final Address address = freeAddress();
 
-  Loopback(Duration preamblePatience) {
-    host = new RealHost("test", fatal::complete, preamblePatience);
+  Loopback(Duration preambleTimeout) {
+    host = new RealHost("test", fatal::complete, preambleTimeout);
     client = host.newLoop("client");
   }
 
