@@ -43,6 +43,18 @@ enum ArchitectureRule {
 
   NAMES_SAY_WHAT_A_CLASS_IS(noClasses().should().haveNameMatching(".*(Utils?|Manager|Impl)")),
 
+  SHIPPED_CLASS_NAMES_ARE_UNIQUE(
+      classes()
+          .that()
+          .areTopLevelClasses()
+          .and()
+          .doNotHaveSimpleName("package-info")
+          .and()
+          .doNotHaveSimpleName("Lookout") // The two ends of the heartbeat relay.
+          .and()
+          .resideOutsideOfPackages("dev.keel.lab..", "dev.keel.simulator..")
+          .should(new UniqueSimpleNames())),
+
   PACKAGES_EXPLAIN_THEMSELVES(
       classes()
           .should(

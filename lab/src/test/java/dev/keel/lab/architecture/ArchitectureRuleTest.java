@@ -31,6 +31,7 @@ class ArchitectureRuleTest {
     "broker.A, dev.keel.simulator.B, MODULES_USE_ONLY_THOSE_BELOW",
     "broker.vnode.A, io.microraft.B, ONLY_THE_RAFT_PACKAGE_KNOWS_MICRORAFT",
     "client.A, dev.keel.runtime.real.B, ONLY_THE_EDGES_CHOOSE_THE_REAL_RUNTIME",
+    "client.A, dev.keel.protocol.A, SHIPPED_CLASS_NAMES_ARE_UNIQUE",
     "client.TopicManager, dev.keel.protocol.B, NAMES_SAY_WHAT_A_CLASS_IS"
   })
   void aForbiddenUseIsCaught(String user, String used, ArchitectureRule rule) throws IOException {

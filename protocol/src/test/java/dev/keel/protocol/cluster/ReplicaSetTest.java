@@ -10,7 +10,7 @@ class ReplicaSetTest {
   private static final DiskId VISITOR = new DiskId(4);
 
   @Test
-  void aTenureThatIsOverStaysOverWhenItsDiskJoinsAgain() {
+  void anIncarnationThatHasEndedStaysEndedWhenItsDiskJoinsAgain() {
     ReplicaSet founded = ReplicaSet.initial(List.of(new DiskId(1), new DiskId(2), RESIDENT));
     ReplicaSet joined = founded.with(new ReplicaMove(1, VISITOR, RESIDENT, false)).moved();
     ReplicaSet left = joined.with(new ReplicaMove(2, RESIDENT, VISITOR, false)).moved();

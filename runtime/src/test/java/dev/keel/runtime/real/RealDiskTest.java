@@ -32,7 +32,7 @@ class RealDiskTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void aWriteThatFindsNoRoomSaysSoAndAFailedFlushNeverDoes() throws IOException {
+  void aWriteToAFullDiskSaysSoAndAFailedFlushNeverDoes() throws IOException {
     Files.createSymbolicLink(root.resolve("full"), Path.of("/dev/full"));
     try (RealDisk disk = RealDisk.open(root);
         DiskFile file = disk.open("full")) {

@@ -74,7 +74,7 @@ class RealLoopTest {
   }
 
   @Test
-  void longTimersThatShareAPageFireInOrderAndNeverEarlyUnlessCancelled() throws Exception {
+  void longTimersThatShareATickFireInOrderAndNeverEarlyUnlessCancelled() throws Exception {
     Duration delay = Duration.ofNanos(TimerWheel.SHORTEST_NANOS);
     loop.execute(
         () -> {
@@ -99,7 +99,7 @@ class RealLoopTest {
   }
 
   @Test
-  void longTimersOnManyPagesFireInOrderHoweverTheyWereSet() throws Exception {
+  void longTimersOnManyTicksFireInOrderHoweverTheyWereSet() throws Exception {
     Duration least = Duration.ofNanos(TimerWheel.SHORTEST_NANOS);
     loop.execute(
         () -> {
