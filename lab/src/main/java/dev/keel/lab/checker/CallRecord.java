@@ -44,6 +44,10 @@ public record CallRecord(
         && (failure.isTransient() || !failure.isRefusal());
   }
 
+  boolean isStale() {
+    return failedWith(ErrorCode.STALE_TERM) || failedWith(ErrorCode.STALE_GENERATION);
+  }
+
   boolean failedWith(ErrorCode code) {
     return failure != null && failure.code() == code;
   }

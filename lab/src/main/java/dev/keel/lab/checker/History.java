@@ -47,7 +47,7 @@ public final class History {
     new CoordinatorPromises(this, findings).check();
     new FencingPromises(this, logs, observedTokens, faultTimeline, findings).check();
     new AnswerPromises(this, traces, retention, observedTokens, findings).check();
-    new MemberPromises(this, observedTokens, faultTimeline, findings).check();
+    new MemberPromises(this, traces, observedTokens, faultTimeline, findings).check();
     new MinorityPromises(this, faultTimeline, findings).check();
     new ProgressPromises(this, logs, faultTimeline, findings).check();
     return findings.verdict();

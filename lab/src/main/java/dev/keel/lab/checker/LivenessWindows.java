@@ -100,6 +100,18 @@ final class LivenessWindows {
     return false;
   }
 
+  /** Whether at most one broker was gone between two times, and no worse trouble was recent. */
+  boolean promisesProgressThroughout(long from, long to) {
+    long reached = from;
+    for (Spell spell : during(from, to).toList()) {
+      if (spell.from() > reached || spell.recovered() > from) {
+        return false;
+      }
+      reached = Math.max(reached, spell.to());
+    }
+    return reached >= to;
+  }
+
   /** Whether a time lies in the grace that follows some fault. */
   boolean isInGrace(long time) {
     Map.Entry<Long, Spell> spell = spells.floorEntry(time);

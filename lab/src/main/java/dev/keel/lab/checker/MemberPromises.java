@@ -3,11 +3,14 @@ package dev.keel.lab.checker;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.lab.checker.Operation.Ask;
+import dev.keel.lab.checker.Operation.Fetch;
 import dev.keel.lab.checker.Operation.InGroup;
 import dev.keel.lab.checker.Operation.Join;
 import dev.keel.lab.checker.Operation.Leave;
 import dev.keel.lab.checker.rules.RecordOutcome;
+import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.result.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,6 +20,7 @@ import java.util.Map;
 /** A member keeps its place while it is heard from, and loses it in time once it is not. */
 record MemberPromises(
     History history,
+    ClientTraces traces,
     ObservedTokens observedTokens,
     FaultTimeline faultTimeline,
     VerdictBuilder findings) {
@@ -32,9 +36,22 @@ record MemberPromises(
                     .computeIfAbsent(operation.call().client(), client -> new ArrayList<>())
                     .add(operation));
     for (List<InGroup> stay : stays.values()) {
-      checkDenials(stay);
       checkSilence(stay);
+      if (stay.stream().noneMatch(op -> op instanceof Fetch fetch && fetch.token() == null)) {
+        checkDenials(stay);
+      } else if (!mayHaveLostATopic(stay)) {
+        checkDenials(stay);
+        new LibraryExpulsions(faultTimeline, findings).check(stay);
+      }
     }
+  }
+
+  /** The library gives up its place when one of its topics is made again. */
+  private boolean mayHaveLostATopic(List<InGroup> stay) {
+    long from = stay.getFirst().call().invoked() - TIMEOUT;
+    long to = stay.getLast().call().returned();
+    return traces.topicsOf(stay.getFirst()).stream()
+        .anyMatch(topic -> history.topicDeletions().mayLieBetween(topic, from, to));
   }
 
   /** It is wrong to deny a member that is served afterwards, or that cannot have timed out. */
@@ -59,15 +76,26 @@ record MemberPromises(
     }
   }
 
-  /** How long its join, and an unbroken run of heartbeats that asked no release, keep its place. */
+  /**
+   * How long its join, and an unbroken run of heartbeats, keep its place. One that asks for a
+   * release counts once a later one shows that release.
+   */
   private long safeUntil(List<InGroup> stay) {
     if (!(stay.getFirst() instanceof Join join && join.call().isOk())) {
       return Long.MIN_VALUE;
     }
     long safe = join.call().invoked() + TIMEOUT;
+    Ask previous = null;
     for (InGroup operation : stay) {
-      if (operation instanceof Ask ask && ask.call().returned() < safe && asksNothing(ask)) {
-        safe = Math.max(safe, ask.call().invoked() + TIMEOUT);
+      if (operation instanceof Ask ask
+          && ask.call().returned() < safe
+          && !ownedKeysIn(ask).isEmpty()) {
+        if (ownedKeysIn(ask).stream().allMatch(holding -> holding.revoking().isEmpty())) {
+          safe = Math.max(safe, ask.call().invoked() + TIMEOUT);
+        } else if (previous != null && hasReleased(previous, ask)) {
+          safe = Math.max(safe, previous.call().invoked() + TIMEOUT);
+        }
+        previous = ask;
       }
     }
     return faultTimeline.did(FaultEffect.CLOCK, join.call().invoked() - TIMEOUT, safe)
@@ -83,11 +111,23 @@ record MemberPromises(
             topic -> history.topicDeletions().mayLieBetween(topic, join.call().invoked(), until));
   }
 
-  private static boolean asksNothing(Ask ask) {
-    return ask.answer() != null
-        && !ask.answer().members().isEmpty()
-        && ask.answer().members().stream()
-            .allMatch(member -> !member.ownedKeys().isEmpty() && !member.isRevoking());
+  private static boolean hasReleased(Ask asked, Ask later) {
+    Generation then = requireNonNull(asked.token()).generation();
+    for (OwnedKeys before : ownedKeysIn(asked)) {
+      for (OwnedKeys now : ownedKeysIn(later)) {
+        if (now.topic().equals(before.topic())
+            && !before.revoking().select(now.heldSince(then).at(0)).isEmpty()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static List<OwnedKeys> ownedKeysIn(Ask ask) {
+    return ask.answer() == null
+        ? List.of()
+        : ask.answer().members().stream().flatMap(member -> member.ownedKeys().stream()).toList();
   }
 
   /** Losing a member makes a new generation, so the last that a silent one was in must end. */

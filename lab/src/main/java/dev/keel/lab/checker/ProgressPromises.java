@@ -12,11 +12,13 @@ import dev.keel.lab.checker.Operation.Produce;
 import dev.keel.lab.checker.Operation.Receiving;
 import dev.keel.lab.checker.Operation.Reshape;
 import dev.keel.lab.checker.rules.RecordOutcome;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.result.ErrorCode;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -38,6 +40,7 @@ final class ProgressPromises {
   private final ShortTimeouts shortTimeouts;
   private final Map<Errand, Wait> waits = new HashMap<>();
   private final Map<String, Tenure> tenures = new HashMap<>();
+  private final Map<List<String>, FencingToken> commitTokens = new HashMap<>();
   private final long healed;
 
   ProgressPromises(
@@ -78,7 +81,7 @@ final class ProgressPromises {
 
   private void checkCall(Operation operation, Object subject, Duration allowed, Promise promise) {
     CallRecord call = operation.call();
-    long since = waitingSince(operation, subject, call.isUnserved());
+    long since = waitingSince(operation, subject, isStaleAgain(operation) || call.isUnserved());
     if (isLate(call, since, allowed, Duration.ZERO)) {
       breach(promise, operation, since);
     }
@@ -86,6 +89,19 @@ final class ProgressPromises {
         && faultTimeline.isOwed(call.host(), since, call.returned())) {
       findings.reach(CoverageCase.TIMED_DURING_LOSS);
     }
+  }
+
+  /**
+   * Whether a commit found its token stale just after the member had replaced it. A run of those
+   * keeps a member from releasing in time, however promptly it answers.
+   */
+  private boolean isStaleAgain(Operation operation) {
+    if (!(operation instanceof Commit commit) || commit.token() == null) {
+      return false;
+    }
+    CallRecord call = commit.call();
+    var previous = commitTokens.put(List.of(call.client(), call.host()), commit.token());
+    return call.isStale() && previous != null && commit.token().isAfter(previous);
   }
 
   /** One that gives up early must get some record into its topic, once it leaves Keel time. */

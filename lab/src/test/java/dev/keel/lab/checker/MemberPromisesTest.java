@@ -60,6 +60,38 @@ class MemberPromisesTest {
     assertThat(story.broken("")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, false"})
+  void aMemberThatHasReleasedHasAWholeTimeoutForTheNextRelease(boolean released, boolean wrong) {
+    KeySet half = KeySet.of(KeyRange.cut(2).getFirst());
+    story.pass(8);
+    beat(holding(KeySet.ALL, half));
+    KeySet rest = KeySet.ALL.minus(half);
+    beat(HistoryBuilder.token(1, 2), holding(released ? rest : KeySet.ALL, rest));
+    story.pass(3);
+    deny();
+    assertThat(story.broken("")).isEqualTo(wrong ? List.of(Promise.NO_WRONG_ANSWERS) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "4.9, other, true",
+    "4.9, b1,    true",
+    "5.1, other, false",
+    "4.9, ann,   false",
+    "4.9, b1 b2, false"
+  })
+  void findsAMemberOfTheLibraryExpelledThoughItCommittedInTime(
+      double seconds, String paused, boolean wrong) {
+    story.pass(30);
+    story.commit(story.poll("ann", 1, ""));
+    story.publish("a1");
+    CursorRef cursor = story.poll("ann", 1, "a1");
+    story.during(FaultEffect.PAUSED, paused, () -> story.pass(seconds));
+    story.commit(story.refused("ann", ErrorCode.UNKNOWN_MEMBER), cursor);
+    assertThat(story.broken("a1")).isEqualTo(wrong ? List.of(Promise.PROGRESS) : List.of());
+  }
+
   @Test
   void aMemberMayBeDeniedOnceItHasTriedToLeave() {
     story.add(new Leave(story.failed("ann", HistoryBuilder.UNKNOWN), HistoryBuilder.GROUP));
@@ -93,9 +125,19 @@ class MemberPromisesTest {
     assertThat(story.broken("")).isEqualTo(late ? List.of(Promise.PROGRESS) : List.of());
   }
 
+  private static Member holding(KeySet keys, KeySet revoking) {
+    Member member = HistoryBuilder.member(1, KeyRange.ALL);
+    OwnedKeys all = member.ownedKeys().getFirst();
+    return new Member(member.id(), List.of(new OwnedKeys(all.topic(), keys.at(1), revoking)));
+  }
+
   private void beat(Member told) {
+    beat(TOKEN, told);
+  }
+
+  private void beat(FencingToken token, Member told) {
     story.add(
-        new Ask(story.ok("ann"), HistoryBuilder.GROUP, new Standing(TOKEN, null, List.of(told))));
+        new Ask(story.ok("ann"), HistoryBuilder.GROUP, new Standing(token, null, List.of(told))));
   }
 
   private void deny() {

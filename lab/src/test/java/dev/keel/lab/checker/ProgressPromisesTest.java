@@ -8,6 +8,7 @@ import dev.keel.lab.checker.Operation.Hasty;
 import dev.keel.lab.checker.Operation.Pinned;
 import dev.keel.lab.checker.Operation.Reshape;
 import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.result.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +49,19 @@ class ProgressPromisesTest {
     CursorRef cursor = story.poll("ann", 1, "");
     story.during(FaultEffect.DOWN, victims, () -> story.pass(30));
     story.commit(story.slow("ann", seconds), cursor);
+    assertBroken("", late, Promise.PROGRESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "0, false"})
+  void findsAMemberWhoseEveryNewTokenIsStale(int generationsPerAttempt, boolean late) {
+    CursorRef cursor = story.poll("ann", 1, "");
+    for (int attempt = 0; attempt < 10; attempt++) {
+      var token = HistoryBuilder.token(1, 1 + attempt * generationsPerAttempt);
+      CallRecord stale = story.refused("ann", ErrorCode.STALE_GENERATION);
+      story.add(new Operation.Commit(stale, HistoryBuilder.GROUP, token, cursor));
+      story.pass(0.3);
+    }
     assertBroken("", late, Promise.PROGRESS);
   }
 

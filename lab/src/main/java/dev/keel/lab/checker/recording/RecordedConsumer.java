@@ -5,6 +5,7 @@ import dev.keel.client.group.Delivery;
 import dev.keel.client.group.GroupConsumer;
 import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.CursorRef;
+import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Commit;
 import dev.keel.lab.checker.Operation.Fetch;
 import dev.keel.lab.checker.Operation.Join;
@@ -13,6 +14,8 @@ import dev.keel.lab.checker.Operation.Skip;
 import dev.keel.protocol.cursor.Cursor;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.result.Done;
+import dev.keel.protocol.result.ErrorCode;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;
@@ -61,8 +64,14 @@ public final class RecordedConsumer {
   }
 
   public CompletableFuture<Result<PollResult>> poll(int max, Duration wait) {
-    return recorder.record(
-        name, () -> consumer.poll(max, wait).thenApply(this::take), this::fetchOf);
+    String polling = name;
+    return recorder.recordAll(
+        polling,
+        () -> consumer.poll(max, wait).thenApply(this::take),
+        (call, delivery) ->
+            polling.equals(name)
+                ? List.of(fetchOf(call, delivery))
+                : List.of(lossOfPlace(call), fetchOf(call, delivery)));
   }
 
   public CompletableFuture<Result<Done>> commit(PollResult delivery) {
@@ -89,6 +98,15 @@ public final class RecordedConsumer {
     CursorRef cursorRef = new CursorRef(name, received, recorder.now());
     return new PollResult(
         recorder.eventsOf(delivery.records()), delivery.cursor(), cursorRef, delivery.revoking());
+  }
+
+  /** The library hides the answer from which it learnt that the member was gone. */
+  private Ask lossOfPlace(CallRecord poll) {
+    Failure gone = Failure.refused(ErrorCode.UNKNOWN_MEMBER, "The consumer has joined again.");
+    return new Ask(
+        new CallRecord(poll.client(), poll.host(), poll.returned(), poll.returned(), gone),
+        group,
+        null);
   }
 
   private Fetch fetchOf(CallRecord call, Optional<PollResult> delivery) {

@@ -117,7 +117,16 @@ class LargeRebalanceTest {
   }
 
   private void poll(GroupConsumer consumer) {
-    consumer.poll(500, Duration.ofSeconds(1)).thenAccept(delivery -> take(consumer, delivery));
+    consumer
+        .poll(500, Duration.ofSeconds(1))
+        .whenComplete(
+            (delivery, failure) -> {
+              if (failure == null) {
+                take(consumer, delivery);
+              } else {
+                poll(consumer); // A member that stopped polling would never show its expulsion.
+              }
+            });
   }
 
   private void take(GroupConsumer consumer, Delivery delivery) {
