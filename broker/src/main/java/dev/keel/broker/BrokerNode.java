@@ -27,11 +27,11 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a broker together, on a real host or a simulated one. */
+/** Wires one broker together and starts it, on a real host or a simulated one. */
 public final class BrokerNode {
   public static final Duration DISK_FULL_RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** Something that belongs to one loop, and is made there when it is first needed. */
+  /** A value confined to one loop, and created on that loop at first use. */
   private static final class LoopLocal<T> {
     private final Supplier<T> factory;
     private @Nullable T instance;
@@ -121,7 +121,7 @@ public final class BrokerNode {
    *
    * @throws DiskQuarantinedException if the disk is damaged; end the host, and start again on
    *     another
-   * @throws DiskFullException if there is no room to start; do the same after {@link
+   * @throws DiskFullException if there is no free space to start; do the same after {@link
    *     #DISK_FULL_RETRY_DELAY}
    */
   public static BrokerNode start(
@@ -144,10 +144,10 @@ public final class BrokerNode {
   }
 
   /**
-   * Has other brokers take over this one's segments and vnodes, while it goes on serving. Any
-   * thread may call this.
+   * Begins a graceful shutdown: other brokers take over this broker's segments and vnodes while it
+   * goes on serving. Any thread may call this.
    *
-   * @param mayStop hears when ending the process would stall nobody, or when waiting is no use
+   * @param mayStop runs when ending the process would stall no client, or when waiting is futile
    */
   public void handOver(Runnable mayStop) {
     healthMonitor.handOver(mayStop);
@@ -184,7 +184,7 @@ public final class BrokerNode {
     }
   }
 
-  /** It blocks the control loop, which has nothing more that it may rightly do. */
+  /** Blocks the control loop, which must do nothing more once the disk is quarantined. */
   private void quarantine(String reason) {
     directory.quarantine(reason);
     controlLoop.execute(supervisor::restart);

@@ -7,12 +7,12 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * What a broker is told when it starts. All else it learns from its disk and its peers.
+ * A broker's startup configuration. It learns everything else from its disk and its peers.
  *
- * @param advertised where others reach it
- * @param http where others reach its HTTP API
+ * @param advertised the address at which clients and peers reach the broker
+ * @param http the address at which clients reach its HTTP API
  * @param seeds any brokers of its cluster, perhaps itself among them
- * @param lostAfter how long another may be down before what it holds is rebuilt elsewhere
+ * @param lostAfter how long a peer may be down before its data is re-replicated
  */
 public record BrokerSettings(
     BrokerId id,

@@ -46,7 +46,10 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The control loop: gossip, Raft, and the vnodes that this broker leads. */
+/**
+ * Owns the control loop's components and dispatches its requests: gossip, Raft, and the vnodes that
+ * this broker leads.
+ */
 final class ControlPlane implements RpcHandler {
   private static final int MAX_REQUESTS_PER_TURN = 256;
   private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(2);
@@ -117,7 +120,8 @@ final class ControlPlane implements RpcHandler {
 
           @Override
           public void down(DiskId peer) {
-            // The crowd that is coming would make turns so long that elections time out.
+            // Pause topic requests: the coming burst of look-ups would make turns so long that
+            // elections time out.
             topicRequests.pause();
             vnodes.afterElections(peer, topicRequests::resume);
             raft.suspect(peer);
@@ -142,11 +146,11 @@ final class ControlPlane implements RpcHandler {
   }
 
   /**
-   * Clients' requests for vnodes take turns, so that Raft, other brokers and heartbeats never wait
-   * behind a crowd of them. Nor do look-ups, which hold up records, wait behind commits, which do
-   * not.
+   * Passes clients' vnode requests through fair queues, so that Raft, other brokers and heartbeats
+   * never wait behind a burst of them. Topics and groups have separate queues, so that look-ups,
+   * which delay records, never wait behind commits.
    *
-   * @param reply carries later notices back to the caller
+   * @param reply carries later notices back to the client
    */
   void admit(
       ServerConnection caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {

@@ -9,12 +9,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * A client has one connection, which the data loop owns. Its requests for the control loop cross
- * here.
+ * Forwards clients' control requests from the data loop, which owns each client's one connection,
+ * to the control loop.
  */
 final class ControlRequestForwarder {
 
-  /** Those to the same client are equal, so whoever keeps one need not keep a new one each time. */
+  /**
+   * A record, so that senders to the same client are equal and a session can keep its first one.
+   */
   private record NoticeSender(Loop dataLoop, ServerConnection caller) implements Consumer<Notice> {
     @Override
     public void accept(Notice notice) {

@@ -49,12 +49,14 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The data loop: the segments that this broker writes, follows and serves. */
+/**
+ * Owns the data loop's components and dispatches its requests: produce, replication and delivery.
+ */
 final class DataPlane implements RpcHandler {
   private static final Failure STARTING =
       Failure.refused(ErrorCode.UNAVAILABLE, "The broker has not found its cluster yet.");
 
-  /** A turn takes this much, counting each batch as at least a small page. */
+  /** The bytes of produce requests admitted in one turn, including a fixed overhead per batch. */
   private static final int TURN_BYTES = 4 << 20;
 
   private static final int BATCH_OVERHEAD_BYTES = 4 << 10;

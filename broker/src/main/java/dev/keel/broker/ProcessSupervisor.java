@@ -1,10 +1,10 @@
 package dev.keel.broker;
 
-/** Whatever runs a broker's process. Any of the broker's loops may call it. */
+/** Stops or restarts a broker's process. Any of the broker's loops may call it. */
 public interface ProcessSupervisor {
   /** The broker cannot go on, for the reason in this plain sentence. */
   void stop(String reason);
 
-  /** The broker has disowned its disk. End its host at once, and start it again on another. */
+  /** The broker has quarantined its disk. End its host at once, and start it again on another. */
   void restart();
 }

@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The time with which a broker stamps records. It is the broker's own time of day while that agrees
- * with other replicas', and otherwise theirs, carried forward by the monotonic clock. It polls them
- * at most once a second, and only while segments are being opened or written.
+ * The clock for records' timestamps. It is the broker's own time of day while that agrees with
+ * other replicas', and otherwise theirs, carried forward by the monotonic clock. It polls them at
+ * most once a second, and only while segments are being opened or written.
  */
 public final class TimestampClock {
   /** A timestamp further ahead of the majority's time than this came from a wrong clock. */

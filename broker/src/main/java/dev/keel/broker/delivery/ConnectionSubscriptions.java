@@ -12,7 +12,8 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's streams. What they hold is bounded together, so a slow client slows only itself.
+ * The subscriptions of one connection. They share one bound on memory, so backpressure from a slow
+ * client slows only that client.
  */
 final class ConnectionSubscriptions {
   private static final int MAX_STREAMS = 200_000;
@@ -20,7 +21,7 @@ final class ConnectionSubscriptions {
   /** For the positions of all the streams together. */
   private static final int MAX_STEPS = 1 << 20;
 
-  /** It may have this many however full the broker is, so that greedy ones cannot shut it out. */
+  /** Allowed however full the broker is, so that greedy connections cannot shut this one out. */
   private static final int GUARANTEED_STEPS = 64;
 
   private static final long MAX_TAIL_BYTES = 4 << 20;
@@ -97,13 +98,15 @@ final class ConnectionSubscriptions {
     requestBudget();
   }
 
-  /** The same for a stream's first read, when that is likely to be the only one it needs. */
+  /**
+   * Queues a stream's first read with priority, when that is likely to be the only one it needs.
+   */
   void queuePriorityRead(Subscription subscription) {
     lagging.addFirst(subscription);
     budget.enqueuePriority(this);
   }
 
-  /** Counts bytes that have been read, for a stream that is behind. */
+  /** Charges the bytes that a lagging stream has read to this turn's budget. */
   void chargeRead(int bytes) {
     budget.chargeRead(bytes);
   }
@@ -113,7 +116,7 @@ final class ConnectionSubscriptions {
     loop.execute(subscription::proceed);
   }
 
-  /** Serves the stream that has waited longest, if the client is taking what it is sent. */
+  /** Reads for the stream that has waited longest, if the connection is draining. */
   void serveNextRead() {
     long availableBytes = budget.shareBytes() - catchingUpBytes - caller.backlogBytes();
     if (availableBytes > 0 && !lagging.isEmpty()) {
@@ -131,7 +134,7 @@ final class ConnectionSubscriptions {
     }
   }
 
-  /** Nothing says when a connection has drained, so it is looked at, ever less often. */
+  /** No event signals that a connection has drained, so it is polled with exponential backoff. */
   private void backOff() {
     backingOff = true;
     backoffMillis = Math.clamp(2L * backoffMillis, 1, MAX_BACKOFF_MILLIS);

@@ -5,11 +5,11 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * The memory and time that all of a broker's streams share. Streams that keep up read what is in
- * memory anyway. Those that are behind take turns here, a connection at a time, so that however
- * many there are they hold little, keep the disk's queue short, and leave the loop to the others.
- * Every other turn is for a stream that has just been opened near its end, as after a split or a
- * failover, which would otherwise wait for all who read history.
+ * Bounds the memory and loop time that all of a broker's streams share. Streams at the tail read
+ * what is in memory anyway. Lagging streams are served round-robin by connection, so that however
+ * many there are they hold little memory, keep the disk's queue short, and leave the loop time for
+ * other work. Every second read goes to a stream just opened near its segment's end, as after a
+ * split or a failover, which would otherwise wait behind every reader of history.
  */
 final class DeliveryBudget {
   private static final long MAX_CATCHING_UP_BYTES = 32 << 20;
@@ -42,7 +42,7 @@ final class DeliveryBudget {
     connections += change;
   }
 
-  /** How much may be on its way to one connection: the less, the more there are. */
+  /** The bytes that may be in flight to one connection: the more connections, the fewer. */
   int shareBytes() {
     return Math.clamp(SHARED_BYTES / Math.max(1, connections), MIN_SHARE_BYTES, MAX_SHARE_BYTES);
   }
@@ -55,13 +55,13 @@ final class DeliveryBudget {
     return steps >= MAX_STEPS;
   }
 
-  /** Counts bytes that streams which are behind are reading, or having confirmed. */
+  /** Counts the bytes that lagging streams are reading, or holding at the {@link Gate}. */
   void addInFlightBytes(int bytes) {
     catchingUpBytes += bytes;
     scheduleReads();
   }
 
-  /** Counts against this turn what has been read for a stream that is behind. */
+  /** Charges the bytes that a lagging stream has read to this turn. */
   void chargeRead(int bytes) {
     turnBytes += bytes + READ_OVERHEAD_BYTES;
   }

@@ -23,28 +23,29 @@ import java.util.Map;
 import java.util.SequencedSet;
 
 /**
- * Asks coordinators whether members may have the batches that are ready for them. A batch's records
- * are fixed before the question is sent, and the coordinator answers only after a quorum round that
- * began once the question arrived. So nothing is released under a token that was already stale.
+ * Refuses stale fetches: asks each group's coordinator whether a member may have the batch that is
+ * ready for it. A batch's records are fixed before the request is sent, and the coordinator answers
+ * only after a ReadIndex round that began once the request arrived. So no batch is delivered under
+ * a token that was already stale.
  */
 final class Gate {
   /** Long enough for an election. After it, the member had better try another broker. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   /**
-   * A question takes no more claims once their keys have this many steps, so that it fits in a
+   * A request takes no more claims once their keys have this many steps, so that it fits in a
    * frame.
    */
   private static final int MAX_STEPS_PER_REQUEST = 3000;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(25);
 
-  /** For each vnode. So a coordinator that is slow gets larger questions, and not more of them. */
+  /** For each vnode. So a slow coordinator gets larger requests, and not more of them. */
   private static final int MAX_IN_FLIGHT = 2;
 
   private record PendingClaim(FetchClaim claim, long sinceNanos, Callback<Boolean> done) {}
 
-  /** A stream has one claim at most, which bounds these. */
+  /** One vnode's claims. A stream has one claim at most, which bounds the queue. */
   private static final class ClaimQueue {
     final Deque<PendingClaim> waiting = new ArrayDeque<>();
     int inFlight;
@@ -63,7 +64,7 @@ final class Gate {
     this.sending = new Deferred(loop, this::sendAll);
   }
 
-  /** If the batch may go, {@code done} hears whether a permit comes with it. */
+  /** Succeeds if the batch may be delivered, with whether a permit is granted too. */
   void confirm(FetchClaim claim, Callback<Boolean> done) {
     VnodeId vnode = router.ring().ownerOf(claim.memberRef().group().value());
     queues
@@ -73,7 +74,7 @@ final class Gate {
     scheduleSend(vnode);
   }
 
-  /** Those who must ask again do so together, and so share their questions. */
+  /** Retries run together after a delay, so that they share requests. */
   void retryLater(Runnable again) {
     retries.add(again);
     if (retries.size() == 1) {
@@ -128,7 +129,10 @@ final class Gate {
         });
   }
 
-  /** Those who have waited long behind a question that failed are not made to wait out another. */
+  /**
+   * Fails the claims that have waited long behind a failed request, rather than risk a second
+   * timeout.
+   */
   private void failOldClaims(ClaimQueue claimQueue, Result<Boolean> refusal) {
     long longAgo = loop.nanoTime() - REQUEST_TIMEOUT.toNanos() / 2;
     while (!claimQueue.waiting.isEmpty()

@@ -9,7 +9,9 @@ import dev.keel.protocol.segment.Batch;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Picks out of a segment's batches the records that lie ahead of one reader's positions. */
+/**
+ * Filters a segment's batches to the records of one reader's keys that lie ahead of its positions.
+ */
 final class KeyFilter {
   private final StepFunction from;
 

@@ -5,12 +5,13 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Lets a stream at a segment's tail go on without asking, once it has had one batch confirmed.
+ * The permits of this broker's streams. A permit lets a stream at a segment's tail skip the {@link
+ * Gate} once one batch has been confirmed.
  *
- * <p>A permit covers only records that every follower took while it was not fenced. That is proof
- * enough: a coordinator shows nobody a new token until this broker has dropped the group's permits,
- * or one of the segment's replicas is fenced. A majority's round would need a majority of fences,
- * which a range with two lost replicas can never give.
+ * <p>A permit covers only records that every follower flushed while it was not fenced. That is safe
+ * because a coordinator reveals no new token until this broker has dropped the group's permits, or
+ * one of the segment's replicas is fenced. Covering what a majority flushed would need a majority
+ * of fences, which a range with two lost replicas can never give.
  */
 final class Permits {
   /** What the streams of one group share. */
@@ -19,7 +20,7 @@ final class Permits {
     long revocations;
   }
 
-  /** One stream's. It is not valid until it has been granted. */
+  /** One stream's permit. It is not valid until it has been granted. */
   final class Permit {
     private final GroupName group;
     private final GroupPermits groupPermits;
@@ -40,7 +41,7 @@ final class Permits {
       requestedAt = groupPermits.revocations;
     }
 
-    /** An answer that a revocation has overtaken grants nothing. */
+    /** Grants nothing if the group's permits were revoked after the request. */
     void grant() {
       grantedAt = requestedAt;
     }
@@ -58,7 +59,10 @@ final class Permits {
     return new Permit(group);
   }
 
-  /** The group's streams must ask again. That is harmless however late it comes, or how often. */
+  /**
+   * Revokes the group's permits, so its streams must pass the gate again. A late or repeated call
+   * is harmless.
+   */
   void drop(GroupName group) {
     GroupPermits groupPermits = byGroup.get(group);
     if (groupPermits != null) {

@@ -11,9 +11,11 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.Notice;
 import org.jspecify.annotations.Nullable;
 
-/** Sees one member's stream past the {@link Gate}, or round it while it has a permit. */
+/**
+ * Authorizes the batches of one member's stream, by its permit or else through the {@link Gate}.
+ */
 final class StreamPermit {
-  /** A second's worth, or more. Then the member had better try again by itself. */
+  /** At least a second of retries. After that the member is refused, and retries by itself. */
   private static final int MAX_ATTEMPTS = 40;
 
   private final Gate gate;
@@ -41,7 +43,7 @@ final class StreamPermit {
   }
 
   /**
-   * Asks whether a batch, whose records are fixed, may go.
+   * Asks the coordinator whether a batch, whose records are fixed, may be delivered.
    *
    * @param active the segment's range, while it is being written
    */
@@ -57,7 +59,7 @@ final class StreamPermit {
     permit.close();
   }
 
-  /** A group that is changing hands will soon have done so, and its member need not be troubled. */
+  /** A revocation in progress ends soon, so it is retried here without failing the stream. */
   private void confirm(FetchClaim claim, int attemptsLeft, Callback<Done> done) {
     permit.request();
     gate.confirm(

@@ -41,7 +41,7 @@ final class Subscription implements SegmentTail.Listener {
 
   /**
    * {@code tail} is the segment's writer, or null if the segment is sealed. Only a group's member
-   * has an {@code streamPermit}.
+   * has a {@code streamPermit}.
    */
   Subscription(
       SegmentStore store,
@@ -99,7 +99,7 @@ final class Subscription implements SegmentTail.Listener {
     }
   }
 
-  /** Whether these are just what a read would give. */
+  /** Whether these batches are exactly what the next read would return. */
   private boolean matchesNextRead(List<Batch> batches) {
     long bytes = 0;
     for (Batch batch : batches) {
@@ -135,7 +135,7 @@ final class Subscription implements SegmentTail.Listener {
     end(ABANDONED);
   }
 
-  /** Reads what the stream has fallen behind by, now that there is room for it. */
+  /** Reads for a lagging stream, now that the budget allows it. */
   void catchUpRead(int availableBytes) {
     if (!busy && !ended && next < limit() && credit > 0) {
       read(Math.min(availableBytes, MAX_READ_BYTES));
@@ -193,7 +193,7 @@ final class Subscription implements SegmentTail.Listener {
         });
   }
 
-  /** A permit dies with its writer, and a fence at any one follower ends what it covers. */
+  /** A permit ends with its writer, and a fence at any one follower ends what it covers. */
   private boolean isCoveredByPermit(long position) {
     return tail != null && isGrowing() && position <= tail.onAllFollowers();
   }

@@ -1,7 +1,7 @@
 /**
- * The data plane's reading half. Each {@code Subscription} pushes one segment's records to one
- * reader, and for a member of a group, each batch must first pass the {@code Gate}, unless the
- * stream has one of the {@code Permits}.
+ * The data plane's read path. Each {@code Subscription} pushes one segment's records to one reader.
+ * For a member of a group, each batch must first pass the {@code Gate}, unless the stream has one
+ * of the {@code Permits}.
  */
 @NullMarked
 package dev.keel.broker.delivery;

@@ -11,8 +11,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Queues appends, producers' and replicas' alike, while the store is overloaded, and admits them in
- * order of arrival. If they were refused instead, room would go to whichever retry came first, and
- * the sender that had backed off for longest would be the least likely to get it.
+ * order of arrival. If they were refused instead, free capacity would go to whichever retry came
+ * first, and the sender that had backed off for longest would be the least likely to get it.
  */
 final class AppendAdmission {
   static final Failure OVERLOADED =
@@ -51,8 +51,8 @@ final class AppendAdmission {
   }
 
   /**
-   * Runs {@code append}, now or when there is room; or else refuses {@code done}. A segment may be
-   * fenced meanwhile, so {@code append} must check its own preconditions.
+   * Runs {@code append}, now or when the overload ends; or else refuses {@code done}. A segment may
+   * be fenced meanwhile, so {@code append} must check its own preconditions.
    */
   void admit(long recordBytes, Callback<?> done, Runnable append) {
     long limit = recordBytes < LARGE_APPEND_BYTES ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES_FOR_LARGE;
@@ -74,9 +74,7 @@ final class AppendAdmission {
     }
   }
 
-  /**
-   * A sort has a fixed cost in fsyncs, which the queued appends share instead of each paying it.
-   */
+  /** Writing a sorted file has a fixed cost in fsyncs, which the queued appends share. */
   private void check() {
     checking = false;
     if (!overloaded.getAsBoolean()) {

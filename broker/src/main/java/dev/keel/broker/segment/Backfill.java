@@ -14,7 +14,9 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 
-/** Fills copies in the background: a few at a time, each once, and all at a bounded rate. */
+/**
+ * Completes this broker's copies in the background: a few at a time, each once, at a bounded rate.
+ */
 final class Backfill {
   private static final int MAX_RUNNING = 4;
   private static final int MAX_JOBS = 4096;
@@ -33,7 +35,9 @@ final class Backfill {
     this.starting = new Deferred(loop, this::startQueued);
   }
 
-  /** A long fill outlasts its caller's patience, so a repeated request takes over the earlier. */
+  /**
+   * A long fill outlasts the request's timeout, so a retry takes over the earlier request's job.
+   */
   void fill(CopyFetcher.Target target, Callback<Done> done) {
     Job earlier = jobs.get(target.segment());
     if (copyFetcher.isComplete(target)) {

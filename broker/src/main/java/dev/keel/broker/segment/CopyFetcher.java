@@ -16,12 +16,12 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Lengthens this broker's copies, with batches that it is sent or that it fetches. Each chunk comes
- * from whoever has it, the remains of a damaged copy here included, so replicas that are damaged in
- * different places make each other whole.
+ * Extends this broker's copies, with batches that it is sent or that it fetches. Each chunk comes
+ * from any replica that has it, including the intact parts of a damaged local copy, so replicas
+ * that are damaged in different places repair each other.
  */
 final class CopyFetcher {
-  /** That a copy should hold its segment from {@code start} to {@code end}, and who else may. */
+  /** The positions that a copy should hold, and the replicas to fetch them from. */
   record Target(SegmentId segment, long start, long end, List<DiskId> replicas) {}
 
   static final Failure DISK_FULL =
@@ -71,9 +71,9 @@ final class CopyFetcher {
     }
   }
 
-  /** Lengthens the copy by the next chunk of what it lacks, and gives that chunk. */
+  /** Fetches and appends the copy's next missing chunk, and returns that chunk. */
   void fetchChunk(Target target, boolean urgent, Callback<List<Batch>> done) {
-    // A full disk helps a seal if it can, for without seals no topic could be deleted.
+    // A full disk spends its headroom on a seal, since without seals no topic could be deleted.
     if (urgent ? !store.hasHeadroom() : store.isFull()) {
       done.fail(DISK_FULL);
       return;
@@ -106,7 +106,7 @@ final class CopyFetcher {
     }
   }
 
-  /** This broker first, which has something only after damage; then the others, by chance. */
+  /** This broker first, which has data only after damage; then the others in random order. */
   private List<DiskId> sourcesFor(Target target) {
     List<DiskId> sources = new ArrayList<>(target.replicas());
     sources.remove(context.self());

@@ -13,8 +13,8 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Tells the vnodes of this broker's damaged copies, again and again until they are mended. The
- * store does not know whose a segment is, so every vnode is told.
+ * Reports this broker's damaged copies to the vnodes, repeatedly until they are repaired. The store
+ * does not know which vnode owns a segment, so every vnode gets the report.
  */
 public final class DamageReporter {
   private static final Duration PERIOD = Duration.ofSeconds(2);
@@ -32,7 +32,7 @@ public final class DamageReporter {
         .store()
         .onDamage(
             segment -> {
-              // The copy has begun again, so its writer must not append another batch to it.
+              // The copy has been reset, so its writer must not append another batch to it.
               writers.abandon(segment);
               damaged.add(segment);
               begin();
@@ -76,8 +76,8 @@ public final class DamageReporter {
   }
 
   /**
-   * A disk that was given up for lost may come back with copies that no vnode counts on. They will
-   * never be mended, and their segments are sealed or gone, so their remains can go.
+   * A lost disk may return with copies that no vnode references. They will never be repaired, and
+   * their segments are sealed or deleted, so the damaged data can be released.
    */
   private void releaseUnreferenced(List<SegmentId> reported, List<ReportDamage.Accepted> answers) {
     Set<SegmentId> wanted = new HashSet<>();

@@ -8,10 +8,10 @@ import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.storage.SegmentStore;
 
 /**
- * What the parts of the data plane work with. All of it belongs to the data loop.
+ * The dependencies that the components of the data plane share. All are confined to the data loop.
  *
- * @param peers links to other brokers' data planes
- * @param router the way to vnode leaders
+ * @param peers connections to other brokers' data planes
+ * @param router routes requests to vnode leaders
  */
 public record DataContext(
     Loop loop,

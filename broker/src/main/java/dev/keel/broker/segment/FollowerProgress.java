@@ -2,18 +2,18 @@ package dev.keel.broker.segment;
 
 import dev.keel.protocol.cluster.DiskId;
 
-/** What a writer knows of one follower's copy. */
+/** A writer's record of how far one follower has replicated, like Raft's next and match indexes. */
 final class FollowerProgress {
   final SegmentWriter writer;
   final Replicator replicator;
 
-  /** The position up to which batches are on their way. */
+  /** The position up to which batches have been sent. */
   long sent;
 
-  /** The position up to which it said, while not fenced, that it had flushed. */
+  /** The position up to which the follower has acknowledged a flush, while not fenced. */
   long flushed;
 
-  /** Set once it has been dismissed, or its writer has closed. It is sent nothing more. */
+  /** Set once the follower is dropped or its writer has closed. It is sent nothing more. */
   boolean removed;
 
   FollowerProgress(SegmentWriter writer, Replicator replicator) {

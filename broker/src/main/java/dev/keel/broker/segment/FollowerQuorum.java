@@ -7,7 +7,10 @@ import dev.keel.runtime.rpc.ConnectionPool;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The followers that one writer counts on, and what a majority of its replicas can do. */
+/**
+ * The followers of one segment's writer, and the position that a majority of the replicas has
+ * flushed.
+ */
 final class FollowerQuorum {
   private final SegmentWriter writer;
   private final SegmentWriters owner;
@@ -26,7 +29,7 @@ final class FollowerQuorum {
     addFollowers(placement);
   }
 
-  /** Takes on those that are new in a placement, which the vnode must have on record. */
+  /** Adds the followers that are new in a placement, which the vnode must have committed. */
   void addFollowers(Placement placement) {
     for (DiskId disk : placement.followers()) {
       if (!includes(disk)) {
@@ -45,8 +48,8 @@ final class FollowerQuorum {
   }
 
   /**
-   * Whether the others make a majority with the writer, have flushed up to {@code position}, and
-   * can take more.
+   * Whether the other followers make a majority with the writer, have flushed up to {@code
+   * position}, and can accept more.
    */
   boolean canDrop(DiskId disk, long position) {
     return followers.size() >= majority
@@ -70,14 +73,12 @@ final class FollowerQuorum {
     }
   }
 
-  /** Whether none is missing, and each has flushed up to {@code position}. */
+  /** Whether no follower is missing, and each has flushed up to {@code position}. */
   boolean allHave(long position) {
     return followers.size() == size && flushedOnAll() >= position;
   }
 
-  /**
-   * How far every follower has flushed. One that awaits its substitute counts as having nothing.
-   */
+  /** How far every follower has flushed, or 0 while a dropped follower awaits its replacement. */
   long flushedOnAll() {
     long lowest = followers.size() == size ? Long.MAX_VALUE : 0;
     for (FollowerProgress follower : followers) {
@@ -96,14 +97,14 @@ final class FollowerQuorum {
     return followers.size() == size;
   }
 
-  /** Whether too few can be reached to commit anything more. */
+  /** Whether too few replicas are reachable to commit anything more. */
   boolean isMajorityUnreachable() {
     long reachable =
         followers.stream().filter(follower -> !peers.isDown(follower.replicator.disk())).count();
     return 1 + reachable < majority;
   }
 
-  /** Whether full disks leave too few to commit anything more. */
+  /** Whether full disks leave too few replicas to commit anything more. */
   boolean isBlockedByFullDisks() {
     int others = 0;
     boolean anyFull = false;

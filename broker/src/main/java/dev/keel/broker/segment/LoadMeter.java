@@ -5,7 +5,7 @@ import dev.keel.protocol.topic.SegmentLoad;
 import dev.keel.protocol.topic.TopicName;
 import java.time.Duration;
 
-/** Counts what one segment takes between two reports. */
+/** Counts the records and bytes that one segment accepts between two load reports. */
 final class LoadMeter {
   private long records;
   private long bytes;

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Tells each vnode, once a period, which of its segments written here are not quiet. */
+/** Periodically reports the load of the busy segments written here to their vnodes. */
 final class LoadReporter {
   private final DataContext context;
   private final Set<SegmentWriter> used = new LinkedHashSet<>();

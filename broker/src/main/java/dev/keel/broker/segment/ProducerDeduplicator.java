@@ -15,14 +15,17 @@ import dev.keel.protocol.wire.DataRequest.Produce;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Decides which of a producer's records a segment takes: each once, and none out of turn. */
+/**
+ * Makes a segment's appends idempotent: by their sequence numbers, it accepts each record of a
+ * producer once and in order.
+ */
 final class ProducerDeduplicator {
   /** The records of one request that are not stored yet, which may be none. */
   record NewRecords(int count, long lastSequence, Bytes records) {}
 
   private static final int ROLL_AT_PRODUCERS = 10_000;
 
-  /** Keeps the segment's tally small enough to be sealed, however long the roll takes. */
+  /** Keeps the segment's copy summary small enough to be sealed, however long the roll takes. */
   private static final int MAX_PRODUCERS = 2 * ROLL_AT_PRODUCERS;
 
   private static final Failure PRODUCER_STATE_EVICTED =
@@ -54,8 +57,8 @@ final class ProducerDeduplicator {
   }
 
   /**
-   * Whether the segment should be rolled: before new producers have to be turned away, or so that
-   * old names age, which they do only at a seal.
+   * Whether the segment should be rolled: before new producers have to be refused, or so that idle
+   * named producers expire, which they do only at a seal.
    */
   boolean needsRoll(long nowMillis) {
     return accepted.size() >= ROLL_AT_PRODUCERS
@@ -63,7 +66,7 @@ final class ProducerDeduplicator {
             && nowMillis - openedMillis >= ProducerTable.MAX_AGING_PER_SEGMENT.toMillis());
   }
 
-  /** Takes the request or refuses it, whole. The caller must store what is fresh. */
+  /** Accepts or refuses the whole request. The caller must store the new records. */
   Result<NewRecords> accept(Produce request, LoadMeter meter) {
     long last = accepted.getOrDefault(request.producer(), 0L);
     if (request.previous() > last) {
@@ -94,9 +97,7 @@ final class ProducerDeduplicator {
     }
   }
 
-  /**
-   * Whatever is stored here reaches every reader, so all of it is checked. Gives the key hashes.
-   */
+  /** Stored records reach every reader, so each is validated. Returns the key hashes. */
   private long[] validate(Produce request) {
     long[] sequences = request.sequences();
     require(

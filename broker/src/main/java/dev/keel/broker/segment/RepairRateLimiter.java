@@ -5,7 +5,7 @@ import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 
-/** Holds the copying that nobody waits for to a rate that leaves live traffic alone. */
+/** Limits the rate of background copying, so that it does not disturb live traffic. */
 final class RepairRateLimiter {
   private static final long BYTES_PER_SECOND = 64 << 20;
 
@@ -16,7 +16,7 @@ final class RepairRateLimiter {
 
   private static final long MIN_BYTES_PER_COPY = 512 << 10;
 
-  /** Smaller debts are carried forward, as a timer for each would cost more than it is worth. */
+  /** Shorter delays are carried forward, as a timer for each would cost more than it is worth. */
   private static final Duration MIN_DELAY = Duration.ofMillis(5);
 
   private final Loop loop;
@@ -27,7 +27,7 @@ final class RepairRateLimiter {
     this.nextFreeNanos = loop.nanoTime();
   }
 
-  /** Runs {@code next} once all that has been copied, these batches too, has had its time. */
+  /** Charges for these batches, and runs {@code next} once the rate limit allows more. */
   void after(List<Batch> copied, Runnable next) {
     after(copied.stream().mapToLong(batch -> batch.records().length()).sum(), copied.size(), next);
   }

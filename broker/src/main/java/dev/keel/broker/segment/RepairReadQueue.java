@@ -13,17 +13,18 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Reads this broker's copies for replicas that are filling theirs. After a loss, hundreds may turn
- * to the same few brokers, so those that are in no hurry take turns.
+ * Serves reads of this broker's copies to replicas that are completing theirs. After a loss,
+ * hundreds may read from the same few brokers, so reads that are not urgent are queued and
+ * rate-limited.
  *
- * <p>The queue is bounded by time, since a turn of small batches takes ten times as long as one of
- * large batches. A turn that came after its caller had given up would be wasted, and with enough
- * callers every turn would be. The wait also keeps the callers that are refused from asking often.
+ * <p>The queue is bounded by time, since a read of small batches takes ten times as long as one of
+ * large batches. A read served after its request had timed out would be wasted, and with enough
+ * requesters every read would be. The wait also keeps refused requesters from retrying often.
  */
 final class RepairReadQueue {
   private static final int MAX_READ_BYTES = 1 << 20;
 
-  /** Well within the 10 s for which a caller waits. */
+  /** Well within the request's timeout of 10 s. */
   private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(4);
 
   /** This only bounds memory: each broker has a few requests out, so 4,000 brokers fit. */

@@ -21,7 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 
-/** This broker as a replica: it follows writers, and answers those who seal, fill and delete. */
+/**
+ * Handles the requests that this broker gets as a replica: to replicate, fence, complete, read and
+ * delete copies.
+ */
 public final class ReplicaRequestHandler {
 
   private final DataContext context;
@@ -68,10 +71,10 @@ public final class ReplicaRequestHandler {
 
   /**
    * The fence is flushed before the answer, or a restart could let the writer gain a majority
-   * beyond the length that was reported. That flush also covers every record in the tally.
+   * beyond the length that was reported. That flush also covers every record in the copy summary.
    *
    * <p>A damaged copy may have lost what it acknowledged, so it gives no length. The seal may not
-   * be able to do without it, so it is mended meanwhile, which needs no agreed end.
+   * be able to do without it, so it is repaired meanwhile, which needs no agreed end.
    */
   public void fence(Segment segment, Callback<CopySummary> done) {
     DiskId writer = segment.placement().writer();
@@ -97,7 +100,9 @@ public final class ReplicaRequestHandler {
         done.delegateFailure(full -> flushThen(done)));
   }
 
-  /** Records beyond the sealed end may have been acknowledged, so only the vnode gives them up. */
+  /**
+   * Records beyond the sealed end may have been acknowledged, so only the vnode may delete them.
+   */
   public void completeCopy(CompleteCopy request, Callback<CopyEnd> done) {
     if (request.end() == request.start() && store.end(request.id()) == 0) {
       deleteCopy(new DeleteCopy(request.id(), 0), done);
@@ -116,7 +121,7 @@ public final class ReplicaRequestHandler {
   public void deleteCopy(DeleteCopy request, Callback<CopyEnd> done) {
     writers.abandon(request.id());
     store.delete(request.id());
-    // This looks at every segment here, which a failover's thousands of rolls must not each do.
+    // This scans every local segment, which a failover's thousands of rolls must not each do.
     if (request.lowestKept() > 0) {
       SegmentId lowestKept = new SegmentId(request.id().topic(), request.lowestKept());
       writers.abandonBelow(lowestKept);

@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.SequencedSet;
 
 /**
- * Carries the batches of all this broker's segments to one follower, in one message a turn. A slow
- * or absent follower holds nothing up: its copies fall behind, and are caught up from the store
+ * Replicates the batches of all this broker's segments to one follower, in one message a turn. A
+ * slow or unreachable follower blocks nothing: its copies lag, and are caught up from the store
  * later.
  */
 final class Replicator {
@@ -61,7 +61,7 @@ final class Replicator {
     }
   }
 
-  /** Whether the follower has said that its disk is full, and nothing else since. */
+  /** Whether the follower's latest reply said that its disk is full. */
   boolean isFull() {
     return full;
   }
@@ -141,7 +141,7 @@ final class Replicator {
 
   private void onReply(
       List<FollowerProgress> followers, Replicate request, Replicate.Rejections rejections) {
-    // Each advances once, when all the answer is known, so that its readers get one delivery.
+    // Writers advance only after the whole reply is processed, so readers get one delivery.
     List<SegmentWriter> moved = new ArrayList<>(followers.size());
     for (int i = 0; i < followers.size(); i++) {
       FollowerProgress follower = followers.get(i);
@@ -175,7 +175,7 @@ final class Replicator {
     }
   }
 
-  /** An empty message finds out, and writers whose records it strands give up. */
+  /** Probes with an empty message. While the disk is full, writers that cannot commit abandon. */
   private void scheduleFreeSpaceProbe() {
     Callback<Replicate.Rejections> answered =
         result -> {
@@ -210,7 +210,7 @@ final class Replicator {
     }
   }
 
-  /** Gives each copy that is behind one read in turn. */
+  /** Reads for the lagging copies round-robin, one read at a time. */
   private void catchUp() {
     while (!lagging.isEmpty()
         && !reading

@@ -4,16 +4,19 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Batch;
 import java.util.List;
 
-/** The growing end of an active segment, as readers may see it. */
+/**
+ * A reader's view of the growing end of an active segment. Its committed position is Kafka's high
+ * watermark.
+ */
 public interface SegmentTail {
   interface Listener {
     /**
-     * More is committed, or the writer has stopped with all that it took committed. {@code fresh}
-     * is all that has just been announced, so a listener that had the rest need read nothing.
+     * More records are committed, or the writer has stopped with all its records committed. {@code
+     * fresh} holds the batches just announced, so a listener that is caught up needs no read.
      */
     void advanced(List<Batch> fresh);
 
-    /** The writer has given up. Only the topic's vnode can now say where the segment ends. */
+    /** The writer has abandoned the segment. Only the topic's vnode can now say where it ends. */
     void abandoned();
   }
 
@@ -23,11 +26,11 @@ public interface SegmentTail {
   long committed();
 
   /**
-   * How far listeners have been told of. It follows {@link #committed} within a few milliseconds.
+   * The position announced to listeners. It follows {@link #committed} within a few milliseconds.
    */
   long announced();
 
-  /** The position after the last record that every follower took while it was not fenced. */
+  /** The position after the last record that every follower flushed while it was not fenced. */
   long onAllFollowers();
 
   /** Whether {@link #committed} will never rise again. */

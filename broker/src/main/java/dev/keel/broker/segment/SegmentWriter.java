@@ -30,8 +30,9 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * The one writer that a segment ever has. Because no other may append, and this one never resumes
- * once it has stopped, every copy is a prefix of one sequence.
+ * Appends producers' records to one segment, replicates them, and acknowledges them once a majority
+ * has flushed. A segment has one writer for life, which never resumes once it has stopped, so every
+ * copy is a prefix of one sequence.
  */
 final class SegmentWriter implements SegmentTail {
   static final Failure NOT_WRITER =
@@ -39,10 +40,10 @@ final class SegmentWriter implements SegmentTail {
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A seal may have to wait until a new follower has its copy, so that must be quick to make. */
+  /** A seal may have to wait until a new follower has its copy, so that copy must be small. */
   private static final long MAX_BYTES_TO_REPLACE_FOLLOWER = 32 << 20;
 
-  /** Someone to be answered once all records before {@code end} are committed. */
+  /** A request to be answered once all records before {@code end} are committed. */
   private record PendingAck(long end, int bytes, Callback<Done> done) {}
 
   private final DataContext context;
@@ -127,7 +128,9 @@ final class SegmentWriter implements SegmentTail {
     rollIfDue();
   }
 
-  /** The short form of a seal: takes no more, and reports the end once a majority holds it all. */
+  /**
+   * The fast path of a seal: accepts no more records, and reports the end once all are committed.
+   */
   void stop(Callback<CopySummary> done) {
     stopping = true;
     context.store().fence(segment.id());
@@ -135,9 +138,8 @@ final class SegmentWriter implements SegmentTail {
   }
 
   /**
-   * Counts on a follower no more, if the others hold all that is committed. Until the vnode has
-   * recorded its substitute, a record then needs replicas that are a majority both before and
-   * after.
+   * Drops a follower, if the other replicas hold every committed record. Until the vnode has
+   * recorded the replacement, a record then needs replicas that are a majority of both placements.
    */
   void dropFollower(DiskId disk, Callback<Done> done) {
     if (!quorum.includes(disk)) {
@@ -155,7 +157,8 @@ final class SegmentWriter implements SegmentTail {
   }
 
   /**
-   * Runs {@code next} when a copy of the segment has had its time, or at once if it is too large.
+   * Runs {@code next} when the rate limit allows a copy of the segment, or at once if the segment
+   * is too large to copy.
    */
   void throttleCopy(RepairRateLimiter rateLimiter, Runnable next) {
     if (bytes > MAX_BYTES_TO_REPLACE_FOLLOWER) {
@@ -166,7 +169,8 @@ final class SegmentWriter implements SegmentTail {
   }
 
   /**
-   * Gives up for good. What is not committed may or may not lie within the end that a sealer finds.
+   * Stops writing for good. Uncommitted records may or may not lie within the end that a seal
+   * finds.
    */
   void abandon() {
     if (closed) {
@@ -192,7 +196,7 @@ final class SegmentWriter implements SegmentTail {
     return quorum.isMajorityUnreachable();
   }
 
-  /** Gives up if what it has taken can never be committed, so that its producers are not kept. */
+  /** Abandons the segment if its records can never be committed, so that producers do not wait. */
   void onFollowerFull() {
     if (committed < end && quorum.isBlockedByFullDisks()) {
       abandon();
@@ -203,7 +207,7 @@ final class SegmentWriter implements SegmentTail {
     return meter.read(topic, segment.id(), period);
   }
 
-  /** Commits as far as a majority has flushed, and answers those who waited for that. */
+  /** Commits as far as a majority has flushed, and acknowledges the requests up to there. */
   void advance() {
     if (closed) {
       return;
@@ -216,7 +220,8 @@ final class SegmentWriter implements SegmentTail {
     if (stopping && pendingAcks.isEmpty()) {
       close();
     }
-    // A permit covers only what every follower has, and the last one is quicker than the gate.
+    // A permit covers only what every follower has, and waiting for the slower follower is quicker
+    // than asking the gate.
     boolean awaitsAll = !closed && !tailListeners.isEmpty() && quorum.allAcceptAppends();
     announce(awaitsAll ? Math.min(committed, quorum.flushedOnAll()) : committed);
     if (committed > Math.max(before, announced)) {
@@ -236,7 +241,10 @@ final class SegmentWriter implements SegmentTail {
     }
   }
 
-  /** Timestamps never fall within a segment, since a seek bisects them. Only a new one can. */
+  /**
+   * Timestamps never fall within a segment, since a seek bisects them. Only a new segment can start
+   * lower.
+   */
   private void dropFutureTimestamp(long nowMillis) {
     if (end == segment.start()) {
       lastTimestampMillis = nowMillis;
@@ -305,7 +313,7 @@ final class SegmentWriter implements SegmentTail {
             });
   }
 
-  /** The vnode does not know that a follower is missing, so it is asked until it answers. */
+  /** The vnode does not know that a follower is missing, so the writer retries until it answers. */
   private void requestReplacementFollower(DiskId dropped) {
     if (!stopping) {
       context

@@ -44,7 +44,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     context.peers().listen(this);
   }
 
-  /** Takes up a segment, unless another boot was to write it or this one has stopped writing it. */
+  /** Opens a segment, unless another boot was to write it or this one has stopped writing it. */
   public void open(Open request, int maxRecordBytes, Callback<WriterProgress> done) {
     clock.afterFirstPoll(
         request.segment().placement(), () -> done.complete(open(request, maxRecordBytes)));
@@ -97,7 +97,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     }
   }
 
-  /** It waits its turn, since all that the segment holds will be copied to the next follower. */
+  /** Rate-limited, since the whole segment will be copied to the replacement follower. */
   public void dropFollower(DropFollower request, Callback<Done> done) {
     SegmentWriter writer = writing.get(request.segment());
     if (writer == null) {
@@ -115,7 +115,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     }
   }
 
-  /** The same for every segment of a topic with a lower number. */
+  /** Abandons every segment of the topic with a number below {@code lowestKept}. */
   void abandonBelow(SegmentId lowestKept) {
     abandonAll(
         writer ->
@@ -137,7 +137,8 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   }
 
   /**
-   * A writer that is cut off can commit nothing, so it sends its clients away to find a successor.
+   * A writer that cannot reach a majority can commit nothing, so it abandons its segment and its
+   * clients look up the successor.
    */
   @Override
   public void down(DiskId peer) {
@@ -145,8 +146,9 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   }
 
   /**
-   * For a broker in a minority. The other side may revive such a segment from the missing follower,
-   * and whatever was acknowledged here after the heal would then be lost.
+   * Abandons the segments with an unavailable follower, for a broker in a minority. The majority
+   * may revive such a segment from that follower, and records acknowledged here after the partition
+   * healed would then be lost.
    */
   public void abandonUnderReplicated() {
     abandonAll(SegmentWriter::hasUnavailableFollower);

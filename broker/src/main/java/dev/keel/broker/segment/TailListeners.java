@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A tail's listeners, who may come and go while they are being told. */
+/** The listeners of a {@link SegmentTail}, which may be added and removed during a notification. */
 final class TailListeners implements SegmentTail.Listener {
   private final Set<SegmentTail.Listener> listeners = new LinkedHashSet<>(2);
 

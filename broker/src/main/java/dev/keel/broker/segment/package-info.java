@@ -1,7 +1,7 @@
 /**
- * The data plane's writing half. A segment's {@code Writer} appends to its own copy while a {@code
- * Replicator} carries the batch to each follower; {@code Copies} is every replica's side of that,
- * and of sealing.
+ * The data plane's write path. A {@code SegmentWriter} appends to its own copy while a {@code
+ * Replicator} sends the batch to each follower. {@code ReplicaRequestHandler} is the replica's side
+ * of replication, sealing and repair.
  */
 @NullMarked
 package dev.keel.broker.segment;

@@ -14,9 +14,9 @@ import dev.keel.runtime.rpc.RetryBudget;
 import java.util.function.Supplier;
 
 /**
- * What the parts of a topic leader work with, for one term.
+ * The dependencies that the components of a topic leader share, for one term.
  *
- * @param replicas links to the brokers' data planes
+ * @param replicas connections to the brokers' data planes
  */
 public record TopicContext(
     Loop loop,
@@ -31,7 +31,7 @@ public record TopicContext(
     return view.get().map();
   }
 
-  /** Whether neither gossip nor this broker's own link takes a broker for down. */
+  /** Whether a broker is up according to both gossip and this broker's own connection. */
   public boolean isUsable(DiskId disk) {
     return view.get().isUp(disk) && !replicas.isDown(disk);
   }

@@ -11,10 +11,10 @@ import dev.keel.runtime.rpc.VnodeRouter;
 import java.util.function.Supplier;
 
 /**
- * What the vnodes of a broker work with. All of it belongs to the control loop.
+ * The dependencies that a broker's vnodes share. All are confined to the control loop.
  *
- * @param replicas links to the brokers' data planes
- * @param router the way to other vnodes' leaders
+ * @param replicas connections to the brokers' data planes
+ * @param router routes requests to other vnodes' leaders
  */
 public record ControlContext(
     Loop loop,

@@ -18,8 +18,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who leads each Raft group, as this broker's own replicas know it. During an election it holds
- * questions briefly, which is what keeps callers from bouncing between brokers.
+ * The leader of each Raft group, as this broker's own replicas know it. During an election it
+ * delays look-ups briefly, which keeps clients from bouncing between brokers.
  */
 final class LocalLeaderTable {
   private static final Duration MAX_LEADER_WAIT = Duration.ofMillis(250);
@@ -53,7 +53,7 @@ final class LocalLeaderTable {
     waiters.wake(vnode);
   }
 
-  /** Runs {@code then} when there is news of a leader, or has been none for a while. */
+  /** Runs {@code then} when a leader is learned or starts serving, or after a short timeout. */
   void awaitLeader(VnodeId vnode, Runnable then) {
     waiters.await(vnode, MAX_LEADER_WAIT, result -> then.run());
   }
@@ -72,7 +72,7 @@ final class LocalLeaderTable {
         });
   }
 
-  /** Passes everything on to {@code listener}, and notes the leaders that it hears of. */
+  /** Wraps {@code listener} so as to record each change of leader in this table. */
   <C, R> RoleListener<C, R> watching(VnodeId vnode, RoleListener<C, R> listener) {
     return new RoleListener<>() {
       @Override

@@ -4,7 +4,7 @@ import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.protocol.codec.Tag;
 
-/** One command in a vnode's log. */
+/** One command in a vnode's Raft log. */
 sealed interface VnodeCommand {
   @Tag(1)
   record ForTopics(TopicCommand command) implements VnodeCommand {}

@@ -35,9 +35,11 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and stops this broker's replicas, and gives each request to the leader that it is for. */
+/**
+ * Starts and stops this broker's Raft replicas, and dispatches each request to its vnode's leader.
+ */
 public final class VnodeHost {
-  /** How often a request is held for news of a leader, before it is sent back. */
+  /** How many times a request waits for a leader before it is refused. */
   private static final int MAX_LEADER_WAITS = 3;
 
   private static final Duration PREDECESSOR_WATCH_TIME = Duration.ofSeconds(1);
@@ -59,7 +61,7 @@ public final class VnodeHost {
     this.tickets = new Tickets(context.loop());
   }
 
-  /** Keeps just the replicas that the map gives this disk. */
+  /** Runs exactly the replicas that the cluster map assigns to this disk. */
   public void host(ClusterMap map) {
     map.replicaSets()
         .forEach(
@@ -104,9 +106,7 @@ public final class VnodeHost {
     handle(request.vnodeIn(context.router().ring()), request, reply, MAX_LEADER_WAITS, done);
   }
 
-  /**
-   * Members hear of a new leader a moment before it serves, and should not be sent away for that.
-   */
+  /** Members learn of a new leader a moment before it serves, so their heartbeats wait for it. */
   public void onHeartbeat(
       Heartbeat heartbeat, Consumer<Notice> reply, Callback<Heartbeat.Behind> done) {
     onHeartbeat(heartbeat, reply, MAX_LEADER_WAITS, done);
@@ -177,7 +177,7 @@ public final class VnodeHost {
     }
   }
 
-  /** A replica here knows best. Of the other vnodes there is gossip. */
+  /** Uses the local replica's leader where there is one, and otherwise gossip. */
   private List<LeaderHint> hintsOf(List<VnodeId> vnodes) {
     return vnodes.stream()
         .map(vnode -> raft.hosts(vnode) ? leaders.of(vnode) : context.router().lastKnown(vnode))
@@ -206,8 +206,8 @@ public final class VnodeHost {
   }
 
   /**
-   * The last leader may have written segments too. Whether it is gone takes a link's whole patience
-   * to find out, so that begins before any client asks.
+   * The previous leader may have been a writer too. Detecting its failure takes a connection's
+   * whole timeout, so that starts before any client asks.
    */
   private void watchPredecessor(DiskId predecessor) {
     context.replicas().watch(predecessor);

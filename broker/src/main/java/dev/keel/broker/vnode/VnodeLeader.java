@@ -31,9 +31,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Everything that a vnode's leader does. It is made for one term, and dropped with it. */
+/** A vnode's leader for one term: its {@link TopicLeader} and its groups' {@link Coordinator}. */
 final class VnodeLeader {
-  /** The part of a vnode's leadership that takes one kind of command. */
+  /** A view of the vnode's leadership that proposes one kind of command. */
   private record LeadershipView<C>(
       Leadership<VnodeCommand, Done> whole, Function<C, VnodeCommand> wrap)
       implements Leadership<C, Done> {
@@ -101,7 +101,9 @@ final class VnodeLeader {
     return coordinator;
   }
 
-  /** Its clients will all come, so what they would wait for begins before they ask. */
+  /**
+   * Starts the writer failover and the permit revocations before the failed leader's clients ask.
+   */
   void takeOverFrom(DiskId failed) {
     topicLeader.takeOverFrom(failed);
     coordinator.revokeEarlierTerms();

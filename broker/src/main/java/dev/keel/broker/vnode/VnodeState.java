@@ -53,7 +53,7 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
     };
   }
 
-  /** Pieces are cut wherever they are full, so that no one topic or group can outgrow a piece. */
+  /** Chunks are cut at a fixed size, so that no one topic or group can outgrow a chunk. */
   @Override
   public List<Bytes> snapshot() {
     List<Item> items = new ArrayList<>();

@@ -1,4 +1,7 @@
-/** A broker's replicas of vnodes: each joins one Raft group to the topics and groups on its arc. */
+/**
+ * A broker's replicas of vnodes. A vnode is a Raft group that holds the topics and consumer groups
+ * on one arc of the hash ring.
+ */
 @NullMarked
 package dev.keel.broker.vnode;
 

@@ -3,7 +3,7 @@ package dev.keel.broker.liveness.health;
 import java.time.Duration;
 
 /**
- * What the data loop says of itself, several times a second.
+ * The data loop's report to the {@link HealthMonitor}, sent several times a second.
  *
  * @param writing whether it is the writer of any open segment
  */

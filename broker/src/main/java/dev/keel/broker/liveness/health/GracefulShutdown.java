@@ -5,11 +5,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A stopping broker's wait for its segments and its vnodes to pass to others. */
+/**
+ * Waits, with a timeout, until a stopping broker's segments and vnodes have moved to other brokers.
+ */
 final class GracefulShutdown {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
 
-  /** What is left after this fails over, as after a crash. */
+  /** Work that has not moved by then fails over, as after a crash. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(10);
 
   private final Runnable mayStop;

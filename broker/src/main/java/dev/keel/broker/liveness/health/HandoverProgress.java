@@ -3,7 +3,7 @@ package dev.keel.broker.liveness.health;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 
-/** What the cluster expects of one broker, as far as that broker can see. */
+/** Whether a stopping broker still leads a vnode, and whether any peer can take over its work. */
 record HandoverProgress(DiskId self, ClusterView view) {
   /** True until a successor is known, and not merely until this broker has stepped down. */
   boolean leadsAnything() {

@@ -25,7 +25,10 @@ public final class HealthMonitor {
   private final DiskId self;
   private final Consumer<BrokerCondition> onChange;
 
-  /** It is declared sooner, so that when all are overloaded, that is known before any one limps. */
+  /**
+   * Trips before {@code degraded}, so that an overload of the whole cluster is known before any one
+   * broker counts as degraded.
+   */
   private final StallDetector slow =
       new StallDetector(Duration.ofMillis(30), Duration.ofMillis(700));
 
@@ -58,7 +61,8 @@ public final class HealthMonitor {
   }
 
   /**
-   * Asks others to take this broker's work. {@code mayStop} hears once that is done or hopeless.
+   * Asks other brokers to take over this broker's work. {@code mayStop} runs once that is done or
+   * futile.
    */
   public void handOver(Runnable mayStop) {
     loop.execute(

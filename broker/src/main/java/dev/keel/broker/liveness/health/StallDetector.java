@@ -3,11 +3,12 @@ package dev.keel.broker.liveness.health;
 import java.time.Duration;
 
 /**
- * Tells a broker that keeps stalling from one that stalled once. Lost time runs up a debt, which
- * good time pays off more slowly. The broker limps from when the debt is high until it is all paid.
+ * Detects a broker that stalls repeatedly, and ignores a single stall. Stalled time raises a score,
+ * which healthy time lowers more slowly. The broker counts as stalling from when the score reaches
+ * the threshold until it is back at zero.
  */
 final class StallDetector {
-  /** One long pause is dealt with by failing over, and says little about the next minute. */
+  /** One long pause is handled by failover, and says little about the next minute. */
   private static final long MAX_PER_STALL_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final long MAX_SCORE_NANOS = Duration.ofSeconds(3).toNanos();
@@ -18,13 +19,13 @@ final class StallDetector {
   private long scoreNanos;
   private boolean stalling;
 
-  /** A wait shorter than {@code minStall} counts as good time. */
+  /** A wait shorter than {@code minStall} counts as healthy time. */
   StallDetector(Duration minStall, Duration threshold) {
     this.thresholdNanos = threshold.toNanos();
     this.minStallNanos = minStall.toNanos();
   }
 
-  /** Takes in a stretch of time, and the longest that anything was kept waiting during it. */
+  /** Records an interval, and the longest delay of a tick or a flush during it. */
   void sample(Duration elapsed, Duration longestWait) {
     long change =
         longestWait.toNanos() >= minStallNanos

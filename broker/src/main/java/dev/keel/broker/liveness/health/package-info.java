@@ -1,6 +1,7 @@
 /**
- * A broker's watch over itself. It finds that it is limping, full or asked to stop, and says so by
- * gossip. The leaders of vnodes then take its work away.
+ * A broker's monitoring of itself. It detects that it is slow, degraded, full or stopping, and
+ * gossips that condition. Vnode leaders then move work off a broker that is degraded, full or
+ * stopping.
  */
 @NullMarked
 package dev.keel.broker.liveness.health;

@@ -21,12 +21,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends groups' permits in topics. Each writer says that it has dropped them, or its segment is
- * sealed. Where a seal cannot finish, one fenced replica is enough: a permit covers only records
- * that every follower took before its fence.
+ * Revokes groups' permits at the writers of a topic. Each writer confirms that it has dropped the
+ * permits, or its segment is sealed. Where a seal cannot finish, one fenced replica is enough: a
+ * permit covers only records that every follower accepted before its fence.
  */
 final class PermitRevoker {
-  /** How long those that have ended wait for the rest of their request, to share an answer. */
+  /** How long a finished revocation waits for the rest of its request, to share one reply. */
   private static final Duration REPLY_LINGER = Duration.ofMillis(30);
 
   private static final int MAX_BATCH_SIZE = 1_000;
@@ -43,7 +43,7 @@ final class PermitRevoker {
     this.pendingDrops = new TurnBatcher<>(context.loop(), MAX_BATCH_SIZE, this::sendDropPermits);
   }
 
-  /** A topic that is stuck holds up no other: the answer goes without it. */
+  /** A topic whose revocation is stuck delays no other: the reply omits it. */
   void revoke(List<RevokePermits.GroupTopic> all, Callback<RevokePermits.Revoked> done) {
     PartialReply partialReply = new PartialReply(done);
     Gather.<Integer, Done>all(
@@ -90,7 +90,9 @@ final class PermitRevoker {
             result -> batch.forEach(pendingDrop -> pendingDrop.done().complete(result)));
   }
 
-  /** A roll also ends when another's attempt has come to nothing, so its word is not enough. */
+  /**
+   * A roll also reports success when a concurrent seal has failed, so the state is checked again.
+   */
   private void seal(Topic topic, ActiveRange range, Callback<Done> done) {
     if (isSealedOrFenced(topic, range)) {
       done.ok(Done.DONE);
@@ -112,7 +114,7 @@ final class PermitRevoker {
     return !context.topics().isActive(topic, range) || sealer.hasFencedAReplicaOf(range);
   }
 
-  /** Given once: soon after the first has ended, or when all have ended or failed. */
+  /** Sent once: soon after the first revocation finishes, or when all have finished or failed. */
   private final class PartialReply {
     private final Callback<RevokePermits.Revoked> done;
     private final List<Integer> ended = new ArrayList<>();

@@ -69,7 +69,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Serves a vnode's topics for one term. */
+/** Handles the topic requests of a vnode's leader and runs its periodic jobs, for one term. */
 public final class TopicLeader {
   private static final Duration ROUND = Duration.ofSeconds(1);
   private static final Failure LAYOUT_CHANGED =
@@ -143,17 +143,19 @@ public final class TopicLeader {
     taskRunner.resign();
   }
 
-  /** The last leader may have written segments too. */
+  /** Fails over the segments that the previous leader was writing, if that broker is down. */
   public void takeOverFrom(DiskId predecessor) {
     writerFailover.failOverIfDown(predecessor);
   }
 
-  /** Nothing is read before a quorum round has shown that the term still stands. */
+  /** Serves a request only after a ReadIndex round has confirmed this leader's term. */
   public void handle(TopicRequest<?> request, Callback<?> done) {
     if (request instanceof Locate locate) {
       locate
           .suspects()
-          .forEach(writerFailover::onWriterSuspected); // It only proposes, so it need not wait.
+          .forEach(
+              writerFailover
+                  ::onWriterSuspected); // A failover only proposes, so it needs no ReadIndex round.
     }
     context.leadership().readIndex(done.delegateFailure(term -> serve(request, done)));
   }
@@ -272,7 +274,7 @@ public final class TopicLeader {
                         request.id(),
                         done,
                         topic -> {
-                          // Each such question carries the settings to the writer.
+                          // Each progress request carries the new settings to the writer.
                           Gather.<ActiveRange, WriterProgress>each(
                               List.copyOf(topic.ranges()),
                               (range, told) -> opener.progress(topic, range, told),
@@ -378,7 +380,7 @@ public final class TopicLeader {
     taskRunner.newRound();
     retention.runRound();
     autoSplitMerge.runRound();
-    // A minority's picture of who is up is the wrong one to act on.
+    // A broker in a minority has a wrong view of which brokers are up.
     if (!context.view().get().inMinority()) {
       ClusterFitness clusterFitness = new ClusterFitness(context);
       writerBalancer.runRound(clusterFitness);

@@ -28,7 +28,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
-/** Answers what takes the replicas' help: where a start lies, and how far a cursor is behind. */
+/** Resolves a reader's start to positions, and measures a cursor's lag, by asking the replicas. */
 public final class PositionResolver {
   private static final Failure BEYOND_END =
       Failure.refused(
@@ -223,7 +223,7 @@ public final class PositionResolver {
   }
 
   /**
-   * Where a cursor is further on for some of a segment's keys, their records are taken to be even.
+   * Estimates a segment's records ahead of a cursor, assuming they are spread evenly over its keys.
    */
   private static double recordsAhead(StepFunction from, Segment segment, long end) {
     double records = 0;

@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Tells producers and readers which segments to go to, and sends none to a writer that is not
- * ready.
+ * Tells producers and readers which segments to use, like Kafka's metadata request. It opens an
+ * active segment at its writer before returning it.
  */
 public final class SegmentLocator {
   /** Enough to replace a dead writer, and then a successor that was placed on another dead one. */
@@ -43,7 +43,7 @@ public final class SegmentLocator {
         .complete(Cursor.bounded(request.from()));
   }
 
-  /** The same leg, with the replicas most likely to serve it first, and equals in random order. */
+  /** Orders a location's replicas by how likely they are to serve it, with ties in random order. */
   SegmentLocation withPreferredSourcesFirst(SegmentLocation location) {
     List<DiskId> sources = new ArrayList<>(location.sources());
     Collections.shuffle(sources, context.loop().random());
@@ -119,7 +119,10 @@ public final class SegmentLocator {
     }
   }
 
-  /** Their writers need be ready only when the reader has finished the sealed leg. */
+  /**
+   * The active segments that follow a sealed one. Their writers need not be open until the reader
+   * has finished the sealed segment.
+   */
   private List<SegmentLocation> activeAfter(Topic topic, SegmentLocation ended) {
     List<SegmentLocation> active = new ArrayList<>();
     if (topic.locations(ended.keys().at(ended.end()))

@@ -20,9 +20,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Has writers take up their segments. A segment is opened when a client first needs it, and again
- * when a client complains of it; a writer that does not answer then is replaced. So an idle topic
- * costs no message, and a failover does the busiest topics first.
+ * Opens active segments at their writers. A segment is opened when a client first needs it, and
+ * again when a client reports it as suspect; a writer that does not answer then is replaced. So an
+ * idle topic costs no message, and a failover handles the busiest topics first.
  */
 public final class SegmentOpener {
   private final TopicContext context;
@@ -47,7 +47,10 @@ public final class SegmentOpener {
     open.remove(segment);
   }
 
-  /** Opens the range's segment or replaces it. {@code changed} hears when to look again. */
+  /**
+   * Opens the range's segment or replaces it. {@code changed} completes when the topic should be
+   * read again.
+   */
   public void openOrReplace(Topic topic, ActiveRange range, Callback<Done> changed) {
     List<Callback<Done>> waiting = opening.computeIfAbsent(range.id(), unused -> new ArrayList<>());
     waiting.add(changed);
@@ -64,7 +67,8 @@ public final class SegmentOpener {
   }
 
   /**
-   * Asks the writer how far it is. If it cannot say, it is replaced, and the caller must ask again.
+   * Asks the writer for its committed position. If that fails, the segment is rolled and the caller
+   * must retry.
    */
   public void progress(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
     Failure askAgain =

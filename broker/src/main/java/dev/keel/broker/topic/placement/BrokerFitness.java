@@ -5,7 +5,7 @@ import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 
-/** How good a place a broker is for a segment's copy, from the best to the worst. */
+/** How suitable a broker is to hold a segment's copy, from the best to the worst. */
 public enum BrokerFitness {
   FIT,
   DEGRADED,
@@ -14,7 +14,7 @@ public enum BrokerFitness {
   DOWN,
   LOST;
 
-  /** As the map and gossip have it. */
+  /** According to the cluster map and gossip. */
   static BrokerFitness of(DiskId disk, ClusterView view) {
     BrokerLiveness seen = view.liveness().get(disk);
     if (!view.map().isServing(disk)) {
@@ -37,12 +37,12 @@ public enum BrokerFitness {
     return compareTo(other) > 0;
   }
 
-  /** Whether it answers for the copies that it has. */
+  /** Whether the broker can serve the copies that it has. */
   public boolean isReachable() {
     return DOWN.isWorseThan(this);
   }
 
-  /** Whether it takes more records. */
+  /** Whether the broker can store more records. */
   public boolean acceptsAppends() {
     return FULL.isWorseThan(this);
   }

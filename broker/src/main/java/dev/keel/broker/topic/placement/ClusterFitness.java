@@ -12,7 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The standing of every broker at one moment, so that a sweep of many segments asks only once. */
+/**
+ * A snapshot of every broker's {@link BrokerFitness}, so that a scan of many segments computes each
+ * only once.
+ */
 public final class ClusterFitness {
   private final ClusterView view;
   private final Map<DiskId, BrokerFitness> byGossip = new HashMap<>();
@@ -35,7 +38,7 @@ public final class ClusterFitness {
     return List.copyOf(byGossipAndConnection.keySet());
   }
 
-  /** For work that a broker has already. A hiccup of this broker's own link takes none away. */
+  /** Fitness by gossip alone, so that a brief failure of this broker's connection moves no work. */
   public BrokerFitness of(DiskId disk) {
     return byGossip.getOrDefault(disk, BrokerFitness.LOST);
   }
@@ -45,7 +48,7 @@ public final class ClusterFitness {
     return byGossipAndConnection.getOrDefault(disk, BrokerFitness.LOST);
   }
 
-  /** The standing of the best broker for new work, at rank 0, or of the next best, and so on. */
+  /** The fitness of the best broker for new work, at rank 0, or of the next best, and so on. */
   public BrokerFitness atRank(int rank) {
     return byGossipAndConnection.values().stream()
         .sorted()
@@ -54,20 +57,20 @@ public final class ClusterFitness {
         .orElse(BrokerFitness.LOST);
   }
 
-  /** The brokers than which none is better for new work. */
+  /** The brokers tied for the best fitness for new work. */
   public List<DiskId> best() {
     BrokerFitness top = atRank(0);
     return byGossipAndConnection.keySet().stream().filter(disk -> forNewWork(disk) == top).toList();
   }
 
-  /** A writer that has started again since is as good as down. */
+  /** A writer that has restarted since the placement counts as down. */
   public BrokerFitness ofWriter(Placement placement) {
     return bootOf(placement.writer()).value() > placement.boot().value()
         ? BrokerFitness.DOWN
         : of(placement.writer());
   }
 
-  /** Whether every question here has the same answer as it had then. */
+  /** Whether no broker's fitness or boot has changed since the {@code earlier} snapshot. */
   public boolean isSameAs(ClusterFitness earlier) {
     return byGossip.equals(earlier.byGossip)
         && byGossipAndConnection.equals(earlier.byGossipAndConnection)

@@ -15,9 +15,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Chooses where new segments go. Each is placed afresh, so a broker takes load with no data moved.
- * A writer's followers are the brokers after it on the roster: few partners mean large replication
- * messages, and two failures that rarely share a segment.
+ * Chooses the writer and followers of new segments. Each segment is placed afresh, so a new broker
+ * takes load with no data moved. A writer's followers are the brokers after it on the roster: few
+ * peers mean large replication messages, and two failures that rarely share a segment.
  */
 public final class SegmentPlacer {
   public static final int REPLICATION_FACTOR = 3;
@@ -32,9 +32,7 @@ public final class SegmentPlacer {
     this.segmentsByWriter = countByWriter(context.topics().ranges());
   }
 
-  /**
-   * Places {@code count} segments, with writers that have as few as possible of {@code siblings}.
-   */
+  /** Places {@code count} segments, preferring writers that have the fewest of {@code siblings}. */
   public List<Placement> place(int count, Collection<Placement> siblings) {
     ClusterFitness clusterFitness = new ClusterFitness(context);
     List<DiskId> writers = new ArrayList<>(clusterFitness.best());
@@ -57,9 +55,7 @@ public final class SegmentPlacer {
     return placements;
   }
 
-  /**
-   * A follower for a segment that lacks one, if there is any as good as a new segment would get.
-   */
+  /** A replacement follower for a segment, if one is as fit as a new segment's would be. */
   public Optional<DiskId> replacementFollowerFor(ActiveRange range) {
     ClusterFitness clusterFitness = new ClusterFitness(context);
     BrokerFitness attainable = clusterFitness.atRank(REPLICATION_FACTOR - 1);
@@ -72,7 +68,7 @@ public final class SegmentPlacer {
                     && !clusterFitness.forNewWork(disk).isWorseThan(attainable));
   }
 
-  /** Placing counts the segments that begin. This takes off those that have ended. */
+  /** Recounts each broker's active segments, since {@link #place} only ever adds to the counts. */
   public void recount() {
     segmentsByWriter = countByWriter(context.topics().ranges());
   }
@@ -87,12 +83,12 @@ public final class SegmentPlacer {
     return written;
   }
 
-  /** When too few are up, a down one is named, and its copy is filled in when it returns. */
+  /** When too few brokers are up, a down one is chosen, and its copy is filled when it returns. */
   private static List<DiskId> followersOf(DiskId writer, ClusterFitness clusterFitness) {
     return candidatesFor(writer, clusterFitness).limit(REPLICATION_FACTOR - 1).toList();
   }
 
-  /** All the others, the best first, and equals in the roster's order from the writer on. */
+  /** All other brokers, the fittest first, with ties in the roster's order from the writer on. */
   private static Stream<DiskId> candidatesFor(DiskId writer, ClusterFitness clusterFitness) {
     List<DiskId> after = new ArrayList<>(clusterFitness.disks());
     Collections.rotate(after, -after.indexOf(writer));

@@ -17,11 +17,12 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Has a replica's damaged copies made whole. A sealed segment's chore is put back on record. An
- * active one is rolled, which puts the same chore there for every replica.
+ * Schedules the repair of copies that a replica reports as damaged. For a sealed segment it records
+ * the replica task to complete the copy. An active segment is rolled, which records that task for
+ * every replica.
  */
 public final class DamagedCopyRepair {
-  /** The replica keeps reporting, so the rest are rolled in their turn. */
+  /** The replica repeats its report, so the remaining segments are rolled later. */
   private static final int MAX_ROLLS_PER_REPORT = 64;
 
   private final TopicContext context;

@@ -18,23 +18,26 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Replaces a poor follower of an active segment, which goes on under the same writer. Unlike a
- * roll, this sends no client to look again.
+ * Replaces an unfit follower of an active segment under the same writer, like BookKeeper's ensemble
+ * change. Unlike a roll, it makes no client look the segment up again.
  *
  * <ol>
- *   <li>The writer dismisses the follower, if the other two replicas hold all that is committed and
- *       can take more. They are a majority of the old placement and of the new, and it commits by
- *       them alone.
- *   <li>It asks for a substitute, of this leader or any later one.
- *   <li>One entry changes the placement, unless a seal has begun.
- *   <li>The writer is told, and only then counts on the new follower, and catches it up.
+ *   <li>The writer drops the follower, if the other two replicas hold every committed record and
+ *       can accept more. Those two are a majority of both the old and the new placement, and the
+ *       writer commits by them alone.
+ *   <li>The writer asks this leader, or any later one, for a replacement.
+ *   <li>One Raft entry changes the placement, unless a seal has begun.
+ *   <li>The writer learns the new placement, and only then counts the new follower and catches it
+ *       up.
  * </ol>
  *
- * <p>So whichever placement a seal fences, its majority has a part in every commit. A segment that
- * cannot be mended in this way is rolled.
+ * <p>So whichever placement a seal fences, its majority intersects the quorum of every commit. A
+ * segment whose follower cannot be replaced this way is rolled.
  */
 public final class FollowerReplacement {
-  /** A roll is felt, and the writer's own pace does not hold it back. */
+  /**
+   * Spaces out the fallback rolls, which clients notice and the writer's rate limit does not cover.
+   */
   private static final Duration DELAY_AFTER_ROLL = Duration.ofMillis(100);
 
   private final TopicContext context;
@@ -49,7 +52,7 @@ public final class FollowerReplacement {
     this.sealer = sealer;
   }
 
-  /** Has these made, one at a time, in place of those that were wanted before. */
+  /** Replaces the queue of followers to drop. The requests are sent one at a time. */
   void setPendingDrops(List<DropFollower> drops) {
     pendingDrops = new ArrayDeque<>(drops);
     if (!dropInFlight) {

@@ -24,11 +24,11 @@ import java.util.Set;
  * Decides whether an orphaned tail may have been acknowledged.
  *
  * <p>A seal takes the longest copy of a majority, so it leaves out an acknowledged record only if a
- * peer of the holder had been rolled back when it gave its length. The holder saw that peer's marks
- * while the two replicated the record. So if every peer matches the marks that the holder has of
- * it, the tail is the unacknowledged one of a failed writer, and is dropped. A peer that does not
- * match is disowned, and so becomes a lost disk. A lost disk can prove nothing, and then the tail
- * is reported and kept until an operator discards it.
+ * peer of the holder had been rolled back when it gave its length. The holder saw that peer's flush
+ * watermarks while the two replicated the record. So if every peer matches the watermarks that the
+ * holder has of it, the tail is the unacknowledged one of a failed writer, and is dropped. A peer
+ * that does not match is quarantined, and so becomes a lost disk. A lost disk can prove nothing,
+ * and then the tail is reported and kept until an operator discards it.
  */
 public final class OrphanAudit {
   private static final int READ_BYTES = 512 << 10;

@@ -10,8 +10,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Forgets a disk that has been off the roster for over a day. Until then its chores are kept, so
- * that if it comes back it deletes what has expired meanwhile.
+ * Removes a disk from the vnode's state once it has been off the roster for over a day. Until then
+ * its replica tasks are kept, so that a disk that returns deletes the copies that expired
+ * meanwhile.
  */
 public final class RemovedDiskCleanup {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();

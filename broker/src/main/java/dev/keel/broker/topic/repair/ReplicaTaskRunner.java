@@ -16,7 +16,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Sees that replicas do their chores, a few at a time, and strikes off those that are done. */
+/**
+ * Sends replicas their pending tasks (complete or delete a copy), a few at a time, and records each
+ * task that finishes.
+ */
 public final class ReplicaTaskRunner {
   private static final int MAX_IN_FLIGHT_PER_REPLICA = 8;
 
@@ -28,14 +31,14 @@ public final class ReplicaTaskRunner {
   private final Deferred assigning;
   private final Map<DiskId, Set<SegmentId>> running = new HashMap<>();
 
-  /** Those that have failed since the last round, and wait for the next. */
+  /** Tasks that have failed in this round, and are retried in the next. */
   private final Map<DiskId, Set<SegmentId>> failedThisRound = new HashMap<>();
 
   private @Nullable DiskId failedWriter;
   private int pauseRounds;
   private boolean resigned;
 
-  /** {@code onProgress} hears each time that a chore is struck off. */
+  /** {@code onProgress} runs each time that a task is recorded as finished. */
   public ReplicaTaskRunner(TopicContext context, Runnable onProgress) {
     this.context = context;
     this.onProgress = onProgress;
@@ -47,8 +50,8 @@ public final class ReplicaTaskRunner {
   }
 
   /**
-   * The chores of a failover can wait until its clients are served, and each vnode takes them up at
-   * another moment. If the broker returns, it is filled in at once.
+   * Pauses tasks so that a failover serves its clients first, for a random time so that the vnodes
+   * do not resume together. The pause ends if the broker returns.
    */
   void pauseForFailoverOf(DiskId broker) {
     if (!broker.equals(failedWriter)) {

@@ -14,10 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How well a vnode's segments are replicated just now.
+ * A count of a vnode's under-replicated segments.
  *
- * @param underReplicated how many lack three copies on serving brokers that are up
- * @param lostDisks the lost disks that those segments name
+ * @param underReplicated how many segments lack three copies on serving brokers that are up
+ * @param lostDisks the lost disks among those segments' replicas
  */
 public record ReplicationStatus(int underReplicated, List<DiskId> lostDisks) {
   public static ReplicationStatus measure(TopicStateMachine topics, ClusterFitness clusterFitness) {

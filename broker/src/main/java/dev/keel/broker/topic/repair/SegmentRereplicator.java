@@ -21,11 +21,11 @@ import java.util.SequencedSet;
 import java.util.TreeSet;
 
 /**
- * Gives a sealed segment another replica, when one of its disks is lost or has no room for it. That
- * only puts a chore on record; the {@link ReplicaTaskRunner} sees it done.
+ * Adds a replica to each sealed segment that has a lost disk, or a full disk with an incomplete
+ * copy. It only records a replica task; the {@link ReplicaTaskRunner} runs the task.
  *
- * <p>A broker is given a few segments at a time. So the quick brokers take the most, and if the
- * lost disk turns up after all, little has been copied in vain.
+ * <p>A broker is given a few segments at a time. So the fastest brokers take the most, and if the
+ * lost disk returns after all, little has been copied in vain.
  */
 public final class SegmentRereplicator {
   private static final int MAX_TASKS_PER_REPLICA = 32;
@@ -37,12 +37,10 @@ public final class SegmentRereplicator {
   private final ReplicaTaskRunner taskRunner;
   private final Deferred proceeding;
 
-  /** Those that may need a replica, the most endangered first. */
+  /** Segments that may need a replica, those with the fewest copies first. */
   private final SequencedSet<SegmentId> candidates = new LinkedHashSet<>();
 
-  /**
-   * What {@link #candidates} was drawn up by: for each disk that is not lost, whether it has room.
-   */
+  /** For each disk that was not lost at the last scan, whether it had free space. */
   private Map<DiskId, Boolean> freeSpaceAtLastScan = Map.of();
 
   private boolean proposing;
@@ -58,7 +56,9 @@ public final class SegmentRereplicator {
     wake();
   }
 
-  /** Looks at every segment, but only if something has changed that their prospects rest on. */
+  /**
+   * Rebuilds the candidates from all segments, but only if a disk's loss or free space has changed.
+   */
   private void scanIfChanged(ClusterFitness clusterFitness) {
     Map<DiskId, Boolean> hasFreeSpace = new HashMap<>();
     clusterFitness.disks().stream()
@@ -91,7 +91,7 @@ public final class SegmentRereplicator {
       return;
     }
     ClusterFitness clusterFitness = new ClusterFitness(context);
-    // Or a change that is over by the next round could clear a doubt for good.
+    // Otherwise a change that reverts before the next round could drop a candidate for good.
     scanIfChanged(clusterFitness);
     List<TopicCommand.AddReplicas.Addition> additions = choose(clusterFitness);
     if (!additions.isEmpty()) {
@@ -107,7 +107,7 @@ public final class SegmentRereplicator {
     }
   }
 
-  /** A segment stays doubtful until it is seen to have enough, so a failed proposal loses none. */
+  /** A segment stays a candidate until it has enough copies, so a failed proposal loses none. */
   private List<TopicCommand.AddReplicas.Addition> choose(ClusterFitness clusterFitness) {
     NavigableSet<Target> targets = targets(clusterFitness);
     List<TopicCommand.AddReplicas.Addition> additions = new ArrayList<>();
@@ -124,7 +124,7 @@ public final class SegmentRereplicator {
               .findFirst()
               .orElse(null);
       if (best == null) {
-        candidates.addLast(id); // It must not keep those behind it from being looked at.
+        candidates.addLast(id); // It must not block the candidates behind it.
       } else if (best.backlog() < MAX_TASKS_PER_REPLICA) {
         additions.add(new TopicCommand.AddReplicas.Addition(id, best.disk()));
         targets.remove(best);
@@ -134,7 +134,7 @@ public final class SegmentRereplicator {
     return additions;
   }
 
-  /** Sorted, the best first, so that no segment costs a look at every broker. */
+  /** Sorted, the best first, so that choosing a target does not scan every broker. */
   private NavigableSet<Target> targets(ClusterFitness clusterFitness) {
     List<DiskId> disks = new ArrayList<>(clusterFitness.disks());
     disks.removeIf(disk -> !clusterFitness.forNewWork(disk).acceptsAppends());
@@ -151,7 +151,9 @@ public final class SegmentRereplicator {
     return targets;
   }
 
-  /** How many whole copies the segment has, or will have once those who are away are back. */
+  /**
+   * How many complete copies the segment has, or will have once the brokers that are down return.
+   */
   private long expectedCopies(SealedSegment segment, ClusterFitness clusterFitness) {
     return segment.replicas().stream()
         .filter(

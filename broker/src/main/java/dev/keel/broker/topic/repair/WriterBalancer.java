@@ -24,16 +24,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rolls the active segments that would be better off elsewhere. Nothing is copied: the successor is
- * simply placed afresh.
+ * Moves writers off unfit or overloaded brokers by rolling their active segments. Nothing is
+ * copied: the successor is simply placed afresh.
  *
  * <ul>
- *   <li>A writer that is stopping, limping or full still holds its clients, so its segments go as
- *       fast as they can.
- *   <li>Those of a dead writer are replaced as clients ask for them. The rest of them go slowly, so
- *       as not to delay what someone is waiting for.
- *   <li>A poor follower is left to the {@link FollowerReplacement}, which clients do not notice.
- *   <li>Once all is quiet, a broker that has come back or is new gets its share again.
+ *   <li>A writer that is stopping, degraded or full still has clients, so its segments move as fast
+ *       as possible.
+ *   <li>A dead writer's segments fail over as clients ask for them. The rest move slowly, so as not
+ *       to delay those failovers.
+ *   <li>An unfit follower is left to {@link FollowerReplacement}, which clients do not notice.
+ *   <li>Once the cluster is stable, a new or returned broker gets its share of writers.
  * </ul>
  */
 public final class WriterBalancer {
@@ -47,7 +47,7 @@ public final class WriterBalancer {
     }
   }
 
-  /** What a sweep that found nothing to move was made of. */
+  /** The inputs of the last scan, if it found nothing to move. */
   private record CleanScan(long revision, ClusterFitness clusterFitness) {}
 
   private final TopicContext context;
@@ -71,7 +71,7 @@ public final class WriterBalancer {
     this.sealer = sealer;
   }
 
-  /** Looks at every range, but only if a topic or a broker has changed since all was well. */
+  /** Scans every range, but only if a topic or a broker has changed since the last clean scan. */
   public void runRound(ClusterFitness clusterFitness) {
     if (cleanScan != null
         && cleanScan.revision() == context.topics().revision()
@@ -152,7 +152,9 @@ public final class WriterBalancer {
     }
   }
 
-  /** One segment a round, and only across a wide gap, so that the ordinary ebb moves nothing. */
+  /**
+   * Moves one segment a round, and only across a wide gap, so that normal variation moves nothing.
+   */
   private void balance(List<DiskId> brokers) {
     DiskId busiest = Collections.max(brokers, Comparator.comparingInt(placer::writtenBy));
     DiskId idlest = Collections.min(brokers, Comparator.comparingInt(placer::writtenBy));

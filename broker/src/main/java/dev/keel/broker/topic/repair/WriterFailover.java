@@ -11,11 +11,12 @@ import dev.keel.protocol.segment.SegmentId;
 import java.util.Optional;
 
 /**
- * Replaces all the segments of a writer that has failed, together, so that they share their entries
- * and flushes and most clients find a successor ready.
+ * Rolls all the segments of a failed writer together, so that they share Raft entries and fsyncs,
+ * and most clients find a successor already open.
  *
- * <p>That sends every client of the writer elsewhere, so it takes two witnesses: this broker's own
- * link, and either a client that complains or the replicas that have just voted the writer out.
+ * <p>A failover redirects every client of the writer, so it needs two signals: this broker's own
+ * connection is down, and either a client reports the writer or an election has just replaced that
+ * broker as the vnode's leader.
  */
 public final class WriterFailover {
   private final TopicContext context;
@@ -34,7 +35,7 @@ public final class WriterFailover {
     this.taskRunner = taskRunner;
   }
 
-  /** A client says that the writer of this segment has failed it. */
+  /** Handles a client's report that the writer of this segment has failed. */
   public void onWriterSuspected(SegmentId segment) {
     Optional.ofNullable(context.topics().find(segment.topic()))
         .flatMap(topic -> topic.rangeOf(segment))
@@ -42,7 +43,9 @@ public final class WriterFailover {
         .ifPresent(range -> failOverIfDown(range.writer()));
   }
 
-  /** Someone else has missed the broker. */
+  /**
+   * Fails over a writer that another node suspects, if this broker's connection to it is down too.
+   */
   public void failOverIfDown(DiskId writer) {
     if (!context.replicas().isDown(writer) || context.view().get().inMinority()) {
       return;

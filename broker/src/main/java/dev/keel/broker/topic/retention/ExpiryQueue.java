@@ -22,8 +22,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Finds the floor over expired segments and has them dropped, one topic at a time, since a {@link
- * FloorSearch} may read them.
+ * Queues expired segments for deletion. It finds each topic's new floor and proposes the expiry,
+ * one topic at a time, since a {@link FloorSearch} may read the segments.
  */
 final class ExpiryQueue {
   /** How long unreadable segments hold up a topic's retention, before the floor is assumed. */
@@ -42,7 +42,7 @@ final class ExpiryQueue {
     this.starting = new Deferred(context.loop(), this::startNext);
   }
 
-  /** Takes the place of what is waiting for the same topic. */
+  /** Replaces any expiry that is queued for the same topic. */
   void add(Topic topic, List<SealedSegment> segments) {
     waiting.put(topic.id(), new Expiry(topic, topic.settings(), segments));
     starting.request();

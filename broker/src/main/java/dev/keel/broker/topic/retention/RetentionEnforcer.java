@@ -118,7 +118,7 @@ public final class RetentionEnforcer {
     return topic.settings().retentionMillis() != TopicSettings.UNLIMITED;
   }
 
-  /** Comes twice in each span of the retention, at moments that differ from topic to topic. */
+  /** True twice in each retention period, at moments that differ from topic to topic. */
   private boolean isRollDue(Topic topic, long now) {
     long period = topic.settings().retentionMillis() / 2;
     long offset = Math.floorMod(topic.id().value(), period);

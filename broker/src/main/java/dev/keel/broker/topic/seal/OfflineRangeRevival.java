@@ -22,8 +22,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Lets the seal of an offline range end from its surviving copy, on an operator's word. It is the
- * counterpart of Kafka's unclean leader election, and may lose acknowledged records.
+ * Lets the seal of an offline range end from its surviving copy, on an operator's command. It is
+ * the counterpart of Kafka's unclean leader election, and may lose acknowledged records.
  *
  * <p>The permission is replicated before it is used, so any later leader finishes the seal. The
  * successor starts at {@link Segment#positionLimit}, so no position is ever given to two records.
@@ -94,8 +94,8 @@ public final class OfflineRangeRevival {
   }
 
   /**
-   * Each waits for a survivor's fence, which ends its permits, unless it is among the {@code
-   * givenUp}: those that the operator knew to have no survivor.
+   * Each range waits for a survivor's fence, which revokes its permits, unless it is among the
+   * {@code givenUp}: the ranges that the operator knew to have no survivor.
    */
   private void endAll(
       Topic topic, List<ActiveRange> ranges, List<SegmentId> givenUp, Callback<Done> done) {
@@ -120,7 +120,7 @@ public final class OfflineRangeRevival {
     }
   }
 
-  /** It is read from the history, so a request that is sent again has the same answer. */
+  /** Reads the result from the sealed segments, so that a retried request gets the same reply. */
   private Revival keptOf(List<OfflineRange> ranges) {
     List<Revival.Kept> kept = new ArrayList<>();
     for (OfflineRange range : ranges) {

@@ -15,7 +15,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a segment's end without its writer.
+ * Finds a segment's end without its writer, by fencing its replicas, like BookKeeper's ledger
+ * recovery.
  *
  * <p>An acknowledged record was flushed by a majority before they were fenced. Any other majority
  * includes one of them, so the longest reply of a majority reaches past every such record; and with
@@ -32,7 +33,7 @@ final class SegmentFencing {
   private int completeCopies;
   private int failures;
 
-  /** {@code onFence} hears of each replica that has flushed its fence. */
+  /** {@code onFence} runs for each replica that has flushed its fence. */
   SegmentFencing(
       ConnectionPool replicas, Segment segment, Runnable onFence, Callback<CopySummary> done) {
     this.replicas = replicas;
@@ -55,7 +56,8 @@ final class SegmentFencing {
     replies.put(replica, summary);
     if (longest != null) {
       fillToEnd(
-          replica, summary, longest); // It may be quicker than one that is still being filled.
+          replica, summary,
+          longest); // A late replica may finish before one that is still being filled.
     } else if (replies.size() == majority()) {
       var chosen =
           Collections.max(
@@ -83,10 +85,7 @@ final class SegmentFencing {
     }
   }
 
-  /**
-   * Each replica either comes to hold the records or fails, so exactly one of the two ends is
-   * reached.
-   */
+  /** Each replica either completes its copy or fails, so {@code done} completes exactly once. */
   private void onFailure(Failure failure) {
     if (++failures == segment.placement().replicas().size() - majority() + 1) {
       done.fail(failure);

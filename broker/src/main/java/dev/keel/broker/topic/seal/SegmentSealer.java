@@ -42,10 +42,10 @@ import java.util.stream.Stream;
  *   <li>Commit the ends and the successors in one entry.
  * </ol>
  *
- * <p>Steps 2 to 4 are {@link SegmentFencing}. A writer that is alive makes them needless: it stops,
- * waits until a majority has all that it took, and reports the end itself. Without a majority a
- * seal is tried again and again, until a replica returns or the {@link OfflineRangeRevival} lets it
- * end.
+ * <p>Steps 2 to 4 are {@link SegmentFencing}. A writer that is alive makes them unnecessary: it
+ * stops, waits until a majority has every record that it accepted, and reports the end itself.
+ * Without a majority a seal is retried, until a replica returns or the {@link OfflineRangeRevival}
+ * lets it end.
  */
 public final class SegmentSealer {
   /** How long a request waits for a seal, before it is told to ask again. */
@@ -77,7 +77,7 @@ public final class SegmentSealer {
                 "A range of the topic is waiting for a majority of its replicas."));
   }
 
-  /** Takes up the seals that earlier leaders began. */
+  /** Resumes the seals that earlier leaders began. */
   public void resume() {
     for (Topic topic : context.topics().all()) {
       topic.ranges().stream()
@@ -94,8 +94,8 @@ public final class SegmentSealer {
   }
 
   /**
-   * Begins to carry out a plan, unless another is in its way. Either way, {@code changed} hears
-   * when the topic is worth another look.
+   * Begins a seal, unless one of its ranges is already sealing. Either way, {@code changed}
+   * completes when the topic should be read again.
    */
   public void replace(Topic topic, SealPlan plan, Callback<Done> changed) {
     SealJob sealJob = new SealJob(topic, plan);
@@ -137,7 +137,7 @@ public final class SegmentSealer {
               switch (result) {
                 case Result.Ok<Done> begun -> {
                   waiters.await(sealJob.ids().getFirst(), MAX_WAIT, changed);
-                  // Only now are the followers fixed.
+                  // The followers are fixed only once BeginSeal has committed.
                   findEnds(new SealJob(sealJob.topic, sealJob.plan), 0);
                 }
                 case Result.Failed<Done>(var failure) -> {
@@ -218,7 +218,8 @@ public final class SegmentSealer {
     List<Placement> placements =
         placer.place(sealJob.plan.successors().size(), placementsAfterSeals(sealJob.topic));
     finishing.put(sealJob, placements);
-    // Nothing follows a deletion, and the tallies of all a topic's ranges may not fit in an entry.
+    // Nothing follows a deletion, and the copy summaries of all a topic's ranges may not fit in a
+    // Raft entry.
     List<CopySummary> kept = sealJob.plan.equals(SealPlan.DELETE) ? List.of() : ends;
     context
         .leadership()

@@ -19,7 +19,10 @@ public final class AutoSplitMerge {
   private final TopicContext context;
   private final SegmentSealer sealer;
 
-  /** Only for the few topics that are busy, shared or out of shape. */
+  /**
+   * Only for the few topics that are busy, have a group of several members, or are not at their
+   * minimum of ranges.
+   */
   private final Map<TopicId, LoadHistory> loadHistories = new HashMap<>();
 
   private long round;

@@ -11,20 +11,20 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader has lately heard of one topic's load and groups. It is not replicated: a new leader
- * takes every range to have just been busy, and so merely waits a while longer to merge.
+ * One topic's recent load and group sizes, as reported to this leader. It is not replicated: a new
+ * leader assumes that every range has just been busy, and so merely waits longer to merge.
  */
 public final class LoadHistory {
-  /** A load that has not been reported again by then is over. */
+  /** A load report expires after this long. */
   private static final int LOAD_TTL_SECONDS = 2;
 
-  /** Coordinators report use every ten seconds. */
+  /** Coordinators report group sizes every ten seconds. */
   private static final int GROUP_SIZE_TTL_SECONDS = 30;
 
   private static final int LAG_TTL_SECONDS = 10;
   private static final int SUSTAINED_LAG_SECONDS = 3;
 
-  /** One range's recent past. Times are the leader's rounds, of a second each. */
+  /** One range's recent load. Times are in the leader's rounds, of a second each. */
   private static final class RangeLoad {
     final long created;
     long lastBusy;
@@ -80,7 +80,7 @@ public final class LoadHistory {
     lastUpdate = now;
   }
 
-  /** Whether there is nothing left to remember. */
+  /** Whether every report has expired. */
   public boolean isStale(long now) {
     return now - lastUpdate > GROUP_SIZE_TTL_SECONDS;
   }

@@ -1,6 +1,6 @@
 /**
- * When ranges split and merge by themselves: a {@code Trend} remembers, and {@code ShapePolicy}
- * decides.
+ * Splits and merges ranges automatically: {@code LoadHistory} keeps the recent load, {@code
+ * SplitMergePolicy} decides, and {@code AutoSplitMerge} starts the seals.
  */
 @NullMarked
 package dev.keel.broker.topic.shape;

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A range of keys, and its active segment.
  *
- * @param layoutVersion that of the first layout with this range; a roll keeps it
- * @param producers what was stored before that segment
- * @param notBeforeMillis the latest stamp before it, so that a key's timestamps do not fall. A
- *     writer ignores one that is far in the future
- * @param formerFollowers its former followers, which may hold a part of it, and never follow it
+ * @param layoutVersion the version of the first layout with this range; a roll keeps it
+ * @param producers each producer's last sequence numbers before the segment, for deduplication
+ * @param notBeforeMillis the last timestamp before the segment, so that a key's timestamps do not
+ *     fall. A writer ignores one that is far in the future
+ * @param formerFollowers dropped followers, which may hold part of the segment and never follow it
  *     again
- * @param sealing set once a leader has begun to seal it; every later leader must finish that
+ * @param sealing set once a leader has begun the seal; every later leader must finish it
  * @param reviving set once an operator has allowed the seal to end without a majority
  */
 public record ActiveRange(

@@ -31,7 +31,7 @@ public final class OrphanedTails {
     tails.put(new Key(tail.segment(), tail.holder()), tail);
   }
 
-  /** Says whether it was there. */
+  /** Returns whether the tail was present. */
   boolean remove(OrphanedTail tail) {
     return tails.remove(new Key(tail.segment(), tail.holder()), tail);
   }

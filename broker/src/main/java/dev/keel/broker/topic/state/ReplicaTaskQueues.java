@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** What each replica has yet to do about segments that are sealed or gone, oldest first. */
+/**
+ * Each replica's pending tasks, oldest first: copies of sealed segments to complete, and copies of
+ * deleted segments to delete.
+ */
 public final class ReplicaTaskQueues {
   private final Map<DiskId, Map<SegmentId, DataRequest.ReplicaTask>> pending =
       new LinkedHashMap<>();
@@ -31,7 +34,7 @@ public final class ReplicaTaskQueues {
     return pending.getOrDefault(replica, Map.of()).containsKey(segment);
   }
 
-  /** A later chore about a segment takes the place of an earlier one. */
+  /** A later task for a segment replaces the earlier one. */
   void add(DiskId replica, DataRequest.ReplicaTask task) {
     pending.computeIfAbsent(replica, unused -> new LinkedHashMap<>()).put(task.id(), task);
   }
@@ -40,7 +43,7 @@ public final class ReplicaTaskQueues {
     segment.replicas().forEach(replica -> add(replica, task));
   }
 
-  /** Says whether the chore was still owed. */
+  /** Returns whether the task was still pending. */
   boolean finish(DiskId replica, DataRequest.ReplicaTask task) {
     Map<SegmentId, DataRequest.ReplicaTask> tasks = pending.get(replica);
     if (tasks == null || !tasks.remove(task.id(), task)) {
@@ -56,7 +59,7 @@ public final class ReplicaTaskQueues {
     pending.remove(replica);
   }
 
-  /** Replaces all chores about a topic by one for each replica concerned: to discard all of it. */
+  /** Replaces all tasks for a topic by one for each replica concerned: to delete all its copies. */
   void deleteTopic(TopicId topic, Stream<ReplicatedSegment> segments) {
     DeleteCopy everything = new DeleteCopy(new SegmentId(topic, Long.MAX_VALUE), Long.MAX_VALUE);
     pending

@@ -3,7 +3,7 @@ package dev.keel.broker.topic.state;
 import dev.keel.protocol.keys.KeyRange;
 import java.util.List;
 
-/** What follows the active segments within {@code keys}, once they are sealed. */
+/** The ranges that succeed the active segments within {@code keys}, once those are sealed. */
 public record SealPlan(KeyRange keys, List<KeyRange> successors) {
   /** Ends every range with no successor, and the topic with them. */
   public static final SealPlan DELETE = new SealPlan(KeyRange.ALL, List.of());
@@ -16,7 +16,7 @@ public record SealPlan(KeyRange keys, List<KeyRange> successors) {
     return new SealPlan(range, range.halves());
   }
 
-  /** Joins the two halves of {@code parent}. It differs from a roll only in what it finds there. */
+  /** Joins the two halves of {@code parent}. The plan equals a roll's, but seals two segments. */
   public static SealPlan merge(KeyRange parent) {
     return roll(parent);
   }

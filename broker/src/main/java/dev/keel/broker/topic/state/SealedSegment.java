@@ -34,7 +34,7 @@ public record SealedSegment(
     return segment.id();
   }
 
-  /** The chore that makes a replica's copy whole. */
+  /** The replica task that completes a copy of this segment. */
   public CompleteCopy completeCopy() {
     return new CompleteCopy(id(), segment.start(), end, replicas);
   }

@@ -15,14 +15,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A topic's sealed segments. A key's positions rise for life, so the segments that cover it are in
- * order of their ends, and no record of which range came from which is needed. They hang in a
- * binary tree of key ranges, so finding what comes next costs the same however long the history is.
+ * An index of a topic's sealed segments, by key range and position. A key's positions rise for
+ * life, so the segments that cover it are in order of their ends, and no record of which range came
+ * from which is needed. They are kept in a binary tree of key ranges, so finding what comes next
+ * costs the same however long the history is.
  */
 public final class SealedSegmentIndex {
-  /**
-   * Hears, from left to right, which sealed segment comes next for each stretch of keys, if any.
-   */
+  /** Receives, from left to right, the next sealed segment for each interval of keys, if any. */
   interface Visitor {
     void visit(long from, long to, @Nullable SealedSegment next);
   }
@@ -58,7 +57,7 @@ public final class SealedSegmentIndex {
     return inOrder.get(id);
   }
 
-  /** Adds a segment, or takes a newer account of one that is here. */
+  /** Adds a segment, or replaces its earlier entry. */
   void put(SealedSegment sealed) {
     if (inOrder.put(sealed.id(), sealed) == null) {
       bytes += sealed.bytes();

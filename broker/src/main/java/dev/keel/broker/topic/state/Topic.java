@@ -36,7 +36,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** One topic: its ranges, which always tile the key space, and the history behind them. */
+/**
+ * The replicated state of one topic: its active ranges, which always tile the key space, and its
+ * sealed segments.
+ */
 public final class Topic {
   private static final int MAX_BOUNDARIES = 4 * TopicSettings.MAX_RANGES;
 

@@ -14,8 +14,8 @@ import dev.keel.protocol.wire.DataRequest;
 import java.util.List;
 
 /**
- * The changes to a vnode's topics. Whatever takes a clock or chance, the leader has decided
- * already.
+ * The Raft commands that change a vnode's topics. The leader has already fixed every time and
+ * random choice in them, so they apply deterministically.
  */
 public sealed interface TopicCommand {
   /** Makes a topic with one range for each placement, unless the count of deletions has risen. */
@@ -38,8 +38,8 @@ public sealed interface TopicCommand {
       implements TopicCommand {}
 
   /**
-   * Fixes their ends and makes their successors, one for each placement. The first of these wins. A
-   * deletion has no ends.
+   * Fixes the segments' ends and creates their successors, one for each placement. The first such
+   * command to commit wins. A deletion has no ends.
    */
   @Tag(4)
   record FinishSeal(
@@ -51,7 +51,7 @@ public sealed interface TopicCommand {
       long nowMillis)
       implements TopicCommand {}
 
-  /** Puts another disk in the place of a follower that an active segment's writer has dismissed. */
+  /** Replaces a follower that an active segment's writer has dropped. */
   @Tag(5)
   record ReplaceFollower(SegmentId segment, DiskId out, DiskId in) implements TopicCommand {}
 
@@ -78,11 +78,14 @@ public sealed interface TopicCommand {
     public record Addition(SegmentId segment, DiskId disk) {}
   }
 
-  /** Strikes a disk from every sealed segment, and drops its chores. */
+  /** Removes a disk from every sealed segment, and drops its replica tasks. */
   @Tag(9)
   record ForgetDisk(DiskId disk) implements TopicCommand {}
 
-  /** A {@code copyEnd} beyond the sealed end puts an orphaned tail on record. */
+  /**
+   * Records a finished replica task. A {@code copyEnd} beyond the sealed end records an orphaned
+   * tail.
+   */
   @Tag(10)
   record FinishReplicaTask(DiskId replica, DataRequest.ReplicaTask task, long copyEnd)
       implements TopicCommand {}

@@ -10,7 +10,7 @@ import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest;
 import java.util.List;
 
-/** One item in a snapshot of a vnode's topics. Ranges and segments follow their topic's head. */
+/** One item in a snapshot of a vnode's topics. Ranges and segments follow their topic's header. */
 public sealed interface TopicSnapshotItem {
   @Tag(1)
   record Counters(long layoutVersion, long deletions) implements TopicSnapshotItem {}

@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All the topics of one vnode. */
+/** The replicated state machine for all the topics of one vnode. */
 public final class TopicStateMachine {
   private static final Result<Done> APPLIED = Result.ok(Done.DONE);
   private static final Result<Done> STALE_COMMAND =
@@ -41,7 +41,9 @@ public final class TopicStateMachine {
   private final OrphanedTails orphans = new OrphanedTails();
   private long revision;
 
-  /** Shared by the topics, so that one made again has a higher version than its namesake had. */
+  /**
+   * Shared by the topics, so that a recreated topic has a higher version than the deleted one had.
+   */
   private long layoutVersion;
 
   private long deletions;
@@ -54,7 +56,7 @@ public final class TopicStateMachine {
     return all().stream().flatMap(topic -> topic.ranges().stream());
   }
 
-  /** Every disk that keeps a segment or an orphaned tail, or owes a chore. */
+  /** Every disk that keeps a segment or an orphaned tail, or has a pending replica task. */
   public Stream<DiskId> disks() {
     return Stream.concat(
             all().stream().flatMap(Topic::segments).flatMap(segment -> segment.replicas().stream()),
@@ -292,10 +294,7 @@ public final class TopicStateMachine {
     return APPLIED;
   }
 
-  /**
-   * A segment that ended empty leaves no trace, once its replicas are found to have no records of
-   * it.
-   */
+  /** An empty segment is not recorded. Its replicas only check that they hold no records of it. */
   private void recordSealed(Topic topic, ActiveRange range, CopySummary summary) {
     if (summary.end() > range.segment().start()) {
       var kept =
@@ -324,7 +323,7 @@ public final class TopicStateMachine {
     return APPLIED;
   }
 
-  /** A dismissed follower has no committed record that the last placement lacked. */
+  /** A dropped follower has no committed record that the last placement lacked. */
   private void noteOrphans(CompleteCopy completeCopy, DiskId holder, long copyEnd) {
     SegmentId id = completeCopy.id();
     SealedSegment sealed = sealed(id);
@@ -345,7 +344,7 @@ public final class TopicStateMachine {
     }
   }
 
-  /** The tail of a segment that is still in its topic's history goes when that segment does. */
+  /** The tail of a segment that is still retained is deleted when that segment expires. */
   private void deleteCopyUnlessRetained(DiskId holder, SegmentId id) {
     if (sealed(id) == null) {
       replicaTasks.add(holder, new DeleteCopy(id, 0));
@@ -454,7 +453,7 @@ public final class TopicStateMachine {
     orphans.all().forEach(tail -> out.accept(new TopicSnapshotItem.Orphaned(tail)));
   }
 
-  /** Takes, in their order, the items that {@link #save} gave. */
+  /** Restores, in order, the items that {@link #save} wrote. */
   public void restore(TopicSnapshotItem item) {
     switch (item) {
       case TopicSnapshotItem.Counters counters -> {

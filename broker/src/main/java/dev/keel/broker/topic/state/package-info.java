@@ -1,6 +1,6 @@
 /**
- * What a vnode's replicas agree on about its topics. It is a pure state machine: it reads no clock,
- * and checks every precondition when a command is applied.
+ * The replicated state of a vnode's topics. It is a pure state machine: it reads no clock, and
+ * checks every precondition when a command is applied.
  */
 @NullMarked
 package dev.keel.broker.topic.state;
