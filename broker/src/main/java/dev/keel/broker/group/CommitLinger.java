@@ -8,12 +8,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Holds a broker's commits for a moment, so that many share a round, an entry and a flush.
+ * Delays a broker's cursor commits briefly, so that many share a ReadIndex round, a Raft entry and
+ * an fsync.
  *
- * <p>A member gives up at most a thirty-second of the time since its last commit, so one that
- * commits every batch and waits for the answer is not held at all. Nor is anyone on a quiet broker,
- * where no company would come. Waits end on whole multiples of their length, which is a power of
- * two, so the shorter end together with the longer.
+ * <p>A commit waits at most a thirty-second of the time since the member's last commit, so a member
+ * that commits every batch and waits for the reply is not delayed at all. Nor is any commit on a
+ * quiet broker, where no other would join it. Waits end on whole multiples of their length, which
+ * is a power of two, so the shorter end together with the longer.
  */
 public final class CommitLinger {
   private static final long MIN_LINGER_NANOS = 1 << 20;
@@ -52,7 +53,7 @@ public final class CommitLinger {
     }
   }
 
-  /** Lets go now of all that are held. */
+  /** Runs all the delayed commits now. */
   void release() {
     release(MAX_LINGER_NANOS);
   }

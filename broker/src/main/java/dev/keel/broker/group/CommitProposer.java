@@ -12,16 +12,16 @@ import dev.keel.runtime.Loop;
 import java.time.Duration;
 
 /**
- * Takes a coordinator's commits to its log.
+ * Proposes members' cursor commits to the Raft log.
  *
- * <p>A commit's own entry proves the term, so a round before it adds nothing to safety. What the
- * round gives is certainty: a deposed leader finds out before it proposes, and can refuse where it
- * would have had to say "unknown". So a leader whose term has just been proved goes without, and
- * one that wakes from a pause, or has been cut off, does not. An answer that no entry backs always
- * has its round.
+ * <p>A commit's own entry proves the term, so a ReadIndex round before it adds nothing to safety.
+ * The round gives a definite outcome: a deposed leader finds out before it proposes, and can refuse
+ * where it would have had to say "unknown". So a leader that has just reached a quorum skips the
+ * round, and one that wakes from a pause, or has been partitioned, does not. A reply that no entry
+ * backs always has its round.
  */
 final class CommitProposer {
-  /** Less than the silence after which followers would look for another leader. */
+  /** Less than the leader timeout, after which followers would start an election. */
   private static final long RECENT_QUORUM_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Loop loop;
@@ -50,7 +50,7 @@ final class CommitProposer {
     this.lastQuorumNanos = loop.nanoTime() - RECENT_QUORUM_NANOS;
   }
 
-  /** Proposes it at once if it needs no round, and says whether it has. */
+  /** Proposes the commit at once if it needs no ReadIndex round, and returns whether it did. */
   boolean tryProposeWithoutReadIndex(Commit request, Callback<Done> done) {
     GroupCommand.CommitCursor command = commandOf(request);
     if (loop.nanoTime() - lastQuorumNanos < RECENT_QUORUM_NANOS
@@ -65,8 +65,8 @@ final class CommitProposer {
   }
 
   /**
-   * For one that has had its round, and whose group is clear. A trial run here spares the log what
-   * would be refused or change nothing. It decides nothing else.
+   * For a commit that has had its ReadIndex round, in a group with no stale permits. The dry run
+   * only keeps commits that would be refused or change nothing out of the Raft log.
    */
   void proposeAfterReadIndex(Commit request, Callback<Done> done) {
     GroupCommand.CommitCursor command = commandOf(request);
@@ -86,7 +86,7 @@ final class CommitProposer {
             lastQuorumNanos = proposedNanos;
           }
           if (result instanceof Result.Ok && command.release()) {
-            // The release stands even if the rebalance fails, which is then made again.
+            // The release stays committed even if the rebalance fails, which is then retried.
             rebalances.reassignReleased(command.group(), rebalanced -> done.complete(result));
           } else {
             done.complete(result);

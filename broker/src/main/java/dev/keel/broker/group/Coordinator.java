@@ -51,7 +51,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Coordinates a vnode's groups for one term. */
+/**
+ * The group coordinator for a vnode's consumer groups, for one term. It handles joins, heartbeats,
+ * commits and leaves, and checks the fetch claims that brokers send from their gates.
+ */
 public final class Coordinator {
   private static final Duration USE_REPORT_PERIOD = Duration.ofSeconds(10);
 
@@ -111,7 +114,7 @@ public final class Coordinator {
             loop.every(USE_REPORT_PERIOD, layoutTracker::reportUse));
   }
 
-  /** The last leader did not fail, and has told the members where to go. */
+  /** Shortens the grace period: the previous leader handed over, and has redirected the members. */
   public void afterHandover() {
     sessionTimeouts.afterHandover();
   }
@@ -120,7 +123,10 @@ public final class Coordinator {
     revocations.revokeEarlierTerms();
   }
 
-  /** A member that reads by permit would not find out until its next commit or heartbeat. */
+  /**
+   * Notifies the members, since one that reads by permit would not find out until its next commit
+   * or heartbeat.
+   */
   public void resign(@Nullable LeaderHint successor) {
     timers.forEach(Timer::cancel);
     commitLinger.release();
@@ -130,7 +136,7 @@ public final class Coordinator {
   }
 
   /**
-   * A request waits for a quorum round, even if it will write. So a leader that has been deposed
+   * A request waits for a ReadIndex round, even if it will write. So a leader that has been deposed
    * finds out before it proposes, and can refuse for certain. {@link CommitProposer} has the one
    * exception.
    *
@@ -154,8 +160,8 @@ public final class Coordinator {
         replicatedTimeouts.clearMissedHeartbeats(
             memberRef, done, () -> serveAfterRevocation(sync, reply, done));
       }
-      // A leave shows no token, and others should not wait on the topics for its keys. But it stays
-      // behind a commit that waits for company, or for a silence to be struck off.
+      // A leave reveals no token, so it need not wait for a revocation. But it stays behind the
+      // member's commit that is lingering or waiting for its missed heartbeats to be cleared.
       case Leave leave -> {
         commitLinger.release();
         replicatedTimeouts.clearMissedHeartbeats(
@@ -193,7 +199,7 @@ public final class Coordinator {
     }
   }
 
-  /** Judges claims by the state as of a quorum round that begins now. */
+  /** Checks fetch claims against the state as of a ReadIndex round that begins now. */
   public void confirm(List<FetchClaim> claims, Callback<ConfirmFetches.Decisions> done) {
     leadership.readIndex(
         done.delegateFailure(
@@ -215,14 +221,14 @@ public final class Coordinator {
             }));
   }
 
-  /** Takes a heartbeat, and gives null unless the member seems to be up to date. */
+  /** Records a heartbeat. Returns null unless the member is in the current generation. */
   public @Nullable Renewal onHeartbeat(Heartbeat.Beat beat, Consumer<Notice> reply) {
     return sessionTimeouts.keepAlive(beat, reply);
   }
 
   /**
-   * Refuses a claim, or says whether it earns a permit. One for a range that the group has not
-   * heard of does not, since it is by such claims that a split comes to be noticed.
+   * Refuses a claim, or returns whether it earns a permit. A claim for a range that is not in the
+   * group's layout earns none, since such claims are how the coordinator notices a split.
    */
   private Result<Boolean> checkClaim(Group group, FetchClaim claim) {
     return group
@@ -333,9 +339,9 @@ public final class Coordinator {
   }
 
   /**
-   * The group must be idle now, while it is clear. If its last member's leave were still on its way
-   * into the log, the group would go with its permits unrevoked, and the list of its topics with
-   * it.
+   * The group must be idle now, while it has no stale permits. If its last member's leave were
+   * still on its way into the Raft log, the group and its list of topics would be deleted with its
+   * permits unrevoked.
    */
   private void delete(DeleteGroup request, Callback<Done> done) {
     if (groups.find(request.group()) instanceof Result.Ok<Group>(var group)) {

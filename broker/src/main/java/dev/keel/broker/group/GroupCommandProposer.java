@@ -12,7 +12,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.util.function.BooleanSupplier;
 
-/** Proposes changes to groups, and keeps the attendance in step with those that are applied. */
+/** Proposes group commands, and updates the {@link SessionTimeouts} with those that are applied. */
 final class GroupCommandProposer {
   private final Leadership<GroupCommand, Done> leadership;
   private final GroupStateMachine groups;

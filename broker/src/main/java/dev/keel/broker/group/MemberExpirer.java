@@ -6,7 +6,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Removes the members that have been silent, or slow to release, for a whole timeout. */
+/**
+ * Removes the members whose session has timed out, or that have not released revoked keys in time.
+ */
 final class MemberExpirer {
   private final SessionTimeouts sessionTimeouts;
   private final PermitRevocations revocations;

@@ -19,15 +19,15 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Keeps a group's new token to itself until no permit under an older one is left.
+ * Withholds a group's new token until every permit under an older token is revoked.
  *
  * <p>A writer that has had one batch confirmed for a member sends it later ones without asking. So
- * before anyone is shown a new generation or term, or has anything done under it, the vnodes of the
- * group's topics are asked to reach every writer, or else seal its segment. No permit is granted
- * meanwhile, so once they have answered there is none.
+ * before a new generation or term is revealed or acted on, the vnodes of the group's topics are
+ * asked to reach every writer, or else seal its segment. No permit is granted meanwhile, so once
+ * they have answered there is none.
  *
- * <p>After a failure, or else when the first group needs a new term, that is done for all of them,
- * in a few messages.
+ * <p>The permits of earlier terms are revoked for all groups together, in a few messages: after a
+ * failure, or else when the first group needs the new term.
  */
 final class PermitRevocations {
   private final Leadership<?, ?> leadership;
@@ -49,7 +49,7 @@ final class PermitRevocations {
     groups.all().forEach(group -> outstanding.put(group.name(), Generation.NONE));
   }
 
-  /** Those who wait are sent on at once: a leader that is cut off would keep them for seconds. */
+  /** Fails the waiting requests at once: a partitioned leader would hold them for seconds. */
   void resign() {
     List.copyOf(inProgress.keySet())
         .forEach(name -> finish(name, Result.failed(Failure.notLeader(null))));
@@ -69,12 +69,17 @@ final class PermitRevocations {
     outstanding.put(group.name(), group.generation());
   }
 
-  /** Waits for a quorum round that begins now, and ends at a moment when the group is clear. */
+  /**
+   * Waits for a ReadIndex round that begins now, and completes when the group has no stale permits.
+   */
   void confirmAndRevokeStale(GroupName name, Callback<Done> done) {
     leadership.readIndex(done.delegateFailure(term -> revokeStale(name, done)));
   }
 
-  /** The same for a caller that has just had a round. If it must wait, it gets another. */
+  /**
+   * Like {@link #confirmAndRevokeStale}, for a request that has just had a ReadIndex round. If it
+   * must wait for a revocation, it gets another round.
+   */
   void revokeStale(GroupName name, Callback<Done> done) {
     if (groups.find(name) instanceof Result.Ok<Group>(var group) && !hasNoStalePermits(group)) {
       begin(group).add(done.delegateFailure(revoked -> confirmAndRevokeStale(name, done)));
@@ -83,7 +88,7 @@ final class PermitRevocations {
     }
   }
 
-  /** Sets about making every group clear of earlier terms, once. */
+  /** Starts revoking every group's permits of earlier terms, once. */
   void revokeEarlierTerms() {
     if (!earlierTermsStarted) {
       earlierTermsStarted = true;
@@ -91,7 +96,9 @@ final class PermitRevocations {
     }
   }
 
-  /** Sets about making a group clear, and gives those who wait for that. */
+  /**
+   * Starts revoking a group's stale permits, and returns the list of callbacks that wait for it.
+   */
   List<Callback<Done>> begin(Group group) {
     revokeEarlierTerms();
     List<Callback<Done>> waiting = inProgress.get(group.name());

@@ -61,7 +61,7 @@ final class RebalanceBatcher {
       }
     }
 
-    /** A layout may have a thousand ranges, and as many joins may bring it. */
+    /** Drops repeated layouts: one may have a thousand ranges, and as many joins may carry it. */
     private List<Subscription> keepNew(List<Subscription> subscriptions) {
       List<Subscription> kept = new ArrayList<>();
       for (Subscription each : subscriptions) {
@@ -81,7 +81,7 @@ final class RebalanceBatcher {
   private final GroupCommandProposer proposer;
   private final Map<GroupName, Batch> open = new LinkedHashMap<>();
 
-  /** Groups with releases that an earlier leader, or a proposal that failed, did not pass on. */
+  /** Groups with released keys that an earlier leader, or a failed proposal, did not reassign. */
   private final Set<GroupName> unfinished = new LinkedHashSet<>();
 
   RebalanceBatcher(Loop loop, GroupStateMachine groups, GroupCommandProposer proposer) {
@@ -103,7 +103,7 @@ final class RebalanceBatcher {
     }
   }
 
-  /** Has the keys that members have released passed on. */
+  /** Schedules a rebalance to reassign the keys that members have released. */
   void reassignReleased(GroupName group, Callback<Done> done) {
     batchOf(group).waiting.add(done);
   }
@@ -123,7 +123,7 @@ final class RebalanceBatcher {
     }
   }
 
-  /** Passes on the releases for which nobody is waiting any more. */
+  /** Schedules a rebalance for the groups whose released keys are still not reassigned. */
   void resume() {
     unfinished.forEach(this::batchOf);
     unfinished.clear();

@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Replicates the silences of members that are overdue, so that the next leader goes on counting
- * where this one stopped. Otherwise each change of leader would give a dead member its whole
- * timeout again. A member that is heard on time costs the log nothing.
+ * Replicates the missed heartbeats of overdue members, so that the next leader continues their
+ * session timeouts. Otherwise each change of leader would give a dead member its whole timeout
+ * again. A member whose heartbeats are on time costs the Raft log nothing.
  */
 final class ReplicatedSessionTimeouts {
   private final MissedHeartbeatTable table;
@@ -46,8 +46,8 @@ final class ReplicatedSessionTimeouts {
   }
 
   /**
-   * Goes on with a member's request once no silence of its is on record. An answer promises it a
-   * whole timeout, under this leader or the next.
+   * Runs {@code next} once the table has no missed heartbeat for the member. A reply promises the
+   * member a whole session timeout, under this leader or the next.
    */
   void clearMissedHeartbeats(MemberRef memberRef, Callback<?> request, Runnable next) {
     if (table.lastHeard().containsKey(memberRef) || recording.contains(memberRef)) {

@@ -15,9 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/**
- * Asks topics' vnodes to end groups' permits, with one request for all that a turn has for each.
- */
+/** Batches a turn's permit revocations into one request for each topic's vnode. */
 final class RevocationBatcher {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
   private static final int MAX_BATCH_SIZE = 1_000;
@@ -39,7 +37,7 @@ final class RevocationBatcher {
             new RevokePermits.GroupTopic(group, subscribedTopic.layout().id()), done));
   }
 
-  /** Each answer settles at least one, so the asking ends. */
+  /** Resends the unfinished revocations. Each reply finishes at least one, so this terminates. */
   private void send(VnodeId vnode, List<PendingRevocation> asked) {
     router.call(
         new RevokePermits(vnode, asked.stream().map(PendingRevocation::readers).toList()),

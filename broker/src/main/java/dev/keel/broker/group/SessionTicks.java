@@ -4,19 +4,23 @@ import dev.keel.protocol.group.Member;
 import java.time.Duration;
 
 /**
- * The times that make up a session timeout, in a coordinator's ticks. A silent member's keys must
- * pass on within 2 s of its timeout, even across a failover. The election takes under 1 s of that.
- * The rest is for either the silence that was not yet replicated, or the successor's grace.
+ * The durations that make up a session timeout, in a coordinator's ticks. A dead member's keys must
+ * be reassigned within 2 s of its timeout, even across a failover. The election takes under 1 s of
+ * that. The rest is for either the missed heartbeats that were not yet replicated, or the
+ * successor's grace period.
  */
 final class SessionTicks {
   static final Duration TICK = Duration.ofMillis(125);
 
   static final long TIMEOUT = of(Member.SESSION_TIMEOUT);
 
-  /** The most silence that a failover may forget. A waiting fetch is heard more often than this. */
+  /**
+   * The most time without a keepalive that a failover may forget. A waiting fetch sends keepalives
+   * more often than this.
+   */
   static final long MAX_UNREPLICATED = of(Duration.ofSeconds(1));
 
-  /** The silence at which a member of the client library has missed a heartbeat. */
+  /** The time after which a member of the client library has missed a heartbeat. */
   static final long MISSED_HEARTBEAT = of(Member.HEARTBEAT_PERIOD.plusMillis(500));
 
   /**
@@ -28,7 +32,7 @@ final class SessionTicks {
   /** A leader that follows a failure expires nobody for this long, while members find it. */
   static final long GRACE_AFTER_FAILURE = of(Duration.ofMillis(875));
 
-  /** The same after a handover, at which members are told where to go. */
+  /** The grace period after a leadership transfer, at which members are redirected. */
   static final long GRACE_AFTER_HANDOVER = of(Duration.ofMillis(250));
 
   private SessionTicks() {}

@@ -20,13 +20,16 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has been heard from lately. A new leader goes on from the {@link MissedHeartbeatTable}. Time
- * is counted in the leader's own ticks, so its own pause expires nobody.
+ * Tracks each member's last keepalive, and finds the sessions that have timed out. A new leader
+ * continues from the {@link MissedHeartbeatTable}. Time is counted in the leader's own ticks, so
+ * the leader's own pause expires no member.
  */
 final class SessionTimeouts {
   private static final long GONE = Long.MIN_VALUE;
 
-  /** A member's entry. Hearing from it writes no reference, which the collector would follow. */
+  /**
+   * A member's session. A keepalive writes no reference, which the garbage collector would follow.
+   */
   private static final class Entry {
     Consumer<Notice> reply = notice -> {};
     long generation;
@@ -40,7 +43,7 @@ final class SessionTimeouts {
   private final MissedHeartbeatTable table;
   private final Map<MemberRef, Entry> entries = new LinkedHashMap<>();
 
-  /** For how many ticks each has been able to release, and has not. */
+  /** For each member with revoked keys, the ticks in which it could have released them. */
   private final Map<MemberRef, Integer> askedToRelease = new LinkedHashMap<>();
 
   private final long firstTick;
@@ -68,12 +71,12 @@ final class SessionTimeouts {
     return now;
   }
 
-  /** Notes a sign of life, if this is a member. {@code reply} reaches its client. */
+  /** Records a keepalive, if this is a member. {@code reply} reaches its client. */
   void keepAlive(MemberRef memberRef, Consumer<Notice> reply) {
     touch(memberRef, reply);
   }
 
-  /** The same, and gives null unless it is a member that seems to be up to date. */
+  /** Records a heartbeat. Returns null unless the member is in the current generation. */
   @Nullable Renewal keepAlive(Heartbeat.Beat beat, Consumer<Notice> reply) {
     Entry entry = touch(beat.memberRef(), reply);
     if (entry == null) {
@@ -84,7 +87,10 @@ final class SessionTimeouts {
     return entry.generation == generation ? () -> renew(entry, generation) : null;
   }
 
-  /** The same, and gives the nanoseconds since its last commit, or since it became known here. */
+  /**
+   * Records a keepalive, and returns the nanoseconds since the member's last commit, or since it
+   * became known here.
+   */
   long onCommit(MemberRef memberRef, Consumer<Notice> reply) {
     Entry entry = touch(memberRef, reply);
     if (entry == null) {
@@ -100,7 +106,8 @@ final class SessionTimeouts {
   }
 
   /**
-   * Takes in a group that is new to this leader or has a new generation, and nudges its members.
+   * Tracks a group that is new to this leader or has a new generation, and sends its members an
+   * assignment-changed notice.
    */
   void update(Group group) {
     for (Member member : group.members()) {
@@ -137,7 +144,7 @@ final class SessionTimeouts {
   }
 
   /**
-   * Moves time on, and gives those who have been silent, or slow to release, for too long.
+   * Advances time, and returns the members whose session or release has timed out.
    *
    * @param takesNoCommits the groups whose members could not release now if they tried
    */
@@ -163,7 +170,7 @@ final class SessionTimeouts {
     return overdue;
   }
 
-  /** Gives what the table lacks, with one note at most for each member. */
+  /** Emits the changes that the replicated table lacks, at most one for each member. */
   void forEachChange(Consumer<MissedHeartbeatRecord.OfMember> out) {
     entries.forEach(
         (memberRef, entry) -> {
@@ -181,14 +188,16 @@ final class SessionTimeouts {
         });
   }
 
-  /** The library's members first have a period in which to find a new leader, or all would be. */
+  /**
+   * The library's members first get a heartbeat period to find a new leader, or all would be late.
+   */
   private boolean isLate(Entry entry, boolean periodic) {
     return periodic
         ? now - Math.max(entry.heardTick, firstTick) >= SessionTicks.MISSED_HEARTBEAT
         : now - entry.heardTick >= SessionTicks.MAX_UNREPLICATED;
   }
 
-  /** A join promises a whole timeout, so no silence may be assumed to have begun before it. */
+  /** A join promises a whole timeout, so no assumed last heartbeat may predate the join. */
   private boolean isPastJoinGrace(Entry entry) {
     return now - entry.knownTick > SessionTicks.ASSUMED_HEARTBEAT_AGE;
   }

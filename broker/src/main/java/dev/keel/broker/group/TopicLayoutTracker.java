@@ -29,7 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A coordinator's dealings with the vnodes of the topics that its groups read. */
+/** Keeps groups' topic layouts current, and resolves their starts, by asking the topics' vnodes. */
 final class TopicLayoutTracker {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
 
@@ -54,7 +54,7 @@ final class TopicLayoutTracker {
         Callback.of(done::ok, failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));
   }
 
-  /** Has the group take up the topic's current layout, unless that is being looked into already. */
+  /** Fetches the topic's current layout for the group, unless a request for it is in flight. */
   void refresh(Group group, TopicName topic, boolean lagging) {
     LayoutQuery layoutQuery = new LayoutQuery(group.name(), topic);
     if (inFlight.add(layoutQuery)) {
@@ -62,7 +62,10 @@ final class TopicLayoutTracker {
     }
   }
 
-  /** The same for all that a member reads, and {@code then} runs once it is done or has failed. */
+  /**
+   * Refreshes every topic that a member reads, and runs {@code then} once that is done or has
+   * failed.
+   */
   void refreshAll(Group group, Member member, Runnable then) {
     Gather.<OwnedKeys, Done>each(
         member.ownedKeys(),
@@ -70,7 +73,7 @@ final class TopicLayoutTracker {
         results -> then.run());
   }
 
-  /** Reminds topics of the members that are using their ranges, so that those are not merged. */
+  /** Reports group sizes to the topics, so that ranges that members are using are not merged. */
   void reportUse() {
     for (Group group : groups.all()) {
       for (SubscribedTopic subscribedTopic : group.subscribedTopics()) {
@@ -91,7 +94,7 @@ final class TopicLayoutTracker {
           done.delegateFailure(
               layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
     } else if (join.start() instanceof Start.From(Cursor cursor)) {
-      // It is read here, or every topic would be sent the positions of all the others.
+      // The cursor is decoded here, or every topic would be sent the positions of all the others.
       router.call(
           new GetLayout(topic, 1, false),
           REQUEST_TIMEOUT,

@@ -1,6 +1,7 @@
 /**
- * What a vnode's leader does for its groups. It is their one coordinator for as long as its term
- * lasts, and every answer it gives rests on a quorum round or a committed entry of that term.
+ * The group coordinator: what a vnode's leader does for its consumer groups. It is their only
+ * coordinator for its term, and every reply rests on a ReadIndex round or a committed entry of that
+ * term.
  */
 @NullMarked
 package dev.keel.broker.group;

@@ -20,8 +20,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Shares out the topics' current ranges evenly, moving as few as it can. A key is never taken from
- * its holder: the holder is asked to release it, and only a key that nobody holds is given.
+ * Assigns the topics' current ranges evenly among members, moving as few as it can, like Kafka's
+ * cooperative sticky assignor. A key is never taken from its owner: the owner is asked to release
+ * it, and only an unowned key is assigned.
  */
 final class Assignor {
   /** One range, and the member that should have it, as an index. */
@@ -42,7 +43,7 @@ final class Assignor {
   private final List<Member> members;
   private final List<Slot> slots = new ArrayList<>();
 
-  /** For each topic, its subscribers' holdings, by the index of the member. */
+  /** For each topic, its subscribers' owned keys, by the index of the member. */
   private final Map<TopicName, Map<Integer, OwnedKeys>> byTopic = new HashMap<>();
 
   private final Map<TopicName, KeySet> owned = new HashMap<>();
@@ -60,7 +61,7 @@ final class Assignor {
     }
   }
 
-  /** The members with their new holdings. Keys that they gain are held since {@code generation}. */
+  /** The members with their new keys. Keys that they gain are owned since {@code generation}. */
   static List<Member> assign(
       List<Member> members, List<SubscribedTopic> subscribedTopics, Generation generation) {
     Assignor assignor = new Assignor(members);
@@ -71,7 +72,7 @@ final class Assignor {
   }
 
   /**
-   * A range stays with its holder; or, if it was merged from several, with that of its first keys.
+   * A range stays with its owner; or, if it was merged from several, with that of its first keys.
    */
   private void keepWithOwners(TopicLayout layout) {
     TopicName topic = layout.topic();

@@ -29,7 +29,7 @@ public record CommittedPositions(long[] starts, long[] values) {
     return steps.build();
   }
 
-  /** Takes on the values of {@code next}, unless that divides the keys where this does not. */
+  /** Copies in the values of {@code next}, unless that divides the keys where this does not. */
   boolean overwrite(StepFunction next) {
     for (long start : next.starts()) {
       if (Arrays.binarySearch(starts, start) < 0) {

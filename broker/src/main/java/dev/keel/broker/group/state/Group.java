@@ -31,12 +31,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group. Each change gives another, and spends this one: the two share their {@link
- * CommittedPositions} positions, which a commit raises in place. Any change to who is in it, or to
- * who holds or must release which keys, is a new generation.
+ * The replicated state of one consumer group. Each change returns a new instance and invalidates
+ * this one: the two share their {@link CommittedPositions}, which a commit raises in place. Any
+ * change to the members, or to who owns or must release which keys, is a new generation.
  *
  * @param members in the order in which they joined
- * @param released those that have released their revoked keys, which pass on in the next generation
+ * @param released the members that have released their revoked keys, which are reassigned in the
+ *     next generation
  */
 public record Group(
     GroupName name,
@@ -47,7 +48,10 @@ public record Group(
     HandoverHistory handovers) {
   private static final int MAX_MEMBERS = 2048;
 
-  /** Every replica goes over all of them at each change, on the loop that runs all its vnodes. */
+  /**
+   * Counts each member's topics. Every replica iterates over them at each change, on the control
+   * loop.
+   */
   private static final int MAX_SUBSCRIPTIONS = 32_768;
 
   static Group empty(GroupName name, Generation generation) {
@@ -127,7 +131,7 @@ public record Group(
             ErrorCode.CONFLICT, "Group '" + name + "' is in use: stop its members first.");
   }
 
-  /** Refuses a newcomer that the group cannot take. */
+  /** Refuses a new member that the group cannot take. */
   public Result<Done> canAdmit(GroupChange.Admit admit) {
     if (members.size() >= MAX_MEMBERS) {
       return Result.refused(
@@ -208,9 +212,7 @@ public record Group(
     return with(members.stream().filter(member -> !member.id().equals(id)).toList());
   }
 
-  /**
-   * A topic made again under its name is read from its beginning, and nobody holds its keys yet.
-   */
+  /** A topic recreated under its name is read from its beginning, and nobody owns its keys yet. */
   private Group relayout(TopicLayout layout) {
     SubscribedTopic known = subscribedTopic(layout.topic()).orElse(null);
     if (known == null || known.layout().version() >= layout.version()) {

@@ -8,7 +8,7 @@ import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
 import java.util.List;
 
-/** The changes to a vnode's groups. */
+/** The Raft commands that change a vnode's groups. */
 public sealed interface GroupCommand {
   /**
    * Makes one generation of the changes, and of the releases that have been committed since the

@@ -16,12 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** All the groups of one vnode. */
+/** The replicated state machine for all the consumer groups of one vnode. */
 public final class GroupStateMachine {
   private final Map<GroupName, Group> byName = new LinkedHashMap<>();
 
   /**
-   * New groups count on from here, so one made again never repeats a generation of its namesake.
+   * New groups count on from here, so a recreated group never repeats a generation of the deleted
+   * one.
    */
   private Generation highestDeleted = Generation.NONE;
 
@@ -44,7 +45,7 @@ public final class GroupStateMachine {
             "There is no group '" + name + "': a group is made by joining it.");
   }
 
-  /** The same, for a caller that takes itself to be a member. */
+  /** Like {@link #find}, but a missing group is reported as an unknown member. */
   public Result<Group> findAsMember(GroupName name) {
     Group group = byName.get(name);
     return group != null ? Result.ok(group) : Result.failed(Group.unknownMember(name));
@@ -142,7 +143,7 @@ public final class GroupStateMachine {
         });
   }
 
-  /** Members would only join again and make the group afresh, and so be given everything twice. */
+  /** Refuses a group in use: its members would rejoin, recreate it, and get every record twice. */
   private Result<Done> delete(GroupName name, Generation seen) {
     Group group = byName.get(name);
     if (group != null) {

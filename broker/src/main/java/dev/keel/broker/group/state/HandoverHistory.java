@@ -16,9 +16,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the committed cursor stood each time that a member lost keys. The committed cursor itself
- * cannot tell a member's own commit from its successor's. Only the latest are kept, and forgetting
- * one can make an answer {@link Coverage#UNCERTAIN}, but never wrong.
+ * A history of the committed cursor at each rebalance in which a member lost keys. The committed
+ * cursor itself cannot tell a member's own commit from its successor's. Only the latest are kept,
+ * and forgetting one can make an answer {@link Coverage#UNCERTAIN}, but never wrong.
  *
  * @param kept oldest first
  * @param completeFrom the first generation of which no handover has been forgotten
@@ -30,7 +30,7 @@ public record HandoverHistory(List<HandoverHistory.Handover> kept, Generation co
   private static final int MAX_STEPS = 1 << 16;
 
   /**
-   * All the keys that left their holders at the end of one generation.
+   * All the keys that left their owners at the end of one generation.
    *
    * @param committed present only at those keys
    */
@@ -61,7 +61,7 @@ public record HandoverHistory(List<HandoverHistory.Handover> kept, Generation co
   }
 
   /**
-   * A key has one holder in a generation, so its first handover since the cursor was issued is that
+   * A key has one owner in a generation, so its first handover since the cursor was issued is that
    * of the cursor's member. If that one is forgotten, any later position is still an upper bound.
    *
    * @param subscribedTopic null if the topic has been deleted

@@ -5,7 +5,7 @@ import dev.keel.protocol.group.MemberRef;
 
 /** A change to the {@link MissedHeartbeatTable}, in the log or in a snapshot. */
 public sealed interface MissedHeartbeatRecord {
-  /** One of these does for all of a vnode's silent members. */
+  /** Advances the tick count, for all of a vnode's overdue members at once. */
   @Tag(1)
   record Tick(long count) implements MissedHeartbeatRecord {}
 

@@ -9,20 +9,21 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * What a coordinator's successor needs in order to go on with the members' session timeouts. Time
- * is the coordinators' count of ticks, so no clock's error and no time without a leader is in it.
+ * The replicated part of members' session timeouts, from which a coordinator's successor continues.
+ * Time is the coordinators' count of ticks, so it includes no clock error and no time without a
+ * leader.
  */
 public final class MissedHeartbeatTable {
   private final Map<MemberRef, Long> lastHeard = new LinkedHashMap<>();
   private final Set<MemberRef> periodic = new LinkedHashSet<>();
   private long tick;
 
-  /** The count as last recorded. It is kept up to date only while some member is silent. */
+  /** The count as last recorded. It is kept up to date only while some member is overdue. */
   public long tick() {
     return tick;
   }
 
-  /** The members that are overdue, and the tick at which each was last heard. */
+  /** The members that are overdue, and the tick of each one's last keepalive. */
   public Map<MemberRef, Long> lastHeard() {
     return Collections.unmodifiableMap(lastHeard);
   }

@@ -1,5 +1,5 @@
 /**
- * What a vnode's replicas agree on about its groups. It is a pure state machine, which checks term,
+ * The replicated state of a vnode's consumer groups. It is a pure state machine, which checks term,
  * generation and ownership when a command is applied.
  */
 @NullMarked
