@@ -48,13 +48,13 @@ final class PermitRevoker {
     PartialReply partialReply = new PartialReply(done);
     Gather.<Integer, Done>all(
         IntStream.range(0, all.size()).boxed().toList(),
-        (index, settled) ->
+        (index, revoked) ->
             revoke(
                 all.get(index),
-                settled.delegateFailure(
+                revoked.delegateFailure(
                     ended -> {
                       partialReply.add(index);
-                      settled.ok(ended);
+                      revoked.ok(ended);
                     })),
         partialReply::close);
   }
