@@ -16,6 +16,7 @@ import dev.keel.lab.benchmark.system.SystemUnderTest;
 import dev.keel.lab.benchmark.workload.Population;
 import dev.keel.lab.benchmark.workload.ScheduledFault;
 import dev.keel.lab.benchmark.workload.Workload;
+import dev.keel.lab.fault.FaultKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -174,8 +175,7 @@ public final class BenchmarkRun {
       errors.add("The fault at " + fault.atS() + " s was not applied. " + applied.note());
     }
     boolean needsRepair =
-        fault.kind() == ScheduledFault.Kind.WIPE
-            || (fault.kind() == ScheduledFault.Kind.KILL && fault.forS() == 0);
+        fault.kind() == FaultKind.WIPE || (fault.kind() == FaultKind.KILL && fault.forS() == 0);
     return new RunResult.FaultResult(
         fault,
         applied.applied(),

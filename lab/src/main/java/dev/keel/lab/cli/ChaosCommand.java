@@ -1,15 +1,17 @@
 package dev.keel.lab.cli;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keel.lab.cluster.chaos.ChaosFaults;
 import dev.keel.lab.cluster.chaos.ChaosPlan;
 import dev.keel.lab.cluster.chaos.ChaosReport;
 import dev.keel.lab.cluster.chaos.ChaosRun;
-import dev.keel.lab.cluster.chaos.Mishap;
+import dev.keel.lab.fault.FaultKind;
 import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -42,8 +44,9 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--faults",
       paramLabel = "KIND",
       split = ",",
+      completionCandidates = FaultNames.class,
       description = "Only these, and each at least once: ${COMPLETION-CANDIDATES}.")
-  List<Mishap> mishaps = new ArrayList<>();
+  List<FaultKind> faultKinds = new ArrayList<>();
 
   @Option(
       names = "--slack",
@@ -67,6 +70,13 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Option(names = "--json", description = "Print one JSON object in place of the list.")
   boolean json;
+
+  static final class FaultNames implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return ChaosFaults.KINDS.stream().map(FaultKind::name).iterator();
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -108,8 +118,8 @@ final class ChaosCommand implements Callable<Integer> {
         seed,
         Duration.ofSeconds(seconds),
         count,
-        mishaps.isEmpty() ? List.of(Mishap.values()) : mishaps,
-        !mishaps.isEmpty(),
+        faultKinds.isEmpty() ? ChaosFaults.KINDS : faultKinds,
+        !faultKinds.isEmpty(),
         slack,
         servers.stream().map(Address::parse).toList(),
         Path.of(System.getProperty("keel.home", ".")));

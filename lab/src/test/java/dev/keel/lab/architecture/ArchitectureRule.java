@@ -18,6 +18,9 @@ import java.util.List;
 enum ArchitectureRule {
   MODULES_USE_ONLY_THOSE_BELOW(classes().should(new ModuleDependencies())),
 
+  LAB_PARTS_USE_ONLY_THOSE_BELOW(
+      classes().that().resideInAPackage("dev.keel.lab..").should(new LabDependencies())),
+
   ONLY_THE_RAFT_PACKAGE_KNOWS_MICRORAFT(
       noClasses()
           .that()

@@ -29,6 +29,8 @@ class ArchitectureRuleTest {
   @CsvSource({
     "client.A, dev.keel.storage.B, MODULES_USE_ONLY_THOSE_BELOW",
     "broker.A, dev.keel.simulator.B, MODULES_USE_ONLY_THOSE_BELOW",
+    "lab.checker.A, dev.keel.lab.cluster.B, LAB_PARTS_USE_ONLY_THOSE_BELOW",
+    "lab.cluster.A, dev.keel.lab.benchmark.kafka.B, LAB_PARTS_USE_ONLY_THOSE_BELOW",
     "broker.vnode.A, io.microraft.B, ONLY_THE_RAFT_PACKAGE_KNOWS_MICRORAFT",
     "client.A, dev.keel.runtime.real.B, ONLY_THE_EDGES_CHOOSE_THE_REAL_RUNTIME",
     "client.A, dev.keel.protocol.A, SHIPPED_CLASS_NAMES_ARE_UNIQUE",

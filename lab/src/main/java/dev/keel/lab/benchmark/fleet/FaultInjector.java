@@ -1,7 +1,7 @@
 package dev.keel.lab.benchmark.fleet;
 
-import dev.keel.lab.benchmark.workload.ScheduledFault;
 import dev.keel.lab.benchmark.workload.TimeSpan;
+import dev.keel.lab.fault.FaultKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -29,7 +29,7 @@ final class FaultInjector {
   }
 
   /** Begins the harm, and returns what undoes it. That may be as late as {@code untilNanos}. */
-  Runnable inflict(ScheduledFault.Kind kind, long untilNanos) {
+  Runnable inflict(FaultKind kind, long untilNanos) {
     if (!lives().allMatch(ServerProcess::isAlive)) {
       throw new IllegalStateException("A target was not running.");
     }
@@ -40,6 +40,7 @@ final class FaultInjector {
       case PAUSE -> pause();
       case STUTTER -> stutter(untilNanos);
       case PARTITION -> partition();
+      default -> throw new IllegalArgumentException("The benchmark cannot inject " + kind + ".");
     };
   }
 

@@ -2,6 +2,7 @@ package dev.keel.lab.benchmark.fleet;
 
 import dev.keel.lab.benchmark.workload.ScheduledFault;
 import dev.keel.lab.benchmark.workload.TimeSpan;
+import dev.keel.lab.fault.FaultKind;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -32,8 +33,7 @@ final class RecoveryObserver {
       compareAt(Math.max(halfway, end - context.lookUpNanos()), coordinatorsBefore);
     }
     compareAt(fault.window().toNanos() - context.lookUpNanos(), coordinatorsBefore);
-    if (fault.kind() == ScheduledFault.Kind.WIPE
-        || (fault.kind() == ScheduledFault.Kind.KILL && fault.forS() == 0)) {
+    if (fault.kind() == FaultKind.WIPE || (fault.kind() == FaultKind.KILL && fault.forS() == 0)) {
       context.threads().execute(this::awaitRepair);
     }
   }

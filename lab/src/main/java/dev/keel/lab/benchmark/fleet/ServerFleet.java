@@ -1,8 +1,8 @@
 package dev.keel.lab.benchmark.fleet;
 
 import dev.keel.lab.benchmark.system.SystemUnderTest;
-import dev.keel.lab.benchmark.workload.ScheduledFault;
 import dev.keel.lab.benchmark.workload.Workload;
+import dev.keel.lab.fault.FaultKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,7 @@ public final class ServerFleet implements AutoCloseable {
   public static ServerFleet start(
       SystemUnderTest systemUnderTest, Workload workload, Path directory) {
     boolean cuttable =
-        workload.faults().stream().anyMatch(fault -> fault.kind() == ScheduledFault.Kind.PARTITION);
+        workload.faults().stream().anyMatch(fault -> fault.kind() == FaultKind.PARTITION);
     return start(systemUnderTest, workload.brokers(), cuttable, directory);
   }
 

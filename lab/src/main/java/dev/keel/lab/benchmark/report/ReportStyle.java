@@ -18,8 +18,7 @@ record ReportStyle(List<String> systems) {
   }
 
   static String sheet() {
-    try (InputStream css =
-        ReportStyle.class.getResourceAsStream("/dev/keel/lab/benchmark/report/report.css")) {
+    try (InputStream css = ReportStyle.class.getResourceAsStream("report.css")) {
       return new String(css.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,16 +1,20 @@
 package dev.keel.lab.benchmark.workload;
 
+import dev.keel.lab.fault.FaultKind;
+import java.util.List;
+
 /** Something that goes wrong at a set time. {@code forS} is 0 if it is never put right. */
 public record ScheduledFault(
-    double atS, ScheduledFault.Kind kind, ScheduledFault.Target target, int count, double forS) {
-  public enum Kind {
-    KILL,
-    WIPE,
-    RESTART,
-    PAUSE,
-    STUTTER,
-    PARTITION
-  }
+    double atS, FaultKind kind, ScheduledFault.Target target, int count, double forS) {
+  /** The kinds that a workload file may name. */
+  static final List<FaultKind> KINDS =
+      List.of(
+          FaultKind.KILL,
+          FaultKind.WIPE,
+          FaultKind.RESTART,
+          FaultKind.PAUSE,
+          FaultKind.STUTTER,
+          FaultKind.PARTITION);
 
   public enum Target {
     MOST_GROUPS,

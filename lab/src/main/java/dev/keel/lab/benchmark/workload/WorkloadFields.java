@@ -98,9 +98,9 @@ final class WorkloadFields {
     return new WeightedValues(parts);
   }
 
-  <E extends Enum<E>> E choice(String name, E otherwise) {
+  <E extends Enum<E>> E choice(String name, E otherwise, List<E> allowed) {
     Map<String, E> choices = new LinkedHashMap<>();
-    for (E each : otherwise.getDeclaringClass().getEnumConstants()) {
+    for (E each : allowed) {
       choices.put(each.name().toLowerCase(Locale.ROOT), each);
     }
     String given = text(name, otherwise.name().toLowerCase(Locale.ROOT));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keel.lab.fault.FaultKind;
 import java.util.Comparator;
 import java.util.List;
 
@@ -88,8 +89,9 @@ public final class WorkloadFile {
   private static ScheduledFault fault(WorkloadFields fault, int brokers) {
     return new ScheduledFault(
         fault.number("at_s", null, 0, Double.MAX_VALUE),
-        fault.choice("kind", ScheduledFault.Kind.KILL),
-        fault.choice("target", ScheduledFault.Target.RANDOM),
+        fault.choice("kind", FaultKind.KILL, ScheduledFault.KINDS),
+        fault.choice(
+            "target", ScheduledFault.Target.RANDOM, List.of(ScheduledFault.Target.values())),
         fault.count("count", 1, 1, brokers),
         fault.nonNegative("for_s"));
   }

@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.chaos;
 
+import dev.keel.lab.fault.FaultKind;
 import dev.keel.protocol.cluster.Address;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,7 @@ interface ChaosCluster extends AutoCloseable {
   void suffer(Duration length, RoundContext context);
 
   /** How many faults of each kind have been done. */
-  Map<Mishap, Integer> faults();
+  Map<FaultKind, Integer> faults();
 
   /** Leaves what would explain a breach as it is. */
   void freeze();

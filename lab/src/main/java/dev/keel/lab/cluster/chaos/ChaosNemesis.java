@@ -7,6 +7,7 @@ import dev.keel.lab.checker.FaultEffect;
 import dev.keel.lab.checker.LivenessDeadlines;
 import dev.keel.lab.checker.recording.FaultLog;
 import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.lab.fault.FaultKind;
 import dev.keel.protocol.cluster.DiskId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Chooses what goes wrong next. Kinds are dealt from a shuffled deck, so that even a short run
@@ -27,36 +27,39 @@ final class ChaosNemesis {
   /**
    * Only the loss of one broker, from a cluster that had settled, is held to the short deadlines.
    */
-  private static final List<Mishap> LOSSES =
-      List.of(Mishap.KILL, Mishap.RESTART, Mishap.PAUSE, Mishap.ISOLATE);
+  private static final List<FaultKind> LOSSES =
+      List.of(FaultKind.KILL, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.ISOLATE);
 
   private static final Duration LULL = Duration.ofSeconds(16);
   private static final int LULL_ONE_IN = 8;
 
   private final ServerFleet fleet;
-  private final List<Mishap> mishaps;
+  private final List<FaultKind> faultKinds;
   private final RandomChoices random;
   private final Consumer<String> narrator;
-  private final Deque<Mishap> deck = new ArrayDeque<>();
-  private final Map<Mishap, Integer> done = new EnumMap<>(Mishap.class);
+  private final Deque<FaultKind> deck = new ArrayDeque<>();
+  private final Map<FaultKind, Integer> done = new EnumMap<>(FaultKind.class);
 
   ChaosNemesis(
-      ServerFleet fleet, List<Mishap> mishaps, RandomChoices random, Consumer<String> narrator) {
+      ServerFleet fleet,
+      List<FaultKind> faultKinds,
+      RandomChoices random,
+      Consumer<String> narrator) {
     this.fleet = fleet;
-    this.mishaps = mishaps;
+    this.faultKinds = faultKinds;
     this.random = random;
     this.narrator = narrator;
   }
 
-  Map<Mishap, Integer> done() {
+  Map<FaultKind, Integer> done() {
     return new EnumMap<>(done);
   }
 
   /** With {@code eachOnce} it goes on, if need be, until every kind has been done. */
   void strikeFor(Duration length, boolean eachOnce, RoundContext context) {
     Deadline end = Deadline.after(length);
-    while (!end.hasPassed() || (eachOnce && !done.keySet().containsAll(mishaps))) {
-      List<Mishap> losses = LOSSES.stream().filter(mishaps::contains).toList();
+    while (!end.hasPassed() || (eachOnce && !done.keySet().containsAll(faultKinds))) {
+      List<FaultKind> losses = LOSSES.stream().filter(faultKinds::contains).toList();
       if (random.oneIn(LULL_ONE_IN) && !losses.isEmpty() && !end.hasPassed()) {
         context.waiter().pass(LULL);
         strike(
@@ -66,27 +69,29 @@ final class ChaosNemesis {
       }
       context.waiter().pass(random.millis(300, 4_000));
       if (deck.isEmpty()) {
-        deck.addAll(random.some(mishaps.size(), mishaps));
+        deck.addAll(random.some(faultKinds.size(), faultKinds));
       }
-      Mishap first = deck.removeFirst();
+      FaultKind first = deck.removeFirst();
       strike(first, context, () -> perhapsAlso(first, context));
     }
   }
 
-  private void perhapsAlso(Mishap first, RoundContext context) {
-    Mishap second = random.any(mishaps);
-    if (random.oneIn(2) && second.mayOverlap(first) && !processes(context).running().isEmpty()) {
+  private void perhapsAlso(FaultKind first, RoundContext context) {
+    FaultKind second = random.any(faultKinds);
+    if (random.oneIn(2)
+        && ChaosFaults.mayOverlap(first, second)
+        && !processes(context).running().isEmpty()) {
       context.waiter().pass(random.millis(20, 1_500));
       strike(second, context, () -> {});
     }
   }
 
-  private void strike(Mishap mishap, RoundContext context, Runnable also) {
+  private void strike(FaultKind kind, RoundContext context, Runnable also) {
     BrokerProcesses processes = processes(context);
-    List<Integer> victims = aim(mishap, processes.running(), context);
-    Duration length = mishap.length(random);
-    narrator.accept("%s %s for %d ms".formatted(mishap, victims, length.toMillis()));
-    done.merge(mishap, 1, Integer::sum);
+    List<Integer> victims = aim(kind, processes.running(), context);
+    Duration length = ChaosFaults.length(kind, random);
+    narrator.accept("%s %s for %d ms".formatted(kind, victims, length.toMillis()));
+    done.merge(kind, 1, Integer::sum);
     Runnable meanwhile =
         () -> {
           Deadline end = Deadline.after(length);
@@ -96,35 +101,42 @@ final class ChaosNemesis {
     ChaosProcessFaults signals = new ChaosProcessFaults(processes, context.log(), random);
     Supplier<ChaosNetworkFaults> cuts =
         () -> new ChaosNetworkFaults(fleet.namespaces(), context.log(), random);
-    switch (mishap) {
+    switch (kind) {
       case KILL, KILL_SEVERAL, KILL_ALL -> signals.kill(victims, meanwhile);
       case RESTART -> signals.restart(victims, meanwhile);
       case PAUSE -> signals.pause(victims, meanwhile);
       case STUTTER -> signals.stutter(victims, length);
       case ISOLATE, PARTITION -> cuts.get().partition(victims, meanwhile);
-      case ONE_WAY -> cuts.get().oneWay(victims, meanwhile);
-      case BROKEN_LINKS -> cuts.get().breakLinks(victims.getFirst(), meanwhile);
-      case MAROON -> cuts.get().maroon(meanwhile);
-      case WIPE, ROLL_BACK, ABANDON, FLIP_BIT, TRUNCATE, FAULTS_DURING_REPAIR, WIPE_AFTER_REPAIR ->
+      case ONE_WAY_PARTITION -> cuts.get().oneWay(victims, meanwhile);
+      case PARTIAL_PARTITION -> cuts.get().breakLinks(victims.getFirst(), meanwhile);
+      case ISOLATE_CLIENTS -> cuts.get().maroon(meanwhile);
+      case WIPE,
+          ROLL_BACK,
+          LONG_OUTAGE,
+          FLIP_BIT,
+          TRUNCATE,
+          FAULTS_DURING_REPAIR,
+          WIPE_AFTER_REPAIR ->
           harmDisk(
-              mishap,
+              kind,
               new ChaosDiskFaults(victims.getFirst(), signals, context.health(), random, narrator),
               context,
               meanwhile);
+      default -> throw ChaosFaults.unsupported(kind);
     }
-    narrator.accept(mishap + " is over");
+    narrator.accept(kind + " is over");
   }
 
   private void harmDisk(
-      Mishap mishap, ChaosDiskFaults disk, RoundContext context, Runnable meanwhile) {
+      FaultKind kind, ChaosDiskFaults disk, RoundContext context, Runnable meanwhile) {
     String broker = KeelSystem.idOf(disk.victim());
     context.health().awaitWhole();
     DiskId old = context.health().awaitDisk(broker);
     FaultLog.Entry fault = context.log().begin(FaultEffect.DISK, List.of(broker));
-    switch (mishap) {
+    switch (kind) {
       case WIPE -> disk.wipe(old, meanwhile);
       case ROLL_BACK -> disk.rollBack(old, meanwhile);
-      case ABANDON -> disk.abandon(old, meanwhile);
+      case LONG_OUTAGE -> disk.abandon(old, meanwhile);
       case FAULTS_DURING_REPAIR ->
           repairs(disk, context).strikeDuringRepair(old, isCut -> strikeSeveral(isCut, context));
       case WIPE_AFTER_REPAIR -> repairs(disk, context).wipeAfterRepair(old);
@@ -138,19 +150,21 @@ final class ChaosNemesis {
   private ChaosRepairFaults repairs(ChaosDiskFaults disk, RoundContext context) {
     return new ChaosRepairFaults(
         disk,
-        Mishap.needCuts(mishaps)
+        ChaosFaults.needCuts(faultKinds)
             ? () -> new ChaosNetworkFaults(fleet.namespaces(), context.log(), random)
             : null);
   }
 
   /** Faults of processes, whether or not they were asked for, and those cuts that were. */
   private void strikeSeveral(boolean isCut, RoundContext context) {
-    List<Mishap> kinds =
-        Stream.of(Mishap.values())
+    List<FaultKind> kinds =
+        ChaosFaults.KINDS.stream()
             .filter(
                 kind ->
-                    kind.part() == Mishap.Part.PROCESS
-                        || (kind.part() == Mishap.Part.NETWORK && !isCut && mishaps.contains(kind)))
+                    ChaosFaults.PROCESS.contains(kind)
+                        || (ChaosFaults.NETWORK.contains(kind)
+                            && !isCut
+                            && faultKinds.contains(kind)))
             .toList();
     for (int left = random.from(1, 3); left > 0; left--) {
       context.waiter().pass(random.millis(5, 1_000));
@@ -158,28 +172,29 @@ final class ChaosNemesis {
     }
   }
 
-  private List<Integer> aim(Mishap mishap, List<Integer> running, RoundContext context) {
+  private List<Integer> aim(FaultKind kind, List<Integer> running, RoundContext context) {
     int minority = Math.min(running.size(), fleet.machines().size() / 2);
-    return switch (mishap) {
+    return switch (kind) {
       case KILL_ALL -> running;
       case KILL_SEVERAL ->
           random.some(Math.min(running.size(), random.from(2, minority + 2)), running);
       case PARTITION -> random.some(random.from(Math.max(1, minority - 1), minority), running);
-      case ONE_WAY -> random.some(random.from(1, minority), running);
+      case ONE_WAY_PARTITION -> random.some(random.from(1, minority), running);
       case PAUSE, ISOLATE -> List.of(coordinator(running, context));
       case KILL,
           RESTART,
           STUTTER,
-          BROKEN_LINKS,
+          PARTIAL_PARTITION,
           WIPE,
           ROLL_BACK,
-          ABANDON,
+          LONG_OUTAGE,
           FLIP_BIT,
           TRUNCATE,
           FAULTS_DURING_REPAIR,
           WIPE_AFTER_REPAIR ->
           random.some(1, running);
-      case MAROON -> List.of();
+      case ISOLATE_CLIENTS -> List.of();
+      default -> throw ChaosFaults.unsupported(kind);
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.chaos;
 
+import dev.keel.lab.fault.FaultKind;
 import dev.keel.protocol.cluster.Address;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,8 +10,8 @@ import java.util.List;
  * What a run is to do.
  *
  * @param length for how long there are faults, not counting the healing and checking of each round
- * @param eachOnce whether to go on for longer, if need be, until each of {@code mishaps} has been
- *     done
+ * @param eachOnce whether to go on for longer, if need be, until each of {@code faultKinds} has
+ *     been done
  * @param slack multiplies the deadlines for progress
  * @param servers all the brokers of a cluster that runs already, or none to start {@code brokers}
  * @param home the directory that holds {@code bin/keel}
@@ -19,8 +20,16 @@ public record ChaosPlan(
     long seed,
     Duration length,
     int brokers,
-    List<Mishap> mishaps,
+    List<FaultKind> faultKinds,
     boolean eachOnce,
     int slack,
     List<Address> servers,
-    Path home) {}
+    Path home) {
+  public ChaosPlan {
+    for (FaultKind kind : faultKinds) {
+      if (!ChaosFaults.KINDS.contains(kind)) {
+        throw ChaosFaults.unsupported(kind);
+      }
+    }
+  }
+}

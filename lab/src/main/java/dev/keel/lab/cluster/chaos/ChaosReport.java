@@ -1,6 +1,7 @@
 package dev.keel.lab.cluster.chaos;
 
 import dev.keel.lab.checker.CoverageCase;
+import dev.keel.lab.fault.FaultKind;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ public record ChaosReport(
     int brokers,
     int rounds,
     List<String> violations,
-    Map<Mishap, Integer> faults,
+    Map<FaultKind, Integer> faults,
     Map<CoverageCase, Long> reached,
     long reread,
     @Nullable Path evidence) {
@@ -33,8 +34,9 @@ public record ChaosReport(
     fields.put("rounds", rounds);
     fields.put("violations", violations.size());
     fields.put("faults", faults.values().stream().mapToInt(count -> count).sum());
-    fields.put("faults_by_kind", byName(Mishap.values(), kind -> faults.getOrDefault(kind, 0)));
-    fields.put("reached", byName(CoverageCase.values(), kind -> reached.getOrDefault(kind, 0L)));
+    fields.put("faults_by_kind", byName(ChaosFaults.KINDS, kind -> faults.getOrDefault(kind, 0)));
+    fields.put(
+        "reached", byName(List.of(CoverageCase.values()), kind -> reached.getOrDefault(kind, 0L)));
     fields.put("old_records_reread", reread);
     if (evidence != null) {
       fields.put("breaches", violations);
@@ -44,7 +46,7 @@ public record ChaosReport(
   }
 
   private static <E extends Enum<E>> Map<String, Number> byName(
-      E[] kinds, Function<E, Number> count) {
+      List<E> kinds, Function<E, Number> count) {
     Map<String, Number> counts = new LinkedHashMap<>();
     for (E kind : kinds) {
       counts.put(kind.name().toLowerCase(Locale.ROOT), count.apply(kind));

@@ -6,6 +6,7 @@ import dev.keel.lab.benchmark.fleet.ServerFleet;
 import dev.keel.lab.benchmark.keel.KeelSystem;
 import dev.keel.lab.benchmark.system.SystemOperator;
 import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.lab.fault.FaultKind;
 import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,30 +37,30 @@ final class LocalCluster implements ChaosCluster {
   private final ChaosNemesis nemesis;
 
   private LocalCluster(
-      ServerFleet fleet, ChaosPlan plan, List<Mishap> mishaps, Consumer<String> narrator) {
+      ServerFleet fleet, ChaosPlan plan, List<FaultKind> faultKinds, Consumer<String> narrator) {
     this.fleet = fleet;
-    this.cuttable = Mishap.needCuts(mishaps);
+    this.cuttable = ChaosFaults.needCuts(faultKinds);
     this.eachOnce = plan.eachOnce();
     this.nemesis =
         new ChaosNemesis(
-            fleet, mishaps, new RandomChoices(new SplittableRandom(plan.seed())), narrator);
+            fleet, faultKinds, new RandomChoices(new SplittableRandom(plan.seed())), narrator);
   }
 
   static LocalCluster start(ChaosPlan plan, Path directory, Consumer<String> narrator) {
-    List<Mishap> mishaps = possible(plan.mishaps(), narrator);
-    if (mishaps.isEmpty()) {
+    List<FaultKind> faultKinds = possible(plan.faultKinds(), narrator);
+    if (faultKinds.isEmpty()) {
       throw new IllegalStateException("None of those faults can be done on this machine.");
     }
     KeelSystem keel = new KeelSystem(plan.home(), HASTE);
     ServerFleet fleet =
-        ServerFleet.start(keel, plan.brokers(), Mishap.needCuts(mishaps), directory);
+        ServerFleet.start(keel, plan.brokers(), ChaosFaults.needCuts(faultKinds), directory);
     try (SystemOperator operator = keel.operate(fleet.addresses())) {
       operator.awaitCluster();
     } catch (RuntimeException e) {
       fleet.close();
       throw e;
     }
-    return new LocalCluster(fleet, plan, mishaps, narrator);
+    return new LocalCluster(fleet, plan, faultKinds, narrator);
   }
 
   @Override
@@ -89,7 +90,7 @@ final class LocalCluster implements ChaosCluster {
   }
 
   @Override
-  public Map<Mishap, Integer> faults() {
+  public Map<FaultKind, Integer> faults() {
     return nemesis.done();
   }
 
@@ -103,11 +104,12 @@ final class LocalCluster implements ChaosCluster {
     fleet.close();
   }
 
-  private static List<Mishap> possible(List<Mishap> wanted, Consumer<String> narrator) {
-    Optional<String> obstacle = Mishap.needCuts(wanted) ? Namespaces.obstacle() : Optional.empty();
+  private static List<FaultKind> possible(List<FaultKind> wanted, Consumer<String> narrator) {
+    Optional<String> obstacle =
+        ChaosFaults.needCuts(wanted) ? Namespaces.obstacle() : Optional.empty();
     obstacle.ifPresent(why -> narrator.accept("Going without partitions. " + why));
     return wanted.stream()
-        .filter(mishap -> obstacle.isEmpty() || mishap.part() != Mishap.Part.NETWORK)
+        .filter(kind -> obstacle.isEmpty() || !ChaosFaults.NETWORK.contains(kind))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package dev.keel.lab.cluster.chaos;
 
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.lab.fault.FaultKind;
 import dev.keel.protocol.cluster.Address;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +39,7 @@ record RemoteCluster(List<Address> brokers, Consumer<String> narrator) implement
   }
 
   @Override
-  public Map<Mishap, Integer> faults() {
+  public Map<FaultKind, Integer> faults() {
     return Map.of();
   }
 

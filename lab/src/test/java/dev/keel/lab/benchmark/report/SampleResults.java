@@ -5,6 +5,7 @@ import dev.keel.lab.benchmark.fleet.ServerFleet;
 import dev.keel.lab.benchmark.machine.MachineLimits;
 import dev.keel.lab.benchmark.result.RunResult;
 import dev.keel.lab.benchmark.workload.ScheduledFault;
+import dev.keel.lab.fault.FaultKind;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -14,7 +15,7 @@ public final class SampleResults {
   private static final MachineLimits MACHINE =
       new MachineLimits(8, 32L << 30, "Abacus", "Linux", "A JVM", "ext4", 0.5, 2, 5e8, 0.02, 0.1);
   private static final ScheduledFault KILL =
-      new ScheduledFault(30, ScheduledFault.Kind.KILL, ScheduledFault.Target.RANDOM, 1, 0);
+      new ScheduledFault(30, FaultKind.KILL, ScheduledFault.Target.RANDOM, 1, 0);
 
   private SampleResults() {}
 

@@ -3,6 +3,7 @@ package dev.keel.lab.benchmark.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.keel.lab.fault.FaultKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,8 +60,7 @@ class WorkloadFileTest {
                 0,
                 List.of(new Phase(1, 2, 0, 0), new Phase(3, 4, 0, 0)),
                 List.of(
-                    new ScheduledFault(
-                        2, ScheduledFault.Kind.KILL, ScheduledFault.Target.RANDOM, 1, 0))));
+                    new ScheduledFault(2, FaultKind.KILL, ScheduledFault.Target.RANDOM, 1, 0))));
   }
 
   @ParameterizedTest

@@ -3,9 +3,10 @@ package dev.keel.lab.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.checker.CoverageCase;
-import dev.keel.lab.cluster.simulation.faults.Fault;
 import dev.keel.lab.cluster.simulation.faults.FaultTrigger;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
+import dev.keel.lab.cluster.simulation.faults.SimFaults;
+import dev.keel.lab.fault.FaultKind;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class SimulationTest {
 
     assertThat(report.breaches()).isEmpty();
     assertThat(report.counts())
-        .containsKeys(names("faults", Fault.values()))
+        .containsKeys(names("faults", SimFaults.KINDS.toArray(FaultKind[]::new)))
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
         .containsKeys(names("ambushes", FaultTrigger.values()))
         .containsKeys(

@@ -2,6 +2,7 @@ package dev.keel.lab.cluster.simulation.faults;
 
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.lab.fault.FaultKind;
 import dev.keel.simulator.Machine;
 import java.util.List;
 
@@ -30,15 +31,15 @@ final class FaultDispatcher {
   }
 
   /** Whether a fault would now stay within what Keel promises to survive. */
-  boolean permits(Fault fault) {
-    boolean addsBroker = fault == Fault.NEW_BROKER || fault == Fault.LOST_BROKER;
+  boolean permits(FaultKind fault) {
+    boolean addsBroker = fault == FaultKind.NEW_BROKER || fault == FaultKind.LOST_BROKER;
     return !quietPeriod.holds()
-        && (!fault.damagesDisk() || diskDamageLimit.isRepaired())
+        && (!SimFaults.damagesDisk(fault) || diskDamageLimit.isRepaired())
         && (!addsBroker || (disks.hasRoomForNewcomer() && !network.isPartitioned()));
   }
 
   /** {@code other} is a second broker, for the faults that take two. */
-  void strike(Fault fault, SimBroker victim, Machine other) {
+  void strike(FaultKind fault, SimBroker victim, Machine other) {
     Machine machine = victim.machine();
     List<SimBroker> brokers = context.brokers();
     Machine site = random.any(context.clientHosts().machines());
@@ -52,15 +53,15 @@ final class FaultDispatcher {
                       broker.equals(victim) || broker.machine().equals(other) || random.oneIn(4))
               .forEach(simCrashFaults::cutPower);
       case POWER_CUT_OF_ALL -> brokers.forEach(simCrashFaults::cutPower);
-      case FORGETFUL_MAJORITY -> compoundFaults.forgetOnMajority();
+      case POWER_CUT_STALEST_FIRST -> compoundFaults.forgetOnMajority();
       case FAILED_FLUSH -> simCrashFaults.failFlush(victim);
-      case GRACEFUL_STOP -> simCrashFaults.stopGracefully(victim);
+      case RESTART -> simCrashFaults.stopGracefully(victim);
       case FULL_DISK -> disks.fill(victim);
-      case WIPED_DISK -> disks.wipe(victim);
-      case WIPED_SOLE_COPY -> compoundFaults.wipeSoleCopy();
-      case ROLLED_BACK_DISK -> disks.rollBack(victim);
-      case FLIPPED_BIT -> disks.flipBit(victim);
-      case TRUNCATED_FILE -> disks.truncate(victim);
+      case WIPE -> disks.wipe(victim);
+      case WIPE_SOLE_COPY -> compoundFaults.wipeSoleCopy();
+      case ROLL_BACK -> disks.rollBack(victim);
+      case FLIP_BIT -> disks.flipBit(victim);
+      case TRUNCATE -> disks.truncate(victim);
       case LOST_JOURNAL_TAIL -> compoundFaults.loseJournalTail();
       case LOST_BROKER -> disks.destroy(victim);
       case NEW_BROKER -> disks.addBroker();
@@ -72,12 +73,12 @@ final class FaultDispatcher {
       case CLOCK_JUMP -> machines.jumpClock(random.oneIn(5) ? site : machine);
       case CLOCK_DRIFT -> machines.driftClock(random.oneIn(5) ? site : machine);
       case CLOCK_STANDSTILL -> machines.stopClock(random.oneIn(5) ? site : machine);
-      case ISOLATION -> network.partition(machine, 1);
+      case ISOLATE -> network.partition(machine, 1);
       case PARTITION -> network.partition(machine, random.from(1, brokers.size() / 2));
       case MAJORITY_OF_REPLICAS_IN_MINORITY -> compoundFaults.maroonReplicas();
       case ONE_WAY_PARTITION -> network.partitionOneWay(machine);
       case CUT_PAIR -> network.cutPair(machine, other);
-      case TANGLE -> network.tangle();
+      case PARTIAL_PARTITION -> network.tangle();
       case BROKEN_CONNECTIONS -> network.breakConnections(machine, random.oneIn(3) ? site : other);
       case LOST_PACKETS -> network.losePackets(machine);
       case SLOW_NETWORK -> network.slowDown(machine);
@@ -87,7 +88,8 @@ final class FaultDispatcher {
       case CLIENT_CRASH -> simCrashFaults.crashClient(site);
       case CLIENT_PAUSE -> machines.pause(site);
       case CLIENT_CUT -> network.cutPair(machine, site);
-      case RESHAPE -> context.clientHosts().traffic().reshape();
+      case SPLIT_OR_MERGE -> context.clientHosts().traffic().reshape();
+      default -> throw new IllegalArgumentException("The simulation cannot inject " + fault + ".");
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.keel.lab.cluster.simulation.faults;
 
 import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.lab.fault.FaultKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,17 +14,22 @@ import java.util.List;
  * @param gap the mean time between its blows, not counting those that follow up
  */
 public record NemesisProfile(
-    FaultPacing faultPacing, List<Fault> faults, List<FaultTrigger> triggers, Duration gap) {
-  private static final List<Fault> LOSSES =
-      List.of(Fault.KILL, Fault.GRACEFUL_STOP, Fault.POWER_CUT, Fault.PAUSE, Fault.ISOLATION);
-  private static final List<Fault> STAPLES =
+    FaultPacing faultPacing, List<FaultKind> faults, List<FaultTrigger> triggers, Duration gap) {
+  private static final List<FaultKind> LOSSES =
       List.of(
-          Fault.KILL,
-          Fault.POWER_CUT,
-          Fault.FORGETFUL_MAJORITY,
-          Fault.PAUSE,
-          Fault.PARTITION,
-          Fault.CUT_PAIR);
+          FaultKind.KILL,
+          FaultKind.RESTART,
+          FaultKind.POWER_CUT,
+          FaultKind.PAUSE,
+          FaultKind.ISOLATE);
+  private static final List<FaultKind> STAPLES =
+      List.of(
+          FaultKind.KILL,
+          FaultKind.POWER_CUT,
+          FaultKind.POWER_CUT_STALEST_FIRST,
+          FaultKind.PAUSE,
+          FaultKind.PARTITION,
+          FaultKind.CUT_PAIR);
 
   /** A run with few kinds of fault repeats and combines them, as one with all kinds seldom does. */
   public static NemesisProfile draw(RandomChoices random) {
@@ -31,7 +37,7 @@ public record NemesisProfile(
     if (random.oneIn(6)) {
       return new NemesisProfile(FaultPacing.GENTLE, LOSSES, triggers, Duration.ofMillis(500));
     }
-    List<Fault> faults = new ArrayList<>(someOf(List.of(Fault.values()), 2, random));
+    List<FaultKind> faults = new ArrayList<>(someOf(SimFaults.KINDS, 2, random));
     faults.addAll(random.some(random.from(1, 2), STAPLES));
     return new NemesisProfile(
         random.oneIn(4) ? FaultPacing.STUBBORN : FaultPacing.HASTY,

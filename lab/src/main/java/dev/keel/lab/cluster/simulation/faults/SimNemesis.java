@@ -4,6 +4,7 @@ import dev.keel.lab.checker.recording.FaultLog;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.traffic.RandomChoices;
+import dev.keel.lab.fault.FaultKind;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.Transmission;
 import dev.keel.simulator.World;
@@ -93,7 +94,7 @@ public final class SimNemesis {
   }
 
   private void strike(SimBroker victim, Machine other) {
-    Fault fault = random.any(nemesisProfile.faults());
+    FaultKind fault = random.any(nemesisProfile.faults());
     if (context.activeFaults().areOver()
         || !context.brokers().contains(victim)
         || !faultDispatcher.permits(fault)) {
