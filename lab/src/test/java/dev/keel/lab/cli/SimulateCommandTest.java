@@ -52,7 +52,7 @@ class SimulateCommandTest {
         simulate("--seed", "1", "--json", "--frames", "--history", history.toString());
 
     assertThat(watched).isEqualTo(simulate("--seed", "1", "--json"));
-    assertThat(stderr.toString(UTF_8)).contains("Scenario[", "answers Produce", "waiting until");
+    assertThat(stderr.toString(UTF_8)).contains("SeedPlan[", "answers Produce", "waiting until");
     assertThat(HistoryFile.read(history).check().reached())
         .containsKey(CoverageCase.ACKNOWLEDGED_PRODUCE);
   }
