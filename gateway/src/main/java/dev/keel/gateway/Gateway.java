@@ -1,6 +1,6 @@
 package dev.keel.gateway;
 
-import dev.keel.client.KeelClient;
+import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.api.HttpApi;
 import dev.keel.gateway.http.HttpLimits;
 import dev.keel.gateway.http.HttpServer;
@@ -27,7 +27,7 @@ public final class Gateway implements AutoCloseable {
    * @param inMinority whether the broker that this gateway belongs to is in a minority
    * @throws UncheckedIOException if it cannot listen at that address
    */
-  public static Gateway start(Address listen, KeelClient client, BooleanSupplier inMinority) {
+  public static Gateway start(Address listen, InternalClient client, BooleanSupplier inMinority) {
     Gateway gateway = new Gateway();
     try {
       new HttpServer(HttpApi.routes(client, inMinority, gateway.thread), HttpLimits.DEFAULT)

@@ -3,7 +3,7 @@ package dev.keel.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.client.KeelClient;
+import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.Dialler;
 import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the gateway says by itself: its client has no cluster to ask. */
 class GatewayTest {
   private final Address address = Dialler.freeAddress();
-  private final KeelClient client = KeelClient.connect("127.0.0.1:1");
+  private final InternalClient client = InternalClient.connect("127.0.0.1:1");
   private final AtomicBoolean inMinority = new AtomicBoolean();
   private final Gateway gateway = Gateway.start(address, client, inMinority::get);
 

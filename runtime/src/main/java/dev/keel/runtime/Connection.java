@@ -1,6 +1,6 @@
 package dev.keel.runtime;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 
 /** One end of a stream of frames. It is used only on the loop that owns it. */
 public interface Connection {

@@ -1,6 +1,6 @@
 package dev.keel.runtime;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

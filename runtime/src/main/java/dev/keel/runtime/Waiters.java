@@ -2,8 +2,8 @@ package dev.keel.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.Done;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.keel.simulator;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 

@@ -1,6 +1,6 @@
 package dev.keel.simulator;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Network;
 import java.util.zip.CRC32C;

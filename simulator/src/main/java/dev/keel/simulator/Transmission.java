@@ -1,6 +1,6 @@
 package dev.keel.simulator;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import java.time.Duration;
 
 /** A frame that is about to leave its machine, which a test can delay or duplicate. */

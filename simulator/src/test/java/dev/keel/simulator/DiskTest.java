@@ -3,7 +3,7 @@ package dev.keel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.Host;

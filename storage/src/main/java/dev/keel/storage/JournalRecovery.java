@@ -2,7 +2,7 @@ package dev.keel.storage;
 
 import static dev.keel.protocol.Invariant.check;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.journal.ChangeEncoder;

@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.journal.Journal;

@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;

@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import java.util.List;
 import java.util.Map;

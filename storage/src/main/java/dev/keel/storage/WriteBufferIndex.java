@@ -1,6 +1,6 @@
 package dev.keel.storage;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.storage.catalog.CopyVersion;
 import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.WriteBuffer;

@@ -3,7 +3,7 @@ package dev.keel.storage;
 import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;

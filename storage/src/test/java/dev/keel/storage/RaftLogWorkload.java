@@ -2,7 +2,7 @@ package dev.keel.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package dev.keel.storage;
 import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;

@@ -3,7 +3,7 @@ package dev.keel.storage;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;

@@ -1,8 +1,8 @@
 package dev.keel.broker.clock;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.DataRequest.ReadClock;
 import dev.keel.runtime.Loop;

@@ -2,11 +2,11 @@ package dev.keel.broker.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.runtime.Deferred;

@@ -1,11 +1,11 @@
 package dev.keel.broker.delivery;
 
 import dev.keel.broker.segment.SegmentTail;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.wire.Notice;

@@ -3,13 +3,13 @@ package dev.keel.broker.delivery;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.SegmentTail;
 import dev.keel.broker.segment.SegmentWriters;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -50,7 +50,8 @@ public final class Subscriptions {
           request,
           ErrorCode.BAD_REQUEST,
           "A stream needs some keys, and a number of its own.");
-    } else if (Cursor.bounded(request.from()) instanceof Result.Failed<StepFunction>(var failure)) {
+    } else if (DecodedCursor.bounded(request.from())
+        instanceof Result.Failed<StepFunction>(var failure)) {
       caller.tell(new Notice.End(request.stream(), failure));
     } else if (streams.isFull()) {
       refuse(

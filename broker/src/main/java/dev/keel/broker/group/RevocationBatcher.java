@@ -1,10 +1,10 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.common.Done;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.TurnBatcher;

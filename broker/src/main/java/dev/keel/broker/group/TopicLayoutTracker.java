@@ -4,18 +4,18 @@ import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupChange;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.SubscribedTopic;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
@@ -93,7 +93,7 @@ final class TopicLayoutTracker {
           REQUEST_TIMEOUT,
           done.delegateFailure(
               layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
-    } else if (join.start() instanceof Start.From(Cursor cursor)) {
+    } else if (join.start() instanceof StartPosition.From(DecodedCursor cursor)) {
       // The cursor is decoded here, or every topic would be sent the positions of all the others.
       router.call(
           new GetLayout(topic, 1, false),

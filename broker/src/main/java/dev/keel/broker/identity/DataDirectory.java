@@ -2,9 +2,9 @@ package dev.keel.broker.identity;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.protocol.cluster.BrokerId;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.runtime.Disk;
 import dev.keel.storage.format.DamageException;
 import java.util.random.RandomGenerator;

@@ -1,6 +1,6 @@
 package dev.keel.broker.identity;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;

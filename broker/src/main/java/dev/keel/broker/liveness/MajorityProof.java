@@ -1,6 +1,6 @@
 package dev.keel.broker.liveness;
 
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import java.util.OptionalLong;
 

@@ -13,7 +13,7 @@ import dev.keel.broker.raft.log.RaftLogRecord;
 import dev.keel.broker.raft.log.RaftLogRecovery;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;

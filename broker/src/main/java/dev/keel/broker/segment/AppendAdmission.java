@@ -1,7 +1,7 @@
 package dev.keel.broker.segment;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Loop;
 import java.time.Duration;

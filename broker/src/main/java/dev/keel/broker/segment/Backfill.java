@@ -2,9 +2,9 @@ package dev.keel.broker.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Deferred;

@@ -1,13 +1,13 @@
 package dev.keel.broker.segment;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.record.RecordScanner;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.ProducerTable;
@@ -93,7 +93,7 @@ final class ProducerDeduplicator {
       meter.add(hashes, request.records().length());
       return Result.ok(newRecords);
     } catch (KeelException e) {
-      return Result.failed(e.failure());
+      return Result.failed(Failure.of(e));
     }
   }
 

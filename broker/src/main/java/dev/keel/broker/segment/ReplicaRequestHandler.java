@@ -1,9 +1,9 @@
 package dev.keel.broker.segment;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;

@@ -1,14 +1,15 @@
 package dev.keel.broker.segment;
 
 import dev.keel.broker.clock.TimestampClock;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Invariant;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
@@ -18,7 +19,6 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.topic.SegmentLoad;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.TopicRequest.ReplaceFollower;

@@ -1,9 +1,9 @@
 package dev.keel.broker.segment;
 
 import dev.keel.broker.clock.TimestampClock;
+import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;

@@ -2,7 +2,7 @@ package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.topic.state.TopicCommand;
-import dev.keel.protocol.codec.Tag;
+import dev.keel.protocol.Tag;
 
 /** One command in a vnode's Raft log. */
 sealed interface VnodeCommand {

@@ -4,10 +4,10 @@ import static dev.keel.broker.cluster.MembershipCluster.WHILE;
 import static dev.keel.broker.cluster.MembershipCluster.allSeeEachOther;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.ClusterRequest.Register;
 import dev.keel.simulator.World;

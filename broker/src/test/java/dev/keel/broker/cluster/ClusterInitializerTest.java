@@ -7,10 +7,10 @@ import static dev.keel.broker.cluster.MembershipCluster.allSeeEachOther;
 import static dev.keel.broker.cluster.MembershipCluster.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;

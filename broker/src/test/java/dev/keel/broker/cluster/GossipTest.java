@@ -6,7 +6,7 @@ import static dev.keel.broker.cluster.MembershipCluster.allSeeEachOther;
 import static dev.keel.broker.cluster.MembershipCluster.machines;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.LeaderHint;

@@ -3,7 +3,7 @@ package dev.keel.broker.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;

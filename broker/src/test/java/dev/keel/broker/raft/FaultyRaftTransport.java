@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.raft.api.RaftTransport;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.message.RaftRpc;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.simulator.World;

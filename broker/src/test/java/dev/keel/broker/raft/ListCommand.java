@@ -1,6 +1,6 @@
 package dev.keel.broker.raft;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Term;
 
 /** A command for a {@link ListStateMachine}. It names the term in which it was proposed. */

@@ -3,7 +3,7 @@ package dev.keel.broker.raft;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.raft.api.StateMachine;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Result;

@@ -5,9 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.simulator.World;
 import java.util.List;
 import java.util.stream.Stream;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.message.RaftRpc;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.keel.broker.raft;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.RaftLogStore;

@@ -2,8 +2,8 @@ package dev.keel.broker.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Done;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
 import dev.keel.runtime.Loop;
 import dev.keel.simulator.World;
 import java.time.Duration;

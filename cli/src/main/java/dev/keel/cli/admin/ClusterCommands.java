@@ -6,9 +6,9 @@ import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.gateway.json.ClusterJson;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -55,8 +55,8 @@ public final class ClusterCommands {
     ArgumentConverters.require(
         brokers >= InitRetryLoop.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
     int maxRecordBytes = Math.clamp(maxRecord.bytes(), 0, Integer.MAX_VALUE);
-    try (KeelClient client = server.connect()) {
-      Admin admin = client.admin();
+    try (InternalClient client = server.connect()) {
+      ClusterAdmin admin = client.clusterAdmin();
       new InitRetryLoop(brokers, vnodes, maxRecordBytes).complete(admin, Deadline.after(wait));
       if (!Deadline.after(wait).await(() -> InitRetryLoop.serving(admin).isPresent())) {
         throw new CommandException(
@@ -70,7 +70,7 @@ public final class ClusterCommands {
       description = "Show the brokers, and whether every vnode has a leader.",
       footer = "  keel cluster status --json")
   void status() {
-    show(server.ask(Admin::clusterStatus));
+    show(server.ask(ClusterAdmin::clusterStatus));
   }
 
   private void show(ClusterStatus status) {

@@ -2,8 +2,8 @@ package dev.keel.cli.admin;
 
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.GroupStatus;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.GroupStatus;
 import dev.keel.gateway.json.GroupJson;
 import dev.keel.protocol.group.GroupName;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class GroupCommands {
 
   @Command(description = "List the groups.", footer = "  keel group list")
   void list() {
-    List<String> names = server.ask(Admin::listGroups);
+    List<String> names = server.ask(ClusterAdmin::listGroups);
     output.print(Map.of("groups", names), String.join("\n", names));
   }
 

@@ -1,12 +1,12 @@
 package dev.keel.cli.admin;
 
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.result.Outcome;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -21,12 +21,12 @@ public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
    *
    * @return the obstacle, or nothing if this attempt has formed the cluster
    */
-  public Optional<Failure> attempt(Admin admin) {
+  public Optional<Failure> attempt(ClusterAdmin admin) {
     return failureOf(admin.initCluster(brokers, vnodes, maxRecordBytes));
   }
 
   /** Tries until the cluster is formed, the obstacle is a lasting one, or the deadline passes. */
-  void complete(Admin admin, Deadline deadline) {
+  void complete(ClusterAdmin admin, Deadline deadline) {
     Outcome soFar = Outcome.REFUSED;
     for (var result = attempt(admin); result.isPresent(); result = attempt(admin)) {
       Failure obstacle = result.get();
@@ -35,14 +35,14 @@ public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
       }
       soFar = obstacle.isRefusal() ? soFar : Outcome.UNKNOWN;
       if (!obstacle.isTransient() || deadline.hasPassed()) {
-        throw new KeelException(obstacle.withOutcome(soFar));
+        throw obstacle.withOutcome(soFar).toException();
       }
       Deadline.pause();
     }
   }
 
   /** The cluster's status, if every vnode has a leader. */
-  public static Optional<ClusterStatus> serving(Admin admin) {
+  public static Optional<ClusterStatus> serving(ClusterAdmin admin) {
     CompletableFuture<ClusterStatus> status = admin.clusterStatus();
     return failureOf(status).isPresent()
         ? Optional.empty()
@@ -55,7 +55,7 @@ public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
       return Optional.empty();
     } catch (CompletionException e) {
       if (e.getCause() instanceof KeelException keel) {
-        return Optional.of(keel.failure());
+        return Optional.of(Failure.of(keel));
       }
       throw e;
     }

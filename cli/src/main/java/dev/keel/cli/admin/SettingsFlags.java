@@ -1,7 +1,7 @@
 package dev.keel.cli.admin;
 
 import dev.keel.cli.terminal.ByteSize;
-import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.common.TopicSettings;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -3,15 +3,15 @@ package dev.keel.cli.admin;
 import dev.keel.cli.terminal.ArgumentConverters;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.gateway.json.RevivalJson;
 import dev.keel.gateway.json.TopicJson;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,7 @@ public final class TopicCommands {
 
   @Command(description = "List the topics.", footer = "  keel topic list")
   void list() {
-    List<String> names = server.ask(Admin::listTopics);
+    List<String> names = server.ask(ClusterAdmin::listTopics);
     output.print(Map.of("topics", names), String.join("\n", names));
   }
 
@@ -107,10 +107,10 @@ public final class TopicCommands {
     output.print(revival, StatusReports.revival(revival));
   }
 
-  private void show(Function<Admin, CompletableFuture<TopicDescription>> request) {
-    try (KeelClient client = server.connect()) {
-      TopicDescription topic = request.apply(client.admin()).join();
-      ClusterView view = client.admin().viewFor(topic).join();
+  private void show(Function<ClusterAdmin, CompletableFuture<TopicDescription>> request) {
+    try (InternalClient client = server.connect()) {
+      TopicDescription topic = request.apply(client.clusterAdmin()).join();
+      ClusterView view = client.clusterAdmin().viewFor(topic).join();
       output.print(TopicJson.of(topic, view), StatusReports.topic(topic, view));
     }
   }

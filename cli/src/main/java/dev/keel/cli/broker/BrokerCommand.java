@@ -3,11 +3,11 @@ package dev.keel.cli.broker;
 import dev.keel.broker.BrokerSettings;
 import dev.keel.cli.terminal.ArgumentConverters;
 import dev.keel.cli.terminal.SignalHandler;
-import dev.keel.client.KeelClient;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Done;
 import dev.keel.gateway.Gateway;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
-import dev.keel.protocol.result.Done;
 import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,7 +121,7 @@ public final class BrokerCommand implements Runnable {
             stop);
     broker.start();
     Gateway.start(
-        at.http(), KeelClient.connect(at.local().toString()), () -> broker.node().inMinority());
+        at.http(), InternalClient.connect(at.local().toString()), () -> broker.node().inMinority());
     LOG.info(
         "Broker {} {} {}, with HTTP at {}.", name, LISTENING, at.advertised(), at.advertisedHttp());
 

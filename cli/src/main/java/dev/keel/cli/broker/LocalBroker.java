@@ -7,7 +7,7 @@ import dev.keel.broker.BrokerSettings;
 import dev.keel.broker.ProcessSupervisor;
 import dev.keel.broker.identity.DiskQuarantinedException;
 import dev.keel.cli.terminal.CommandException;
-import dev.keel.protocol.result.Done;
+import dev.keel.common.Done;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;

@@ -3,14 +3,14 @@ package dev.keel.cli.dev;
 import dev.keel.cli.admin.InitRetryLoop;
 import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.VnodeStatus;
 import java.io.IOException;
@@ -47,8 +47,8 @@ final class DevClusterStartup {
   }
 
   void complete() {
-    try (KeelClient client = KeelClient.connect(layout.servers())) {
-      Admin admin = client.admin();
+    try (InternalClient client = InternalClient.connect(layout.servers())) {
+      ClusterAdmin admin = client.clusterAdmin();
       var initRetryLoop =
           new InitRetryLoop(
               layout.brokers(), InitRetryLoop.DEFAULT_VNODES, ClusterMap.DEFAULT_MAX_RECORD_BYTES);

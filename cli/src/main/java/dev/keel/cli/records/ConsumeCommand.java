@@ -7,12 +7,12 @@ import dev.keel.cli.terminal.ErrorReporter;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.SignalHandler;
-import dev.keel.client.KeelClient;
-import dev.keel.client.read.Page;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.client.Page;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.topic.TopicName;
 import java.time.Duration;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class ConsumeCommand implements Runnable {
   @Override
   public void run() {
     ArgumentConverters.require(max > 0, "Give --max a number above 0.");
-    try (KeelClient client = server.connect()) {
+    try (InternalClient client = server.connect()) {
       var interrupt = SignalHandler.watch();
       RecordSource source =
           group == null

@@ -4,10 +4,10 @@ import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.SignalHandler;
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
-import dev.keel.client.read.ReadRecord;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +32,10 @@ public final class OrphanCommands {
   void export(
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
     RecordPrinter printer = new RecordPrinter(output.isJson(), SignalHandler.watch());
-    try (KeelClient client = server.connect()) {
-      for (OrphanedTail tail : find(client.admin(), names)) {
+    try (InternalClient client = server.connect()) {
+      for (OrphanedTail tail : find(client.clusterAdmin(), names)) {
         for (long from = tail.from(); from < tail.to(); ) {
-          List<ReadRecord> records = client.admin().readOrphans(tail, from).join();
+          List<ReadRecord> records = client.clusterAdmin().readOrphans(tail, from).join();
           if (!printer.print(records)) {
             throw new CommandException(
                 "Not all the orphaned records were written: export them again.");
@@ -52,9 +52,9 @@ public final class OrphanCommands {
   void discard(
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
     long records = 0;
-    try (KeelClient client = server.connect()) {
-      for (OrphanedTail tail : find(client.admin(), names)) {
-        client.admin().discardOrphans(tail).join();
+    try (InternalClient client = server.connect()) {
+      for (OrphanedTail tail : find(client.clusterAdmin(), names)) {
+        client.clusterAdmin().discardOrphans(tail).join();
         records += tail.records();
       }
     }
@@ -62,7 +62,7 @@ public final class OrphanCommands {
         Map.of("discarded", records), "Discarded " + ResultPrinter.count(records, "record") + ".");
   }
 
-  private static List<OrphanedTail> find(Admin admin, List<String> names) {
+  private static List<OrphanedTail> find(ClusterAdmin admin, List<String> names) {
     ClusterStatus status = admin.clusterStatus().join();
     return names.stream().distinct().map(name -> find(status, name)).toList();
   }

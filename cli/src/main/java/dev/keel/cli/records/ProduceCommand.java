@@ -4,12 +4,13 @@ import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.SignalHandler;
-import dev.keel.client.KeelClient;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.produce.ProducerOptions;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Done;
+import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,10 +50,11 @@ public final class ProduceCommand implements Runnable {
   @Override
   public void run() {
     var options = ProducerOptions.DEFAULT.withTimeout(timeout).withBufferBytes(BUFFER_BYTES);
-    try (KeelClient client = server.connect()) {
-      client.admin().describeTopic(topic.value()).join(); // Fail now, not at the first line.
+    try (InternalClient client = server.connect()) {
+      client.clusterAdmin().describeTopic(topic.value()).join(); // Fail now, not at the first line.
       RecordLineReader lines =
-          new RecordLineReader(System.in, client.admin().view().join().map().maxRecordBytes());
+          new RecordLineReader(
+              System.in, client.clusterAdmin().view().join().map().maxRecordBytes());
       Producer producer = client.producer(options);
 
       // Input may be silent for ever, and a failure or an interrupt must not wait for it.
@@ -85,7 +87,7 @@ public final class ProduceCommand implements Runnable {
         track(line, producer.send(topic.value(), record));
       }
     } catch (KeelException e) {
-      results.failed(line, e.failure());
+      results.failed(line, Failure.of(e));
     } catch (IOException e) {
       throw new CommandException("Standard input cannot be read: " + e.getMessage() + ".");
     }
@@ -98,7 +100,7 @@ public final class ProduceCommand implements Runnable {
               if (error == null) {
                 results.stored();
               } else {
-                results.failed(line, ((KeelException) error).failure());
+                results.failed(line, Failure.of((KeelException) error));
               }
             });
   }

@@ -2,9 +2,9 @@ package dev.keel.cli.records;
 
 import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.ResultPrinter;
-import dev.keel.protocol.result.Done;
+import dev.keel.common.Done;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,11 @@
 package dev.keel.cli.records;
 
 import dev.keel.cli.terminal.HumanUnit;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
+import dev.keel.protocol.record.RecordPacker;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +55,7 @@ final class RecordLineReader {
         tab == line.length
             ? new NewRecord(Bytes.EMPTY, all, Map.of())
             : new NewRecord(all.slice(0, tab), all.slice(tab + 1, line.length - tab - 1), Map.of());
-    if (record.size() > maxRecordBytes) {
+    if (RecordPacker.sizeOf(record) > maxRecordBytes) {
       throw tooLarge();
     }
     return record;

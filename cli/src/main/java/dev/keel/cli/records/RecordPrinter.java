@@ -3,11 +3,11 @@ package dev.keel.cli.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keel.cli.terminal.CommandException;
-import dev.keel.client.read.ReadRecord;
+import dev.keel.client.ReadRecord;
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
 import dev.keel.gateway.json.Json;
 import dev.keel.gateway.json.RecordJson;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.Done;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

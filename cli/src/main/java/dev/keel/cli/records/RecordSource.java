@@ -1,12 +1,12 @@
 package dev.keel.cli.records;
 
 import dev.keel.cli.terminal.ErrorReporter;
-import dev.keel.client.group.GroupConsumer;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.Reader;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Page;
+import dev.keel.client.Reader;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,10 +1,10 @@
 package dev.keel.cli.terminal;
 
+import dev.keel.client.Start;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.topic.TopicName;
 import java.time.Duration;
 import java.util.function.Function;

@@ -1,7 +1,8 @@
 package dev.keel.cli.terminal;
 
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.protocol.result.Failure;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
@@ -49,7 +50,7 @@ public final class ErrorReporter {
   private static String sentence(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
     return switch (cause) {
-      case KeelException keel when !keel.failure().isRefusal() ->
+      case KeelException keel when !Failure.of(keel).isRefusal() ->
           CommandException.withAside(message, "the outcome is unknown: it may have taken effect");
       case KeelException refused -> message;
       case CommandException plain -> message;

@@ -1,9 +1,9 @@
 package dev.keel.cli.terminal;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,18 +30,18 @@ public final class ServerOption {
   @Option(names = FLAG, paramLabel = "ADDRS", description = HELP, scope = ScopeType.INHERIT)
   @Nullable String server;
 
-  public KeelClient connect() {
+  public InternalClient connect() {
     try {
-      return KeelClient.connect(addresses());
+      return InternalClient.connect(addresses());
     } catch (IllegalArgumentException e) {
       throw KeelException.refused(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
   }
 
   /** Connects for the sake of one answer. */
-  public <T> T ask(Function<Admin, CompletableFuture<T>> question) {
-    try (KeelClient client = connect()) {
-      return question.apply(client.admin()).join();
+  public <T> T ask(Function<ClusterAdmin, CompletableFuture<T>> question) {
+    try (InternalClient client = connect()) {
+      return question.apply(client.clusterAdmin()).join();
     }
   }
 

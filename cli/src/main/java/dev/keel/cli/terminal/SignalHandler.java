@@ -1,6 +1,6 @@
 package dev.keel.cli.terminal;
 
-import dev.keel.protocol.result.Done;
+import dev.keel.common.Done;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

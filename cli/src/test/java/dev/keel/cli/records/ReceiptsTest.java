@@ -2,7 +2,7 @@ package dev.keel.cli.records;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import org.junit.jupiter.api.Test;
 

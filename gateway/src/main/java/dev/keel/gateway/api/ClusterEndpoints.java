@@ -1,16 +1,16 @@
 package dev.keel.gateway.api;
 
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.json.ClusterJson;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The state of the cluster, for operators and for probes. */
-record ClusterEndpoints(Admin admin) {
+record ClusterEndpoints(ClusterAdmin admin) {
   PendingResponse describe() {
     return PendingResponse.reading(admin.clusterStatus().thenApply(ClusterJson::of));
   }

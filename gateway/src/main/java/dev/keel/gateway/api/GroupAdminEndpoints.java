@@ -1,13 +1,13 @@
 package dev.keel.gateway.api;
 
-import dev.keel.client.admin.Admin;
+import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.GroupJson;
 import java.util.Map;
 
 /** Lists, describes and deletes groups. */
-record GroupAdminEndpoints(Admin admin) {
+record GroupAdminEndpoints(ClusterAdmin admin) {
   PendingResponse list() {
     return PendingResponse.reading(admin.listGroups().thenApply(names -> Map.of("groups", names)));
   }

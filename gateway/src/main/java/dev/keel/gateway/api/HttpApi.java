@@ -1,11 +1,10 @@
 package dev.keel.gateway.api;
 
-import dev.keel.client.KeelClient;
+import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +23,13 @@ public final class HttpApi {
 
   /** The routes, all of which must be served on {@code thread}. */
   public static List<HttpRoute> routes(
-      KeelClient client, BooleanSupplier inMinority, Executor thread) {
-    TopicEndpoints topics = new TopicEndpoints(client.admin());
+      InternalClient client, BooleanSupplier inMinority, Executor thread) {
+    TopicEndpoints topics = new TopicEndpoints(client.clusterAdmin());
     PublishEndpoint publishEndpoint = new PublishEndpoint(client, thread);
     ReadEndpoint readEndpoint = new ReadEndpoint(client);
-    GroupAdminEndpoints groups = new GroupAdminEndpoints(client.admin());
+    GroupAdminEndpoints groups = new GroupAdminEndpoints(client.clusterAdmin());
     MemberEndpoints members = new MemberEndpoints(client.groupCalls());
-    ClusterEndpoints cluster = new ClusterEndpoints(client.admin());
+    ClusterEndpoints cluster = new ClusterEndpoints(client.clusterAdmin());
     return indexed(
         List.of(
             bare("GET", "/v1/topics", request -> topics.list()),
@@ -86,7 +85,7 @@ public final class HttpApi {
         route.path(),
         request -> {
           if (inMinority.getAsBoolean()) {
-            throw new KeelException(Failure.MINORITY);
+            throw Failure.MINORITY.toException();
           }
           return route.handler().apply(request);
         });

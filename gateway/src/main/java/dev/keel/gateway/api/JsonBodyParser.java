@@ -10,9 +10,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import java.io.IOException;
 
 /** Parses a body as JSON, strictly and in bounded memory, whatever its Content-Type says. */

@@ -1,13 +1,14 @@
 package dev.keel.gateway.api;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.FetchRequest;
-import dev.keel.client.group.GroupCalls;
+import dev.keel.client.Delivery;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.common.Cursor;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.RecordJson;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
@@ -98,6 +99,6 @@ record MemberEndpoints(GroupCalls calls) {
   }
 
   private static @Nullable Cursor cursorIn(RequestFields body) {
-    return body.text("cursor").map(Cursor::parse).orElse(null);
+    return body.text("cursor").map(DecodedCursor::parse).orElse(null);
   }
 }

@@ -1,15 +1,16 @@
 package dev.keel.gateway.api;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Done;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.cluster.ClusterView;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Failure;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -33,13 +34,13 @@ final class PublishEndpoint {
   /** A producer remembers each name that it has tried, so it is replaced after this many. */
   private static final int MAX_TOPICS_TRIED = 50_000;
 
-  private final KeelClient client;
+  private final InternalClient client;
   private final Executor thread;
   private final MemoryBudget unsettled = new MemoryBudget(MAX_UNSETTLED_BYTES);
   private final Set<String> topicsTried = new HashSet<>();
   private Producer shared;
 
-  PublishEndpoint(KeelClient client, Executor thread) {
+  PublishEndpoint(InternalClient client, Executor thread) {
     this.client = client;
     this.thread = thread;
     this.shared = client.producer(OPTIONS);
@@ -49,11 +50,11 @@ final class PublishEndpoint {
     PublishRequest publishRequest = PublishRequest.in(request, OPTIONS);
     MemoryBudget.Share share = unsettled.share();
     if (!share.resize(publishRequest.weight())) {
-      throw new KeelException(MemoryBudget.SPENT);
+      throw MemoryBudget.SPENT.toException();
     }
     return PendingResponse.changing(
         client
-            .admin()
+            .clusterAdmin()
             .view()
             .exceptionally(PublishEndpoint::nothingWasSent)
             .thenComposeAsync(view -> send(publishRequest, view.map().maxRecordBytes()), thread)
@@ -62,7 +63,7 @@ final class PublishEndpoint {
   }
 
   private static ClusterView nothingWasSent(Throwable thrown) {
-    throw new KeelException(((KeelException) thrown).failure().withOutcome(Outcome.REFUSED));
+    throw Failure.of((KeelException) thrown).withOutcome(Outcome.REFUSED).toException();
   }
 
   private CompletableFuture<Done> send(PublishRequest publishRequest, int maxRecordBytes) {

@@ -1,9 +1,9 @@
 package dev.keel.gateway.api;
 
-import dev.keel.protocol.result.Done;
+import dev.keel.common.Done;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.result.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,14 +21,16 @@ final class PublishOutcome {
     List<Failure> failures =
         sends.stream()
             .filter(CompletableFuture::isCompletedExceptionally)
-            .map(send -> ((KeelException) send.exceptionNow()).failure())
+            .map(send -> Failure.of((KeelException) send.exceptionNow()))
             .toList();
     if (failures.isEmpty()) {
       return Done.DONE;
     }
     boolean noneStored =
         failures.size() == sends.size() && failures.stream().allMatch(Failure::isRefusal);
-    throw new KeelException(
-        failures.getFirst().withOutcome(noneStored ? Outcome.REFUSED : Outcome.UNKNOWN));
+    throw failures
+        .getFirst()
+        .withOutcome(noneStored ? Outcome.REFUSED : Outcome.UNKNOWN)
+        .toException();
   }
 }

@@ -1,10 +1,11 @@
 package dev.keel.gateway.api;
 
-import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.ProducerOptions;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
 import dev.keel.gateway.http.RoutedRequest;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.record.RecordPacker;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ record PublishRequest(String topic, List<NewRecord> records, @Nullable ProducerO
 
   void requireRecordsWithin(int maxRecordBytes) {
     for (int i = 0; i < records.size(); i++) {
-      long size = records.get(i).size();
+      long size = RecordPacker.sizeOf(records.get(i));
       if (size > maxRecordBytes) {
         throw KeelException.refused(
             ErrorCode.TOO_LARGE,
@@ -55,6 +56,6 @@ record PublishRequest(String topic, List<NewRecord> records, @Nullable ProducerO
   }
 
   long weight() {
-    return records.stream().mapToLong(record -> record.size() + OVERHEAD_BYTES).sum();
+    return records.stream().mapToLong(record -> RecordPacker.sizeOf(record) + OVERHEAD_BYTES).sum();
   }
 }

@@ -1,18 +1,18 @@
 package dev.keel.gateway.api;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Page;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Done;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.RecordJson;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.result.Done;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a topic outside any group, with a reader that lasts for one request. */
-record ReadEndpoint(KeelClient client) {
+record ReadEndpoint(InternalClient client) {
   record Read(List<RecordJson> records, String cursor) {
     static Read of(Page page) {
       return new Read(

@@ -1,23 +1,24 @@
 package dev.keel.gateway.api;
 
-import dev.keel.client.admin.Admin;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
+import dev.keel.common.TopicSettings;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.RevivalJson;
 import dev.keel.gateway.json.TopicJson;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.result.Outcome;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** Makes, changes, describes and deletes topics. */
-record TopicEndpoints(Admin admin) {
+record TopicEndpoints(ClusterAdmin admin) {
   PendingResponse list() {
     return PendingResponse.reading(admin.listTopics().thenApply(names -> Map.of("topics", names)));
   }
@@ -84,15 +85,15 @@ record TopicEndpoints(Admin admin) {
             found ->
                 changed(found.settings(), given).equals(found.settings())
                     ? CompletableFuture.completedFuture(found)
-                    : creating.failure().isRefusal()
+                    : Failure.of(creating).isRefusal()
                         ? admin.alterTopic(topic, settings -> changed(settings, given))
                         : CompletableFuture.failedFuture(creating));
   }
 
   /** If the attempt to create it may have worked, the request as a whole was not refused. */
   private static TopicDescription failAfter(KeelException creating, Throwable altering) {
-    if (!creating.failure().isRefusal() && altering.getCause() instanceof KeelException known) {
-      throw new KeelException(known.failure().withOutcome(Outcome.UNKNOWN));
+    if (!Failure.of(creating).isRefusal() && altering.getCause() instanceof KeelException known) {
+      throw Failure.of(known).withOutcome(Outcome.UNKNOWN).toException();
     }
     throw new CompletionException(altering);
   }

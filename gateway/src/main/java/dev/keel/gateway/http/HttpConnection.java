@@ -2,9 +2,8 @@ package dev.keel.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -119,7 +118,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     current = exchange;
     within(
         pendingResponse.patience().plus(limits.grace()),
-        () -> answer(exchange, null, new KeelException(LATE)));
+        () -> answer(exchange, null, LATE.toException()));
     var unused =
         pendingResponse
             .answer()
@@ -129,7 +128,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
 
   private PendingResponse start(IncomingRequest.Whole request) {
     if (workUnderWay.availablePermits() == 0) {
-      throw new KeelException(MemoryBudget.SPENT);
+      throw MemoryBudget.SPENT.toException();
     }
     PendingResponse pendingResponse = router.start(request.head(), request.body());
     workUnderWay.acquireUninterruptibly(); // Only this thread takes permits, so it never waits.

@@ -1,9 +1,9 @@
 package dev.keel.gateway.http;
 
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.result.Outcome;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
@@ -30,7 +30,7 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
   static HttpProblem of(Throwable thrown) {
     return switch (thrown) {
       case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
-      case KeelException known -> of(known.failure());
+      case KeelException known -> of(Failure.of(known));
       case HttpRouter.NoRoute lost -> lost.problem();
       default -> {
         LOG.error("An HTTP request met a bug.", thrown);

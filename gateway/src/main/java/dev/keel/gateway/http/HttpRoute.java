@@ -1,6 +1,6 @@
 package dev.keel.gateway.http;
 
-import dev.keel.protocol.result.KeelException;
+import dev.keel.common.KeelException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.keel.gateway.http;
 
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;

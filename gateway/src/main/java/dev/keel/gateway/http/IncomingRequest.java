@@ -1,6 +1,6 @@
 package dev.keel.gateway.http;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.result.Failure;
 import io.netty.handler.codec.http.HttpRequest;
 

@@ -1,6 +1,6 @@
 package dev.keel.gateway.http;
 
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 
 /**

@@ -2,8 +2,8 @@ package dev.keel.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;

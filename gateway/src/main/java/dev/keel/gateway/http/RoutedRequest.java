@@ -2,7 +2,7 @@ package dev.keel.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import java.util.List;
 import java.util.Map;
 

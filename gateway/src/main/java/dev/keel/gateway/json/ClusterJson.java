@@ -1,6 +1,6 @@
 package dev.keel.gateway.json;
 
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;

@@ -1,6 +1,6 @@
 package dev.keel.gateway.json;
 
-import dev.keel.client.admin.GroupStatus;
+import dev.keel.client.internal.admin.GroupStatus;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Member;
 import java.util.LinkedHashMap;

@@ -2,8 +2,8 @@ package dev.keel.gateway.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.keel.client.read.ReadRecord;
-import dev.keel.protocol.Bytes;
+import dev.keel.client.ReadRecord;
+import dev.keel.common.Bytes;
 import java.nio.charset.CharacterCodingException;
 import java.util.Base64;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.keel.gateway.json;
 
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,11 +3,11 @@ package dev.keel.gateway.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.result.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -35,6 +35,6 @@ class VerdictTest {
 
   private static CompletableFuture<Done> failed(Outcome outcome) {
     return CompletableFuture.failedFuture(
-        new KeelException(new Failure(ErrorCode.UNAVAILABLE, outcome, "No.", null)));
+        new Failure(ErrorCode.UNAVAILABLE, outcome, "No.", null).toException());
   }
 }

@@ -5,11 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -176,7 +175,7 @@ class HttpServerTest {
   }
 
   private Dialler serve(HttpLimits limits) throws IOException {
-    var moved = new KeelException(Failure.unknown(ErrorCode.MOVED, "It has moved."));
+    var moved = Failure.unknown(ErrorCode.MOVED, "It has moved.").toException();
     List<HttpRoute> routes =
         List.of(
             new HttpRoute(

@@ -1,12 +1,12 @@
 package dev.keel.lab.checker;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Fenced;
 import dev.keel.lab.checker.Operation.InGroup;
 import dev.keel.lab.checker.Operation.Join;
 import dev.keel.lab.checker.Operation.Open;
 import dev.keel.lab.checker.rules.RecordOutcome;
 import dev.keel.protocol.group.FencingToken;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import java.util.HashMap;
 import java.util.Map;

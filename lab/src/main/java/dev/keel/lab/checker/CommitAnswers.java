@@ -1,12 +1,12 @@
 package dev.keel.lab.checker;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Carry;
 import dev.keel.lab.checker.Operation.Commit;
 import dev.keel.lab.checker.Operation.InGroup;
 import dev.keel.lab.checker.Operation.Leave;
 import dev.keel.lab.checker.rules.CommitCoverage;
 import dev.keel.lab.checker.rules.RecordOutcome;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

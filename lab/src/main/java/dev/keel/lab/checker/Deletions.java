@@ -1,9 +1,9 @@
 package dev.keel.lab.checker;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Delete;
 import dev.keel.lab.checker.Operation.DeleteGroup;
 import dev.keel.lab.checker.rules.RecordOutcome;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,13 +2,13 @@ package dev.keel.lab.checker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Fenced;
 import dev.keel.lab.checker.Operation.Fetch;
 import dev.keel.lab.checker.Operation.Leave;
 import dev.keel.lab.checker.Operation.Linger;
 import dev.keel.protocol.group.FencingToken;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

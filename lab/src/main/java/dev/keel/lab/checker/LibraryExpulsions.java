@@ -1,11 +1,11 @@
 package dev.keel.lab.checker;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Commit;
 import dev.keel.lab.checker.Operation.Fetch;
 import dev.keel.lab.checker.Operation.InGroup;
 import dev.keel.lab.checker.Operation.Leave;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

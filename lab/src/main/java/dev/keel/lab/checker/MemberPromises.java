@@ -2,6 +2,7 @@ package dev.keel.lab.checker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Fetch;
 import dev.keel.lab.checker.Operation.InGroup;
@@ -11,7 +12,6 @@ import dev.keel.lab.checker.rules.RecordOutcome;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.OwnedKeys;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.keel.lab.checker;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Commit;
 import dev.keel.lab.checker.Operation.InGroup;
@@ -7,7 +8,6 @@ import dev.keel.lab.checker.Operation.Join;
 import dev.keel.lab.checker.Operation.Partition;
 import dev.keel.lab.checker.Operation.Produce;
 import dev.keel.lab.checker.rules.RecordOutcome;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

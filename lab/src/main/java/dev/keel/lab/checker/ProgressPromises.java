@@ -2,6 +2,7 @@ package dev.keel.lab.checker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Audit;
 import dev.keel.lab.checker.Operation.Commit;
 import dev.keel.lab.checker.Operation.Fetch;
@@ -15,7 +16,6 @@ import dev.keel.lab.checker.rules.RecordOutcome;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.result.ErrorCode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -11,6 +11,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.lang.ArchRule;
 import com.tngtech.archunit.lang.conditions.ArchConditions;
+import dev.keel.client.KeelClient;
+import dev.keel.client.internal.InternalClient;
 import java.util.List;
 
 /** The rules of Keel's structure. */
@@ -20,6 +22,9 @@ enum ArchitectureRule {
 
   LAB_PARTS_USE_ONLY_THOSE_BELOW(
       classes().that().resideInAPackage("dev.keel.lab..").should(new LabDependencies())),
+
+  THE_CLIENT_API_NAMES_NO_INTERNAL_TYPE(
+      classes().that(describe("are API", ApiSignatures::isApi)).should(new ApiSignatures())),
 
   ONLY_THE_RAFT_PACKAGE_KNOWS_MICRORAFT(
       noClasses()
@@ -42,7 +47,13 @@ enum ArchitectureRule {
   LOGIC_HAS_NO_CLOCK_OR_CHANCE_OF_ITS_OWN(
       noClasses().that(logic()).should().accessTargetWhere(OutsideWorld.CALLS)),
 
-  PACKAGES_HAVE_NO_CYCLES(slices().matching("dev.keel.(**)").should().beFreeOfCycles()),
+  /** The one exception is the API's factory method, which must name its implementation. */
+  PACKAGES_HAVE_NO_CYCLES(
+      slices()
+          .matching("dev.keel.(**)")
+          .should()
+          .beFreeOfCycles()
+          .ignoreDependency(KeelClient.class, InternalClient.class)),
 
   NAMES_SAY_WHAT_A_CLASS_IS(noClasses().should().haveNameMatching(".*(Utils?|Manager|Impl)")),
 
@@ -81,14 +92,16 @@ enum ArchitectureRule {
             "dev.keel.runtime.real..", "dev.keel.gateway..", "dev.keel.cli..", "dev.keel.lab..")
         .or(
             describe(
-                "KeelClient",
+                "InternalClient",
                 (JavaClass type) ->
-                    type.getName().matches("dev\\.keel\\.client\\.KeelClient(\\$.*)?")));
+                    type.getName()
+                        .matches("dev\\.keel\\.client\\.internal\\.InternalClient(\\$.*)?")));
   }
 
   /** All that must behave the same from the same seed. */
   private static DescribedPredicate<JavaClass> logic() {
     return resideInAnyPackage(
+            "dev.keel.common..",
             "dev.keel.protocol..",
             "dev.keel.runtime..",
             "dev.keel.storage..",

@@ -75,6 +75,25 @@ class ArchitectureRuleTest {
         .containsExactly(ArchitectureRule.LOGIC_HAS_NO_CLOCK_OR_CHANCE_OF_ITS_OWN);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "public interface A { void act(dev.keel.protocol.B b); }",
+        "public interface A { java.util.List<dev.keel.runtime.D> all(); }",
+        "public interface A { record Nested(dev.keel.client.internal.E[] all) {} }",
+        "public class A extends dev.keel.protocol.B {}"
+      })
+  void anInternalTypeInTheClientApiIsCaught(String source) throws IOException {
+    declare("dev.keel.protocol.B", "");
+    declare("dev.keel.runtime.D", "");
+    declare("dev.keel.client.internal.E", "");
+    declare("dev.keel.client.C", "new dev.keel.protocol.B();");
+    write("dev.keel.client", "A", source);
+
+    assertThat(brokenRules())
+        .containsExactly(ArchitectureRule.THE_CLIENT_API_NAMES_NO_INTERNAL_TYPE);
+  }
+
   @Test
   void aCycleWithAParentPackageIsCaught() throws IOException {
     declare("dev.keel.broker.A", "new dev.keel.broker.topic.B();");
@@ -95,7 +114,7 @@ class ArchitectureRuleTest {
     declare("io.microraft.B", "");
     declare("dev.keel.runtime.real.C", "new Thread(); System.nanoTime();");
     declare("dev.keel.broker.raft.A", "new io.microraft.B(); new java.util.Random(7);");
-    declare("dev.keel.client.KeelClient", "new dev.keel.runtime.real.C();");
+    declare("dev.keel.client.internal.InternalClient", "new dev.keel.runtime.real.C();");
 
     assertThat(brokenRules()).isEmpty();
   }

@@ -42,6 +42,7 @@ final class ModuleDependencies extends ArchCondition<JavaClass> {
   }
 
   private static String moduleOf(JavaClass type) {
-    return type.getName().substring(ROOT.length()).replaceFirst("\\..*", "");
+    String top = type.getName().substring(ROOT.length()).replaceFirst("\\..*", "");
+    return top.equals("common") ? "protocol" : top;
   }
 }

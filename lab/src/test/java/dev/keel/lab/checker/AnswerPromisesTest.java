@@ -2,9 +2,9 @@ package dev.keel.lab.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Delete;
 import dev.keel.lab.checker.Operation.Join;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

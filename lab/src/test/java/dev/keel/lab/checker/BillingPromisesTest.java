@@ -2,8 +2,8 @@ package dev.keel.lab.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import java.util.List;
 import org.junit.jupiter.api.Test;

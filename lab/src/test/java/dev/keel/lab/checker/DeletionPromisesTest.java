@@ -5,12 +5,12 @@ import static dev.keel.lab.checker.HistoryBuilder.TOPIC;
 import static dev.keel.lab.checker.HistoryBuilder.token;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Delete;
 import dev.keel.lab.checker.Operation.DeleteGroup;
 import dev.keel.lab.checker.Operation.Join;
 import dev.keel.lab.checker.Operation.Retain;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,5 +1,6 @@
 package dev.keel.lab.checker;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Audit;
 import dev.keel.lab.checker.Operation.Commit;
@@ -20,7 +21,6 @@ import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package dev.keel.lab.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Join;
 import dev.keel.lab.checker.Operation.Leave;
@@ -11,7 +12,6 @@ import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -3,10 +3,10 @@ package dev.keel.lab.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Join;
 import dev.keel.lab.checker.Operation.Partition;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;

@@ -2,13 +2,13 @@ package dev.keel.lab.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Ask;
 import dev.keel.lab.checker.Operation.Fetch;
 import dev.keel.lab.checker.Operation.Hasty;
 import dev.keel.lab.checker.Operation.Pinned;
 import dev.keel.lab.checker.Operation.Reshape;
 import dev.keel.protocol.group.FencingToken;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

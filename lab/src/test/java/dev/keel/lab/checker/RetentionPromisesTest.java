@@ -2,11 +2,11 @@ package dev.keel.lab.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.Delete;
 import dev.keel.lab.checker.Operation.Retain;
 import dev.keel.lab.checker.Operation.Skip;
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

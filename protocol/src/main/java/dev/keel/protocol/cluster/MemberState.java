@@ -1,6 +1,6 @@
 package dev.keel.protocol.cluster;
 
-import dev.keel.protocol.codec.Tag;
+import dev.keel.protocol.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,7 @@
 package dev.keel.protocol.codec;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.protocol.Tag;
 
 /**
  * The encoding of a record, or of a sealed interface of records. Any thread may use it.

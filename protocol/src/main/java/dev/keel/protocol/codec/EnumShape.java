@@ -2,6 +2,7 @@ package dev.keel.protocol.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.Tag;
 import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,6 +2,7 @@ package dev.keel.protocol.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.Tag;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.Map;

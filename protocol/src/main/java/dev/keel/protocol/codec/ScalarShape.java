@@ -1,6 +1,6 @@
 package dev.keel.protocol.codec;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import java.util.Locale;
 
 /** The types that hold no others. Numbers are zigzag varints, so that -1 takes one byte. */

@@ -1,6 +1,7 @@
 package dev.keel.protocol.codec;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.protocol.Tag;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;

@@ -1,6 +1,6 @@
 package dev.keel.protocol.codec;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 
 /** Reads fields from bytes that nobody vouches for. No length is believed until it is checked. */
 public final class WireInput {

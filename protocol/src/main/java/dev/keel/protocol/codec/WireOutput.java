@@ -1,6 +1,6 @@
 package dev.keel.protocol.codec;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.Invariant;
 
 /**

@@ -1,7 +1,7 @@
 package dev.keel.protocol.group;
 
-import dev.keel.protocol.codec.Tag;
-import dev.keel.protocol.result.ErrorCode;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.result.Failure;
 
 /**

@@ -2,8 +2,8 @@ package dev.keel.protocol.group;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.keel.protocol.keys;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

@@ -1,6 +1,7 @@
 package dev.keel.protocol.record;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.NewRecord;
 import java.util.Arrays;
 import java.util.Map;
 
@@ -14,6 +15,13 @@ public final class RecordPacker {
 
   public RecordPacker(int expectedBytes) {
     packed = new byte[expectedBytes];
+  }
+
+  /** What counts against the cluster's limit on a record's size. */
+  public static long sizeOf(NewRecord record) {
+    return (long) record.key().length()
+        + record.value().length()
+        + packHeaders(record.headers()).length();
   }
 
   public void add(NewRecord record) {

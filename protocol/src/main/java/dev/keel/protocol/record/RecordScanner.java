@@ -1,9 +1,9 @@
 package dev.keel.protocol.record;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package dev.keel.protocol.result;
 
+import dev.keel.common.ErrorCode;
 import java.util.function.Consumer;
 
 /**

@@ -1,5 +1,10 @@
 package dev.keel.protocol.result;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.LeaderHint;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,15 @@ public record Failure(
   public static Failure notLeader(@Nullable LeaderHint redirect) {
     return new Failure(
         ErrorCode.NOT_LEADER, Outcome.REFUSED, "This broker does not lead that vnode.", redirect);
+  }
+
+  public static Failure of(KeelException thrown) {
+    return new Failure(thrown.code(), thrown.outcome(), requireNonNull(thrown.getMessage()), null);
+  }
+
+  /** The failure as an application sees it, without the redirect. */
+  public KeelException toException() {
+    return new KeelException(code, outcome, message);
   }
 
   public boolean isRefusal() {

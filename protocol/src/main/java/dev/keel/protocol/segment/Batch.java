@@ -1,6 +1,6 @@
 package dev.keel.protocol.segment;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 
 /**
  * Records of one producer as a segment stores and replicates them. A batch is never cut.

@@ -1,7 +1,7 @@
 package dev.keel.protocol.topic;
 
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 
 /**
  * The rule for names of topics and groups, which keeps them safe in URLs, shells and file names.

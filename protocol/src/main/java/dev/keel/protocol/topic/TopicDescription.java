@@ -1,6 +1,7 @@
 package dev.keel.protocol.topic;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;

@@ -1,5 +1,6 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
@@ -8,7 +9,6 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.GossipMessage;
-import dev.keel.protocol.codec.Tag;
 import java.util.List;
 
 /** Requests about the cluster itself. */

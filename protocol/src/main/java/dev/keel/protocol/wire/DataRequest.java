@@ -1,12 +1,13 @@
 package dev.keel.protocol.wire;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
-import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
@@ -15,7 +16,6 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package dev.keel.protocol.wire;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.Codec;
-import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,13 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.codec.Tag;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.FencingToken;
@@ -12,9 +15,6 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 
@@ -31,7 +31,7 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
    * Joins, creating the group if need be. {@code start} counts only for topics new to the group.
    */
   @Tag(301)
-  record Join(GroupName group, long nonce, List<TopicName> topics, Start start)
+  record Join(GroupName group, long nonce, List<TopicName> topics, StartPosition start)
       implements GroupRequest<Assignment> {
     public static final int MAX_TOPICS = 1000;
 
@@ -60,7 +60,7 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
   /** Commits a cursor and then, with {@code release}, gives up the keys that are being revoked. */
   @Tag(304)
   record Commit(
-      GroupName group, MemberId member, FencingToken token, Cursor cursor, boolean release)
+      GroupName group, MemberId member, FencingToken token, DecodedCursor cursor, boolean release)
       implements GroupRequest<Done> {}
 
   @Tag(305)
@@ -75,7 +75,7 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
 
   /** Asks whether the cursor's member had committed its positions before losing those keys. */
   @Tag(308)
-  record CheckCoverage(GroupName group, Cursor cursor)
+  record CheckCoverage(GroupName group, DecodedCursor cursor)
       implements GroupRequest<CheckCoverage.Answer> {
     public record Answer(Coverage coverage) {}
   }

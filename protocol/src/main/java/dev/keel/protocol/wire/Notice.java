@@ -1,10 +1,10 @@
 package dev.keel.protocol.wire;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.StepFunction;

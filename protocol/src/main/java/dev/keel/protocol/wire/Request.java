@@ -1,5 +1,6 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaMove;
@@ -7,7 +8,6 @@ import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
-import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;

@@ -1,13 +1,14 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.codec.Tag;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -20,7 +21,6 @@ import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +109,7 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   }
 
   @Tag(211)
-  record Resolve(TopicName topic, Start start) implements TopicRequest<ResolvedStart> {}
+  record Resolve(TopicName topic, StartPosition start) implements TopicRequest<ResolvedStart> {}
 
   @Tag(212)
   record MeasureLag(TopicName topic, TopicId id, StepFunction from) implements TopicRequest<Lag> {}

@@ -1,12 +1,12 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.common.Done;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;

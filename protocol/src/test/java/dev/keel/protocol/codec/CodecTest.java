@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.CodedOutputStream;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Samples.Call;
 import dev.keel.protocol.codec.Samples.Everything;
 import dev.keel.protocol.codec.Samples.Packed;
 import dev.keel.protocol.codec.Samples.Scalars;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import java.io.ByteArrayOutputStream;

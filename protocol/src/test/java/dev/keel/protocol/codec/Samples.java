@@ -1,10 +1,11 @@
 package dev.keel.protocol.codec;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.result.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

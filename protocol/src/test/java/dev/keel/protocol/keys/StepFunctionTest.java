@@ -3,7 +3,7 @@ package dev.keel.protocol.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

@@ -3,8 +3,9 @@ package dev.keel.protocol.record;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.common.Bytes;
+import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
 import java.util.Map;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -23,7 +24,7 @@ class RecordPackingTest {
     assertThat(scanner.next()).isTrue();
     assertThat(scanner.next()).isTrue();
     assertThat(new NewRecord(scanner.key(), scanner.value(), scanner.headers())).isEqualTo(record);
-    assertThat(scanner.size()).isEqualTo(record.size());
+    assertThat(scanner.size()).isEqualTo(RecordPacker.sizeOf(record));
     assertThat(scanner.next()).isFalse();
   }
 

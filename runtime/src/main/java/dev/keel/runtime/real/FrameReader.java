@@ -1,6 +1,6 @@
 package dev.keel.runtime.real;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;

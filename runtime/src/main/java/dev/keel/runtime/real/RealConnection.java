@@ -2,7 +2,7 @@ package dev.keel.runtime.real;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Network;
 import io.netty.buffer.ByteBuf;

@@ -1,6 +1,6 @@
 package dev.keel.runtime.real;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;

@@ -1,14 +1,14 @@
 package dev.keel.runtime.rpc;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Frame.Vigil.Pace;
 import dev.keel.protocol.wire.Notice;

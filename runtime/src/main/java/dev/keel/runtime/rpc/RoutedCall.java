@@ -1,10 +1,10 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Loop;

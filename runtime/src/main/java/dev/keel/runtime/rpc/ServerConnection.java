@@ -1,11 +1,11 @@
 package dev.keel.runtime.rpc;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.BetweenBrokers;

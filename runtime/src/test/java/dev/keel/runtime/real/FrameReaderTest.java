@@ -3,7 +3,7 @@ package dev.keel.runtime.real;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

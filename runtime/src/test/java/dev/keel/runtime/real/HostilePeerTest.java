@@ -2,7 +2,7 @@ package dev.keel.runtime.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Plane;
 import java.io.IOException;

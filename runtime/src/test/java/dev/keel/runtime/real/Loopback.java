@@ -1,6 +1,6 @@
 package dev.keel.runtime.real;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.keel.runtime.real;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.Timer;

@@ -3,7 +3,7 @@ package dev.keel.runtime.real;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Network;

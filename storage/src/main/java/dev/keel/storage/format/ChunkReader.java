@@ -2,7 +2,7 @@ package dev.keel.storage.format;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

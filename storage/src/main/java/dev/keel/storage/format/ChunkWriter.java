@@ -1,6 +1,6 @@
 package dev.keel.storage.format;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

@@ -1,6 +1,6 @@
 package dev.keel.storage.journal;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.storage.format.WriteBuffer;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.keel.storage.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;

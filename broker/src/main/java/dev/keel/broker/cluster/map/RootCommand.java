@@ -1,9 +1,9 @@
 package dev.keel.broker.cluster.map;
 
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the root group's state. Each answers with the map as it then stands. */

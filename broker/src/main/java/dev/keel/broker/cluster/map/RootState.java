@@ -3,13 +3,13 @@ package dev.keel.broker.cluster.map;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.raft.api.StateMachine;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.util.List;

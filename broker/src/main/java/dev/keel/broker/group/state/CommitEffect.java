@@ -1,14 +1,14 @@
 package dev.keel.broker.group.state;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
    * keys, or had committed that far when it released the key.
    */
   private static Result<CommitEffect> plan(
-      Group group, Member member, Cursor.Issuer issuer, GroupCommand.CommitCursor commit) {
+      Group group, Member member, DecodedCursor.Issuer issuer, GroupCommand.CommitCursor commit) {
     Generation issued = issuer.generation();
     Map<TopicId, StepFunction> positions = commit.cursor().positions();
     if (!issuer.member().equals(member.id())) {
@@ -68,7 +68,7 @@ record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
       }
       StepFunction before = subscribedTopic.committed();
       StepFunction after = before.max(owned.heldSince(issued).select(topic.getValue()));
-      if (Cursor.bounded(after) instanceof Result.Failed<StepFunction>(var refusal)) {
+      if (DecodedCursor.bounded(after) instanceof Result.Failed<StepFunction>(var refusal)) {
         return Result.failed(refusal);
       }
       if (!after.equals(before)) {

@@ -2,6 +2,8 @@ package dev.keel.broker.group.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Coverage;
@@ -13,8 +15,6 @@ import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;

@@ -1,6 +1,6 @@
 package dev.keel.broker.group.state;
 
-import dev.keel.protocol.codec.Tag;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.topic.TopicLayout;

@@ -1,7 +1,7 @@
 package dev.keel.broker.group.state;
 
-import dev.keel.protocol.codec.Tag;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.Tag;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
@@ -19,7 +19,7 @@ public sealed interface GroupCommand {
 
   @Tag(2)
   record CommitCursor(
-      GroupName group, MemberId member, FencingToken token, Cursor cursor, boolean release)
+      GroupName group, MemberId member, FencingToken token, DecodedCursor cursor, boolean release)
       implements GroupCommand {}
 
   @Tag(3)

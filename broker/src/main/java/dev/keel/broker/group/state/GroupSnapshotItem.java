@@ -1,6 +1,6 @@
 package dev.keel.broker.group.state;
 
-import dev.keel.protocol.codec.Tag;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.group.Generation;
 
 /** One item in a snapshot of a vnode's groups. */

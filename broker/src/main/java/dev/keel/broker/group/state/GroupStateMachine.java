@@ -1,13 +1,13 @@
 package dev.keel.broker.group.state;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.util.Collection;
 import java.util.Collections;
@@ -65,8 +65,8 @@ public final class GroupStateMachine {
   }
 
   /** Whether a cursor's member had committed its positions by the time that it lost those keys. */
-  public Coverage coverageOf(GroupName name, Cursor cursor) {
-    Cursor.Issuer issuer = cursor.issuer();
+  public Coverage coverageOf(GroupName name, DecodedCursor cursor) {
+    DecodedCursor.Issuer issuer = cursor.issuer();
     if (issuer == null || !issuer.group().equals(name) || cursor.positions().isEmpty()) {
       return Coverage.UNCOMMITTED;
     }

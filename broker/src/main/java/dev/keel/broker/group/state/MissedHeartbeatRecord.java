@@ -1,6 +1,6 @@
 package dev.keel.broker.group.state;
 
-import dev.keel.protocol.codec.Tag;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.group.MemberRef;
 
 /** A change to the {@link MissedHeartbeatTable}, in the log or in a snapshot. */

@@ -1,12 +1,12 @@
 package dev.keel.broker.liveness.gossip;
 
 import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Loop;

@@ -1,6 +1,7 @@
 package dev.keel.broker.liveness.gossip;
 
 import dev.keel.broker.cluster.map.ClusterMapStore;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterId;
@@ -10,7 +11,6 @@ import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.keel.broker.raft.api;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
 

@@ -1,6 +1,6 @@
 package dev.keel.broker.raft.api;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Result;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.keel.broker.raft.leader;
 
 import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.keel.broker.raft.log;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;

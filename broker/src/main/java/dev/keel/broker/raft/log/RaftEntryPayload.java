@@ -1,11 +1,11 @@
 package dev.keel.broker.raft.log;
 
 import dev.keel.broker.raft.api.Leadership;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.codec.Tag;
 import io.microraft.MembershipChangeMode;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;

@@ -3,10 +3,10 @@ package dev.keel.broker.raft.log;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.codec.Codec;
-import dev.keel.protocol.codec.Tag;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,7 @@ import dev.keel.broker.raft.log.RaftLogRecord.Entry;
 import dev.keel.broker.raft.log.RaftLogRecord.Opened;
 import dev.keel.broker.raft.log.RaftLogRecord.TermAndVote;
 import dev.keel.broker.raft.log.RaftLogRecord.Truncated;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;

@@ -3,7 +3,7 @@ package dev.keel.broker.raft.message;
 import dev.keel.broker.raft.log.RaftConfiguration;
 import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
-import dev.keel.protocol.codec.Tag;
+import dev.keel.protocol.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

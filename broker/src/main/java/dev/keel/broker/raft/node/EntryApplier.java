@@ -5,7 +5,7 @@ import static dev.keel.protocol.Invariant.check;
 import dev.keel.broker.raft.api.StateMachine;
 import dev.keel.broker.raft.log.RaftEntryPayload;
 import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Result;

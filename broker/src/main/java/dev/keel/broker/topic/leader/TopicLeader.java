@@ -23,17 +23,17 @@ import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealPlan;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -230,7 +230,7 @@ public final class TopicLeader {
               topic ->
                   done.<StepFunction>delegateFailure(
                           from -> positionResolver.lag(topic, from, lag.replyTo(done)))
-                      .complete(Cursor.bounded(lag.from())));
+                      .complete(DecodedCursor.bounded(lag.from())));
       case CheckAcknowledged check ->
           withTopic(
               check.topic(),

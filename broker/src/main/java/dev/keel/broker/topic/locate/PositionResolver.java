@@ -4,15 +4,15 @@ import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
@@ -45,21 +45,22 @@ public final class PositionResolver {
     this.locator = locator;
   }
 
-  public void resolve(Topic topic, Start start, Callback<ResolvedStart> done) {
+  public void resolve(Topic topic, StartPosition start, Callback<ResolvedStart> done) {
     TopicLayout layout = topic.layout();
     Callback<StepFunction> found =
         done.delegateFailure(positions -> done.ok(new ResolvedStart(layout, positions)));
     switch (start) {
-      case Start.Earliest earliest -> found.ok(topic.floor());
-      case Start.Latest latest -> acknowledgedEnds(topic, found);
-      case Start.At(long time) -> positionsAtTimestamp(topic, time, found);
-      case Start.From(Cursor cursor) -> found.complete(cursor.in(topic.name(), topic.id()));
+      case StartPosition.Earliest earliest -> found.ok(topic.floor());
+      case StartPosition.Latest latest -> acknowledgedEnds(topic, found);
+      case StartPosition.At(long time) -> positionsAtTimestamp(topic, time, found);
+      case StartPosition.From(DecodedCursor cursor) ->
+          found.complete(cursor.in(topic.name(), topic.id()));
     }
   }
 
   /** Asks only the writers whose segments a position is in, so other ranges may be unavailable. */
   public void checkAcknowledged(Topic topic, StepFunction positions, Callback<Done> done) {
-    if (Cursor.bounded(positions) instanceof Result.Failed<StepFunction>(var refusal)) {
+    if (DecodedCursor.bounded(positions) instanceof Result.Failed<StepFunction>(var refusal)) {
       done.fail(refusal);
       return;
     }

@@ -3,12 +3,12 @@ package dev.keel.broker.topic.locate;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.Topic;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
@@ -40,7 +40,7 @@ public final class SegmentLocator {
   public void locate(Locate request, Callback<Locate.Locations> done) {
     request.suspects().forEach(opener::markSuspect);
     done.<StepFunction>delegateFailure(from -> attempt(request, MAX_ATTEMPTS, done))
-        .complete(Cursor.bounded(request.from()));
+        .complete(DecodedCursor.bounded(request.from()));
   }
 
   /** Orders a location's replicas by how likely they are to serve it, with ties in random order. */
@@ -66,7 +66,7 @@ public final class SegmentLocator {
         done.delegateFailure(
             topic -> {
               if (request.id() != null && !request.id().equals(topic.id())) {
-                done.fail(Cursor.foreignTo(topic.name()));
+                done.fail(DecodedCursor.foreignTo(topic.name()));
               } else {
                 done.<List<SegmentLocation>>delegateFailure(
                         locations ->

@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.toList;
 
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;

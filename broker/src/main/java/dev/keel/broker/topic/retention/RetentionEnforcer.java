@@ -9,9 +9,9 @@ import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.ArrayList;
 import java.util.List;
 

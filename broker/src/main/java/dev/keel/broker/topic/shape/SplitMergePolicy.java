@@ -1,8 +1,8 @@
 package dev.keel.broker.topic.shape;
 
 import dev.keel.broker.topic.state.SealPlan;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -2,12 +2,13 @@ package dev.keel.broker.topic.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerTable;
@@ -19,7 +20,6 @@ import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,7 +1,8 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
@@ -9,7 +10,6 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest;
 import java.util.List;
 

@@ -1,12 +1,12 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.codec.Tag;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest;
 import java.util.List;
 

@@ -2,11 +2,12 @@ package dev.keel.broker.topic.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
@@ -15,7 +16,6 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
 import java.util.Collection;

@@ -2,8 +2,9 @@ package dev.keel.broker.group.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
@@ -12,7 +13,6 @@ import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicLayout;
@@ -213,8 +213,9 @@ class GroupStateMachineTest {
 
   private GroupCommand commit(Member member, boolean release) {
     Generation now = group().generation();
-    Cursor cursor =
-        new Cursor(Map.of(ID, keysOf(member).at(9)), new Cursor.Issuer(BILLING, now, member.id()));
+    DecodedCursor cursor =
+        new DecodedCursor(
+            Map.of(ID, keysOf(member).at(9)), new DecodedCursor.Issuer(BILLING, now, member.id()));
     return new GroupCommand.CommitCursor(
         BILLING, member.id(), new FencingToken(TERM, now), cursor, release);
   }

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
@@ -13,7 +14,6 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.TopicName;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

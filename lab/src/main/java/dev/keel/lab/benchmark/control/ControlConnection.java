@@ -1,6 +1,6 @@
 package dev.keel.lab.benchmark.control;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.codec.Codec;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;

@@ -2,7 +2,7 @@ package dev.keel.lab.benchmark.control;
 
 import dev.keel.lab.benchmark.generator.GeneratorCounts;
 import dev.keel.lab.benchmark.generator.GeneratorShard;
-import dev.keel.protocol.codec.Tag;
+import dev.keel.protocol.Tag;
 import java.util.List;
 
 /** What the conductor tells a generator process. Each is answered with a {@link Status}. */

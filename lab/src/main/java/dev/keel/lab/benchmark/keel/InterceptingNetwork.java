@@ -3,7 +3,7 @@ package dev.keel.lab.benchmark.keel;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.MemberRef;

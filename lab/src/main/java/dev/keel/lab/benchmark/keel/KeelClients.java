@@ -1,22 +1,23 @@
 package dev.keel.lab.benchmark.keel;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.group.GroupConsumer;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.produce.ProducerOptions;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.ReadRecord;
-import dev.keel.client.read.Reader;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Page;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.benchmark.system.CallResult;
 import dev.keel.lab.benchmark.system.SystemClients;
 import dev.keel.lab.benchmark.system.SystemMember;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.KeelException;
+import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.real.RealHost;
 import java.time.Duration;
@@ -40,7 +41,7 @@ final class KeelClients implements SystemClients {
   private static final Duration JOIN_LIMIT = Duration.ofMinutes(2);
   private static final int AUDIT_BATCH = 10_000;
 
-  private record Tapped(KeelClient keel, InterceptingNetwork tap) {}
+  private record Tapped(InternalClient keel, InterceptingNetwork tap) {}
 
   private final List<Address> brokers;
   private final RealHost host;
@@ -101,7 +102,7 @@ final class KeelClients implements SystemClients {
    */
   @Override
   public void audit(String topic, Sink sink) {
-    KeelClient keel = client(Thread.currentThread().getName()).keel();
+    InternalClient keel = client(Thread.currentThread().getName()).keel();
     Start from = Start.EARLIEST;
     for (boolean more = true; more; ) {
       Start start = from;
@@ -144,7 +145,7 @@ final class KeelClients implements SystemClients {
           answered.accept(
               thrown == null
                   ? CallResult.OK
-                  : thrown instanceof KeelException failed && failed.failure().isRefusal()
+                  : thrown instanceof KeelException failed && Failure.of(failed).isRefusal()
                       ? CallResult.REFUSED
                       : CallResult.UNKNOWN);
           return Done.DONE;
@@ -152,7 +153,7 @@ final class KeelClients implements SystemClients {
   }
 
   static boolean isTransient(CompletionException thrown) {
-    return thrown.getCause() instanceof KeelException failed && failed.failure().isTransient();
+    return thrown.getCause() instanceof KeelException failed && Failure.of(failed).isTransient();
   }
 
   /** Tries again as an application would, for as long as the cluster is merely unavailable. */
@@ -182,7 +183,7 @@ final class KeelClients implements SystemClients {
           InterceptingNetwork tap = new InterceptingNetwork(loop, host.network(), totals);
           List<Address> seeds = new ArrayList<>(brokers);
           Collections.rotate(seeds, number);
-          return new Tapped(KeelClient.on(loop, tap, seeds), tap);
+          return new Tapped(InternalClient.on(loop, tap, seeds), tap);
         });
   }
 }

@@ -2,16 +2,18 @@ package dev.keel.lab.benchmark.keel;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.internal.group.KeelConsumer;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
 import dev.keel.lab.benchmark.system.CallResult;
 import dev.keel.lab.benchmark.system.SystemClients;
 import dev.keel.lab.benchmark.system.SystemMember;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.result.Done;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +86,8 @@ final class KeelMember implements SystemMember {
     if (delivery.restarted()) {
       witness.restarted();
     }
-    witness.generation(requireNonNull(delivery.cursor().issuer()).generation().value());
+    witness.generation(
+        requireNonNull(DecodedCursor.of(delivery.cursor()).issuer()).generation().value());
     delivery.records().forEach(record -> KeelClients.pass(record, sink));
   }
 
@@ -111,15 +114,18 @@ final class KeelMember implements SystemMember {
 
   @Override
   public boolean isAssigned() {
-    return consumer.assignment().join().filter(assignment -> !assignment.isRevoking()).isPresent();
+    return KeelConsumer.assignmentOf(consumer)
+        .join()
+        .filter(assignment -> !assignment.isRevoking())
+        .isPresent();
   }
 
   @Override
   public void fallSilent() {
-    Optional<Assignment> assignment = consumer.assignment().join();
+    Optional<Assignment> assignment = KeelConsumer.assignmentOf(consumer).join();
     while (assignment.isEmpty()) { // It is joining again, and has no seat to be silent in yet.
       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
-      assignment = consumer.assignment().join();
+      assignment = KeelConsumer.assignmentOf(consumer).join();
     }
     silenced = new MemberRef(group, assignment.get().member());
     tap.silence(silenced);

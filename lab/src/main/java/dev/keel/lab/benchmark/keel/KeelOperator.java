@@ -1,16 +1,16 @@
 package dev.keel.lab.benchmark.keel;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.benchmark.system.SystemOperator;
 import dev.keel.lab.benchmark.workload.Population;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.VnodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,13 +33,13 @@ final class KeelOperator implements SystemOperator {
   private static final int REQUESTS_AT_ONCE = 1000;
 
   private final List<Address> brokers;
-  private final KeelClient client;
-  private final Admin admin;
+  private final InternalClient client;
+  private final ClusterAdmin admin;
 
   KeelOperator(List<String> addresses) {
     this.brokers = addresses.stream().map(Address::parse).toList();
-    this.client = KeelClient.connect(String.join(",", addresses));
-    this.admin = client.admin();
+    this.client = InternalClient.connect(String.join(",", addresses));
+    this.admin = client.clusterAdmin();
   }
 
   /** Waits too for leaders to be spread as they will stay. */

@@ -2,15 +2,15 @@ package dev.keel.lab.benchmark.soak;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.group.GroupConsumer;
-import dev.keel.client.produce.Producer;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Producer;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Bytes;
+import dev.keel.common.NewRecord;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.benchmark.workload.Arrivals;
 import dev.keel.lab.benchmark.workload.Population;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -28,7 +28,7 @@ final class SoakLoad implements AutoCloseable {
   private static final int RECORDS_A_POLL = 500;
 
   private final Population population;
-  private final List<KeelClient> clients;
+  private final List<InternalClient> clients;
   private final List<Producer> feeds;
   private final Map<Integer, CompletableFuture<GroupConsumer>> members = new HashMap<>();
   private final AtomicLong acknowledged = new AtomicLong();
@@ -41,7 +41,7 @@ final class SoakLoad implements AutoCloseable {
   SoakLoad(Population population, List<String> brokers, Duration retention) {
     this.population = population;
     this.clients =
-        Stream.generate(() -> KeelClient.connect(String.join(",", brokers)))
+        Stream.generate(() -> InternalClient.connect(String.join(",", brokers)))
             .limit(CLIENTS)
             .toList();
     this.feeds =
@@ -50,7 +50,7 @@ final class SoakLoad implements AutoCloseable {
         TopicSettings.DEFAULT.withRetention(retention.toMillis(), TopicSettings.UNLIMITED);
     population
         .topics()
-        .forEach(topic -> client(0).admin().createTopic(topic.name(), settings).join());
+        .forEach(topic -> client(0).clusterAdmin().createTopic(topic.name(), settings).join());
     IntStream.range(0, population.members().size() - population.churn().size()).forEach(this::join);
   }
 
@@ -73,7 +73,7 @@ final class SoakLoad implements AutoCloseable {
         Population.Split split = splits.remove();
         var unused =
             client(0)
-                .admin()
+                .clusterAdmin()
                 .split(population.topics().get(split.topic()).name(), key(split.key()));
       }
     }
@@ -85,7 +85,7 @@ final class SoakLoad implements AutoCloseable {
 
   @Override
   public void close() {
-    clients.forEach(KeelClient::close);
+    clients.forEach(InternalClient::close);
   }
 
   private void send(Arrivals event) {
@@ -134,7 +134,7 @@ final class SoakLoad implements AutoCloseable {
                 });
   }
 
-  private KeelClient client(int number) {
+  private InternalClient client(int number) {
     return clients.get(number % CLIENTS);
   }
 

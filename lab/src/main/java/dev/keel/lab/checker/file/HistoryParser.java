@@ -1,6 +1,8 @@
 package dev.keel.lab.checker.file;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.CursorRef;
@@ -41,9 +43,7 @@ import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.topic.TopicName;
 import java.util.HashMap;
 import java.util.List;

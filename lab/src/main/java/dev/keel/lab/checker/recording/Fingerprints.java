@@ -1,10 +1,10 @@
 package dev.keel.lab.checker.recording;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.keel.common.Bytes;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.TopicKey;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.record.NewRecord;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;

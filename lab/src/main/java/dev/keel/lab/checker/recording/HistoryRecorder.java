@@ -1,8 +1,14 @@
 package dev.keel.lab.checker.recording;
 
-import dev.keel.client.admin.Admin;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.read.ReadRecord;
+import dev.keel.client.Producer;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.History;
@@ -16,18 +22,12 @@ import dev.keel.lab.checker.Operation.Retain;
 import dev.keel.lab.checker.Operation.Standing;
 import dev.keel.lab.checker.ReadStart;
 import dev.keel.protocol.cluster.BrokerId;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.OwnedKeys;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -178,7 +178,7 @@ public final class HistoryRecorder {
 
   /** Describes a group, and gives its committed cursor as a place from which to read. */
   public CompletableFuture<Result<RecordedStart>> describe(
-      String client, Admin admin, String group) {
+      String client, ClusterAdmin admin, String group) {
     long invoked = now();
     return record(
             client,
@@ -251,7 +251,7 @@ public final class HistoryRecorder {
   private static Failure failureOf(Throwable thrown) {
     Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
     if (cause instanceof KeelException keel) {
-      return keel.failure();
+      return Failure.of(keel);
     }
     throw new CompletionException(cause);
   }

@@ -1,14 +1,14 @@
 package dev.keel.lab.checker.recording;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.FetchRequest;
-import dev.keel.client.group.GroupCalls;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.client.Delivery;
+import dev.keel.client.Start;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.result.Done;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

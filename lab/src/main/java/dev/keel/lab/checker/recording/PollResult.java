@@ -1,10 +1,11 @@
 package dev.keel.lab.checker.recording;
 
+import dev.keel.client.Start;
+import dev.keel.common.Cursor;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.CursorRef;
 import dev.keel.lab.checker.ReadStart;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
 import java.util.List;
 
 /** What one poll or fetch gave, with its cursor and the mark that stands for that. */
@@ -13,6 +14,6 @@ public record PollResult(
   /** The cursor goes through its text, as it would if an application saved it. */
   public RecordedStart recordedStart() {
     return new RecordedStart(
-        Start.from(Cursor.parse(cursor.toString())), new ReadStart.Saved(cursorRef));
+        Start.from(DecodedCursor.parse(cursor.toString())), new ReadStart.Saved(cursorRef));
   }
 }

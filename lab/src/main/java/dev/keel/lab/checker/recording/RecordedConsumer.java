@@ -1,8 +1,10 @@
 package dev.keel.lab.checker.recording;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.CursorRef;
 import dev.keel.lab.checker.Operation.Ask;
@@ -11,10 +13,8 @@ import dev.keel.lab.checker.Operation.Fetch;
 import dev.keel.lab.checker.Operation.Join;
 import dev.keel.lab.checker.Operation.Leave;
 import dev.keel.lab.checker.Operation.Skip;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
@@ -42,13 +42,13 @@ public final class RecordedConsumer {
   }
 
   public static CompletableFuture<Result<RecordedConsumer>> join(
-      HistoryRecorder recorder, KeelClient client, String group, List<String> topics) {
+      HistoryRecorder recorder, InternalClient client, String group, List<String> topics) {
     return join(recorder, client, group, topics, RecordedStart.EARLIEST);
   }
 
   public static CompletableFuture<Result<RecordedConsumer>> join(
       HistoryRecorder recorder,
-      KeelClient client,
+      InternalClient client,
       String group,
       List<String> topics,
       RecordedStart start) {
@@ -115,8 +115,8 @@ public final class RecordedConsumer {
         group,
         null,
         delivery
-            .map(got -> got.cursor().issuer())
-            .map(Cursor.Issuer::generation)
+            .map(got -> DecodedCursor.of(got.cursor()).issuer())
+            .map(DecodedCursor.Issuer::generation)
             .orElse(Generation.NONE),
         delivery.map(PollResult::events).orElse(List.of()));
   }

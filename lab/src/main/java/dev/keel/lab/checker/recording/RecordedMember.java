@@ -1,7 +1,8 @@
 package dev.keel.lab.checker.recording;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.FetchRequest;
+import dev.keel.client.Delivery;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.common.Done;
 import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.CursorRef;
 import dev.keel.lab.checker.Operation;
@@ -9,7 +10,6 @@ import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;

@@ -1,14 +1,14 @@
 package dev.keel.lab.checker.recording;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Page;
+import dev.keel.client.Reader;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Done;
 import dev.keel.lab.checker.CursorRef;
 import dev.keel.lab.checker.Operation.Finish;
 import dev.keel.lab.checker.Operation.Open;
 import dev.keel.lab.checker.Operation.Read;
 import dev.keel.lab.checker.Operation.Skip;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class RecordedReader implements AutoCloseable {
   }
 
   public static CompletableFuture<Result<RecordedReader>> open(
-      HistoryRecorder recorder, KeelClient client, String topic, RecordedStart recordedStart) {
+      HistoryRecorder recorder, InternalClient client, String topic, RecordedStart recordedStart) {
     String name = "reader-" + recorder.now();
     return recorder
         .record(

@@ -1,7 +1,7 @@
 package dev.keel.lab.checker.recording;
 
+import dev.keel.client.Start;
 import dev.keel.lab.checker.ReadStart;
-import dev.keel.protocol.cursor.Start;
 
 /** Where to begin reading, as Keel is told it and as the history names it. */
 public record RecordedStart(Start start, ReadStart beginning) {

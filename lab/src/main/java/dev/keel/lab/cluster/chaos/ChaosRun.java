@@ -1,6 +1,6 @@
 package dev.keel.lab.cluster.chaos;
 
-import dev.keel.client.KeelClient;
+import dev.keel.client.internal.InternalClient;
 import dev.keel.lab.checker.CoverageCase;
 import dev.keel.lab.checker.History;
 import dev.keel.lab.checker.LivenessDeadlines;
@@ -34,12 +34,12 @@ public final class ChaosRun {
   private long reread;
 
   private ChaosRun(
-      ChaosPlan plan, ChaosCluster chaosCluster, KeelClient operator, ChaosLog chaosLog) {
+      ChaosPlan plan, ChaosCluster chaosCluster, InternalClient operator, ChaosLog chaosLog) {
     this.plan = plan;
     this.chaosCluster = chaosCluster;
     this.chaosLog = chaosLog;
     this.waiter = new ClusterWaiter(chaosCluster::exits);
-    this.health = new ClusterHealth(operator.admin(), chaosCluster.brokers().size(), waiter);
+    this.health = new ClusterHealth(operator.clusterAdmin(), chaosCluster.brokers().size(), waiter);
     this.earlierRounds = new EarlierRounds(operator, waiter);
   }
 
@@ -50,8 +50,8 @@ public final class ChaosRun {
             plan.servers().isEmpty()
                 ? LocalCluster.start(plan, directory, chaosLog)
                 : new RemoteCluster(plan.servers(), chaosLog);
-        KeelClient operator =
-            KeelClient.connect(
+        InternalClient operator =
+            InternalClient.connect(
                 chaosCluster.brokers().stream()
                     .map(Address::toString)
                     .collect(Collectors.joining(",")))) {

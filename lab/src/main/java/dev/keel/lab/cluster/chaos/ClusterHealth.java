@@ -1,8 +1,8 @@
 package dev.keel.lab.cluster.chaos;
 
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.DiskId;
 import java.time.Duration;
@@ -16,12 +16,12 @@ final class ClusterHealth {
   private static final int REPLICAS = 3;
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(200);
 
-  private final Admin admin;
+  private final ClusterAdmin admin;
   private final int brokers;
   private final ClusterWaiter waiter;
   private String lastSeen = "no answer";
 
-  ClusterHealth(Admin admin, int brokers, ClusterWaiter waiter) {
+  ClusterHealth(ClusterAdmin admin, int brokers, ClusterWaiter waiter) {
     this.admin = admin;
     this.brokers = brokers;
     this.waiter = waiter;

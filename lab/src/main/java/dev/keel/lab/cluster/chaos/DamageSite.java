@@ -1,7 +1,7 @@
 package dev.keel.lab.cluster.chaos;
 
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.traffic.RandomChoices;
-import dev.keel.protocol.Bytes;
 import dev.keel.storage.format.FileKind;
 import java.io.IOException;
 import java.io.RandomAccessFile;

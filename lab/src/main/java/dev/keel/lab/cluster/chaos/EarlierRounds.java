@@ -1,15 +1,15 @@
 package dev.keel.lab.cluster.chaos;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Page;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.History;
 import dev.keel.lab.checker.Operation;
 import dev.keel.lab.checker.TopicKey;
 import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.cluster.traffic.TrafficMix;
-import dev.keel.protocol.cursor.Start;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,11 +35,11 @@ final class EarlierRounds {
    */
   private record Shelf(TrafficMix mix, List<AppRecord> events, Set<AppRecord> undecided) {}
 
-  private final KeelClient client;
+  private final InternalClient client;
   private final ClusterWaiter waiter;
   private final List<Shelf> shelves = new ArrayList<>();
 
-  EarlierRounds(KeelClient client, ClusterWaiter waiter) {
+  EarlierRounds(InternalClient client, ClusterWaiter waiter) {
     this.client = client;
     this.waiter = waiter;
   }
@@ -62,10 +62,12 @@ final class EarlierRounds {
       TrafficMix gone = shelves.remove(1).mix();
       gone.groups()
           .forEach(
-              group -> waiter.answer("a group was deleted", client.admin().deleteGroup(group)));
+              group ->
+                  waiter.answer("a group was deleted", client.clusterAdmin().deleteGroup(group)));
       Stream.concat(gone.topics().keySet().stream(), Stream.of(gone.recreatedTopic()))
           .forEach(
-              topic -> waiter.answer("a topic was deleted", client.admin().deleteTopic(topic)));
+              topic ->
+                  waiter.answer("a topic was deleted", client.clusterAdmin().deleteTopic(topic)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.chaos;
 
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.chaos.http.HttpMemberCalls;
 import dev.keel.lab.cluster.chaos.http.HttpPublisher;
 import dev.keel.lab.cluster.chaos.http.RoundRobinHttpClient;
@@ -7,7 +8,6 @@ import dev.keel.lab.cluster.traffic.ClientRole;
 import dev.keel.lab.cluster.traffic.RecordContents;
 import dev.keel.lab.cluster.traffic.TrafficMix;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

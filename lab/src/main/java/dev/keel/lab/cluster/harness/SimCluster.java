@@ -1,22 +1,22 @@
 package dev.keel.lab.cluster.harness;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.ReadRecord;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Page;
+import dev.keel.client.Producer;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.KeelException;
+import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.VnodeStatus;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
@@ -42,7 +42,7 @@ public final class SimCluster {
   private final List<SimBroker> brokers = new ArrayList<>();
   private final List<Address> seeds = new ArrayList<>();
   private final StorageSettings storage;
-  private final KeelClient operator;
+  private final InternalClient operator;
   private int clients;
 
   /** Three brokers, whose storage is so small that every story rolls journals and sorts files. */
@@ -101,19 +101,20 @@ public final class SimCluster {
   }
 
   /** A client that no fault is aimed at. */
-  public KeelClient client() {
+  public InternalClient client() {
     return operator;
   }
 
-  public Admin admin() {
-    return operator.admin();
+  public ClusterAdmin admin() {
+    return operator.clusterAdmin();
   }
 
   public SimClient newClient() {
     Machine machine = world.addMachine("client-" + clients++);
     Host host = machine.start();
     Loop loop = host.newLoop("client");
-    return new SimClient(machine, loop, host.network(), KeelClient.on(loop, host.network(), seeds));
+    return new SimClient(
+        machine, loop, host.network(), InternalClient.on(loop, host.network(), seeds));
   }
 
   public void runFor(Duration duration) {
@@ -129,7 +130,7 @@ public final class SimCluster {
     runUntil(future::isDone);
     if (future.isCompletedExceptionally()
         && future.exceptionNow() instanceof KeelException failed) {
-      throw new KeelException(failed.failure());
+      throw Failure.of(failed).toException();
     }
     return future.join();
   }
@@ -139,7 +140,7 @@ public final class SimCluster {
     try {
       throw new AssertionError("Expected a failure, but got " + await(future));
     } catch (KeelException e) {
-      return e.failure();
+      return Failure.of(e);
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.keel.lab.cluster.simulation;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;

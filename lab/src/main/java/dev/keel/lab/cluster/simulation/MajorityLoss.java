@@ -1,19 +1,19 @@
 package dev.keel.lab.cluster.simulation;
 
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.GroupConsumer;
-import dev.keel.client.read.ReadRecord;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.Cursor;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.segment.Placement;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +35,7 @@ final class MajorityLoss {
   private static final Duration WAIT = Duration.ofSeconds(10);
 
   private final SimCluster cluster;
-  private final Admin admin;
+  private final ClusterAdmin admin;
   private final RunLog runLog;
   private final RandomChoices random;
 

@@ -1,18 +1,18 @@
 package dev.keel.lab.cluster.simulation;
 
-import dev.keel.client.session.ClientSession;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.traffic.RawConnection;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
@@ -81,7 +81,7 @@ final class ReplicaComparison {
 
   private List<Stretch> stretchesOf(TopicName topic) {
     Map<SegmentId, Stretch> stretches = new LinkedHashMap<>();
-    StepFunction ends = ask(new TopicRequest.Resolve(topic, Start.LATEST)).positions();
+    StepFunction ends = ask(new TopicRequest.Resolve(topic, StartPosition.LATEST)).positions();
     for (Segment active : ask(new TopicRequest.DescribeTopic(topic)).ranges()) {
       long end = ends.at(active.keys().from());
       stretches.put(
@@ -89,7 +89,7 @@ final class ReplicaComparison {
           new Stretch(
               active.id(), active.keys(), active.start(), end, active.placement().replicas()));
     }
-    StepFunction from = ask(new TopicRequest.Resolve(topic, Start.EARLIEST)).positions();
+    StepFunction from = ask(new TopicRequest.Resolve(topic, StartPosition.EARLIEST)).positions();
     while (!from.isEmpty()) {
       for (SegmentLocation location :
           ask(new TopicRequest.Locate(topic, null, from, List.of())).locations()) {
@@ -161,8 +161,7 @@ final class ReplicaComparison {
                             stretch.segment(), from, stretch.end(), READ_BYTES, true)))
                 .batches());
       } catch (KeelException e) {
-        throw KeelException.refused(
-            e.failure().code(), stretch + " at " + holder + ": " + e.getMessage());
+        throw KeelException.refused(e.code(), stretch + " at " + holder + ": " + e.getMessage());
       }
     }
     return batches;

@@ -1,11 +1,11 @@
 package dev.keel.lab.cluster.simulation;
 
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.simulation.faults.NemesisProfile;
 import dev.keel.lab.cluster.traffic.ClientRole;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.lab.cluster.traffic.RecordContents;
 import dev.keel.lab.cluster.traffic.TrafficMix;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

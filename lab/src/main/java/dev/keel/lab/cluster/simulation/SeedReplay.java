@@ -3,7 +3,7 @@ package dev.keel.lab.cluster.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.keel.broker.raft.message.RaftEnvelope;
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;

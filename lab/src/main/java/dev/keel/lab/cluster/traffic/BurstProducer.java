@@ -1,11 +1,11 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.client.produce.Producer;
-import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.LivenessDeadlines;
 import dev.keel.lab.checker.Operation;
-import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 

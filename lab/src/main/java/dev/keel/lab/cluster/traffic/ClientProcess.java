@@ -1,6 +1,6 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.client.KeelClient;
+import dev.keel.client.internal.InternalClient;
 import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Callback;
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 public final class ClientProcess {
   final Loop loop;
   final Network network;
-  final KeelClient keel;
+  final InternalClient keel;
   final RandomChoices random;
   final HistoryRecorder recorder;
   final HistoryRecorder probes;
@@ -24,7 +24,7 @@ public final class ClientProcess {
       String name, Loop loop, Network network, List<Address> seeds, HistoryRecorder recorder) {
     this.loop = loop;
     this.network = network;
-    this.keel = KeelClient.on(loop, network, seeds);
+    this.keel = InternalClient.on(loop, network, seeds);
     this.random = new RandomChoices(loop.random());
     this.recorder = recorder.on(name);
     this.probes = recorder.pinnedOn(hostsOf(name).getLast());

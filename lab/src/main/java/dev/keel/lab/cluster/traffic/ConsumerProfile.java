@@ -1,9 +1,9 @@
 package dev.keel.lab.cluster.traffic;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedStart;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;

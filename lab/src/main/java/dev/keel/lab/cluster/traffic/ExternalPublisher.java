@@ -1,7 +1,7 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.Done;
+import dev.keel.common.Done;
+import dev.keel.common.NewRecord;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

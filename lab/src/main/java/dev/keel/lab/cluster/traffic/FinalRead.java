@@ -1,14 +1,14 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.client.read.ReadRecord;
-import dev.keel.client.read.Reader;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.common.Cursor;
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedReader;
 import dev.keel.lab.cluster.traffic.SavedCursors.Bookmark;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.ProducerOptions;
 import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.checker.recording.MemberCalls;
 import dev.keel.lab.checker.recording.RecordedMember;

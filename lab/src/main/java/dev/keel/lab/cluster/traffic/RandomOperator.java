@@ -1,9 +1,9 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.client.admin.Admin;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Bytes;
 import dev.keel.lab.checker.Operation;
 import dev.keel.lab.cluster.traffic.SavedCursors.Bookmark;
-import dev.keel.protocol.Bytes;
 
 /** Splits and merges, and notes where groups have committed. */
 final class RandomOperator {
@@ -13,13 +13,13 @@ final class RandomOperator {
   private final TrafficContext context;
   private final ClientProcess clientProcess;
   private final RandomChoices random;
-  private final Admin admin;
+  private final ClusterAdmin admin;
 
   RandomOperator(TrafficContext context, ClientProcess clientProcess) {
     this.context = context;
     this.clientProcess = clientProcess;
     this.random = clientProcess.random;
-    this.admin = clientProcess.keel.admin();
+    this.admin = clientProcess.keel.clusterAdmin();
   }
 
   void run() {

@@ -1,10 +1,10 @@
 package dev.keel.lab.cluster.traffic;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedReader;
 import dev.keel.lab.cluster.traffic.SavedCursors.Bookmark;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.util.HashSet;
 import java.util.Set;

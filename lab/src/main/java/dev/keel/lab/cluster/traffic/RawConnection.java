@@ -2,16 +2,15 @@ package dev.keel.lab.cluster.traffic;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.session.ClientSession;
-import dev.keel.protocol.Bytes;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -110,7 +109,7 @@ public final class RawConnection implements Connection.Handler {
 
   private CompletableFuture<Bytes> ask(LongFunction<Frame> frame) {
     if (waiting.size() == MOST_WAITING) {
-      return CompletableFuture.failedFuture(new KeelException(CROWDED));
+      return CompletableFuture.failedFuture(CROWDED.toException());
     }
     CompletableFuture<Bytes> answer = new CompletableFuture<>();
     waiting.put(++lastId, result -> ClientSession.complete(answer, result));

@@ -24,6 +24,6 @@ final class RawConnections {
   /** Goes on only if the station's client knows where the disk is. */
   void find(DiskId disk, Consumer<Address> next) {
     clientProcess.look(
-        clientProcess.keel.admin().view(), view -> view.addressOf(disk).ifPresent(next));
+        clientProcess.keel.clusterAdmin().view(), view -> view.addressOf(disk).ifPresent(next));
   }
 }

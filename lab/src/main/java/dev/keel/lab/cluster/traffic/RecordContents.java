@@ -1,7 +1,7 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.record.NewRecord;
+import dev.keel.common.Bytes;
+import dev.keel.common.NewRecord;
 import java.util.Map;
 
 /**

@@ -1,12 +1,12 @@
 package dev.keel.lab.cluster.traffic;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.Operation.DeleteGroup;
 import dev.keel.lab.checker.recording.MemberCalls;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedConsumer;
 import dev.keel.lab.checker.recording.RecordedMember;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -146,7 +146,7 @@ final class RecreatedGroup {
   private CompletableFuture<Result<Done>> tryToDelete() {
     return clientProcess.recorder.record(
         "operator",
-        () -> clientProcess.keel.admin().deleteGroup(group),
+        () -> clientProcess.keel.clusterAdmin().deleteGroup(group),
         (call, done) -> new DeleteGroup(call, group));
   }
 }

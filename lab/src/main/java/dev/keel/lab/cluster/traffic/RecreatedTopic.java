@@ -1,9 +1,9 @@
 package dev.keel.lab.cluster.traffic;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.checker.Operation.Delete;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.topic.TopicSettings;
 
 /**
  * A topic that is deleted and made again under one name, while all keep using it. The last one is
@@ -43,7 +43,7 @@ final class RecreatedTopic {
   private void create() {
     clientProcess.then(
         clientProcess.recorder.retain(
-            topic, settings, () -> clientProcess.keel.admin().createTopic(topic, settings)),
+            topic, settings, () -> clientProcess.keel.clusterAdmin().createTopic(topic, settings)),
         created ->
             clientProcess.loop.schedule(
                 clientProcess.random.millis(500, 12_000), this::deleteUnlessCalm),
@@ -61,7 +61,7 @@ final class RecreatedTopic {
     clientProcess.then(
         clientProcess.recorder.record(
             "operator",
-            () -> clientProcess.keel.admin().deleteTopic(topic),
+            () -> clientProcess.keel.clusterAdmin().deleteTopic(topic),
             (call, done) -> new Delete(call, topic)),
         result -> {
           if (result instanceof Result.Ok

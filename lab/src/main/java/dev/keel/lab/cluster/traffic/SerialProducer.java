@@ -1,6 +1,6 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.protocol.record.NewRecord;
+import dev.keel.common.NewRecord;
 import dev.keel.protocol.result.Result;
 import java.util.List;
 import java.util.stream.Stream;

@@ -7,6 +7,7 @@ import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedMember;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupDescription;
@@ -83,7 +84,7 @@ final class StaleTokenClient {
   /** Learns the present token and coordinator. */
   void lookAround() {
     clientProcess.look(
-        clientProcess.keel.admin().describeGroup(group),
+        clientProcess.keel.clusterAdmin().describeGroup(group),
         status ->
             rawConnections.find(
                 status.description().coordinator(), at -> remember(status.description(), at)));
@@ -91,7 +92,7 @@ final class StaleTokenClient {
 
   /** A cursor is fit for the tokens of its own generation and later ones. */
   void note(PollResult received) {
-    Generation issued = requireNonNull(received.cursor().issuer()).generation();
+    Generation issued = requireNonNull(DecodedCursor.of(received.cursor()).issuer()).generation();
     memories.stream()
         .filter(memory -> !issued.isAfter(memory.token.generation()))
         .forEach(memory -> memory.received = received);
@@ -128,7 +129,7 @@ final class StaleTokenClient {
 
   private void findSegment(Memory memory, OwnedKeys holding) {
     clientProcess.look(
-        clientProcess.keel.admin().describeTopic(holding.topic().value()),
+        clientProcess.keel.clusterAdmin().describeTopic(holding.topic().value()),
         topic ->
             topic.ranges().stream()
                 .filter(segment -> holding.holdsAll(KeySet.of(segment.keys())))
@@ -151,7 +152,7 @@ final class StaleTokenClient {
     StepFunction reached =
         memory.received == null
             ? null
-            : memory.received.cursor().positions().get(segment.id().topic());
+            : DecodedCursor.of(memory.received.cursor()).positions().get(segment.id().topic());
     long from = reached == null ? segment.start() : Math.max(segment.start(), reached.lowest());
     var staleTokenStream =
         new StaleTokenStream(
@@ -180,7 +181,11 @@ final class StaleTokenClient {
     if (received != null) {
       var commit =
           new GroupRequest.Commit(
-              memberRef.group(), memberRef.member(), memory.token, received.cursor(), false);
+              memberRef.group(),
+              memberRef.member(),
+              memory.token,
+              DecodedCursor.of(received.cursor()),
+              false);
       clientProcess.abandon(
           clientProcess.probes.record(
               received.cursorRef().client(),

@@ -1,12 +1,12 @@
 package dev.keel.lab.cluster.traffic;
 
+import dev.keel.common.Done;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.Operation;
 import dev.keel.lab.checker.recording.HistoryRecorder;
-import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.record.RecordScanner;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.Notice;

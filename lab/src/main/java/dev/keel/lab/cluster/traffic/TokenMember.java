@@ -2,11 +2,11 @@ package dev.keel.lab.cluster.traffic;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedMember;
 import dev.keel.protocol.group.FencingToken;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.ProducerOptions;
+import dev.keel.common.Bytes;
+import dev.keel.common.NewRecord;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.checker.AppRecord;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.record.NewRecord;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,7 +50,7 @@ public final class Traffic {
     return forEachTopic(
         (topic, settings) ->
             office.recorder.retain(
-                topic, settings, () -> office.keel.admin().createTopic(topic, settings)));
+                topic, settings, () -> office.keel.clusterAdmin().createTopic(topic, settings)));
   }
 
   /** Sets the operator to work. */
@@ -118,7 +118,7 @@ public final class Traffic {
       String topic, TopicSettings settings) {
     TopicSettings kept = settings.withRetention(TopicSettings.UNLIMITED, TopicSettings.UNLIMITED);
     return office.recorder.retain(
-        topic, kept, () -> office.keel.admin().alterTopic(topic, old -> kept));
+        topic, kept, () -> office.keel.clusterAdmin().alterTopic(topic, old -> kept));
   }
 
   private BooleanSupplier forEachTopic(

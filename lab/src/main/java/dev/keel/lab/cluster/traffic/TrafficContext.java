@@ -1,8 +1,8 @@
 package dev.keel.lab.cluster.traffic;
 
+import dev.keel.common.NewRecord;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.cluster.traffic.SavedCursors.Bookmark;
-import dev.keel.protocol.record.NewRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package dev.keel.lab.cluster.traffic;
 
-import dev.keel.protocol.topic.TopicSettings;
+import dev.keel.common.TopicSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.SequencedMap;

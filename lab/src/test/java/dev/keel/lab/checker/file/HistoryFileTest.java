@@ -3,6 +3,7 @@ package dev.keel.lab.checker.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.CursorRef;
@@ -43,7 +44,6 @@ import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
 import java.io.IOException;

@@ -2,14 +2,14 @@ package dev.keel.lab.checker.recording;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.FaultEffect;
 import dev.keel.lab.checker.History;
 import dev.keel.lab.checker.Operation.Fault;
 import dev.keel.lab.checker.Operation.Produce;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.Done;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

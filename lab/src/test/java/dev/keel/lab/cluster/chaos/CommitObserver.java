@@ -2,7 +2,7 @@ package dev.keel.lab.cluster.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.Admin;
+import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.checker.recording.RecordedStart;
 import java.util.List;
@@ -20,7 +20,7 @@ final class CommitObserver implements AutoCloseable {
   private final List<RecordedStart> seen = new CopyOnWriteArrayList<>();
   private final Future<?> looking;
 
-  CommitObserver(HistoryRecorder recorder, Admin admin, List<String> groups) {
+  CommitObserver(HistoryRecorder recorder, ClusterAdmin admin, List<String> groups) {
     Runnable look =
         () ->
             groups.forEach(

@@ -4,7 +4,9 @@ import static dev.keel.lab.cluster.chaos.RecordedLoad.TOPIC;
 import static dev.keel.lab.cluster.chaos.RecordedLoad.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.Admin;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.CoverageCase;
 import dev.keel.lab.checker.Operation;
@@ -12,10 +14,8 @@ import dev.keel.lab.checker.Verdict;
 import dev.keel.lab.checker.recording.RecordedReader;
 import dev.keel.lab.checker.recording.RecordedStart;
 import dev.keel.lab.cluster.traffic.RandomChoices;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +67,7 @@ class ExactResumeIT {
   }
 
   private CompletableFuture<Result<TopicDescription>> reshape(RecordedLoad play) {
-    Admin admin = play.keel.admin();
+    ClusterAdmin admin = play.keel.clusterAdmin();
     Bytes key = Bytes.utf8("ship-" + random.from(1, RecordedLoad.CARGO.keys()));
     boolean grow = admin.describeTopic(TOPIC).join().ranges().size() < random.from(2, MOST_RANGES);
     return play.recorder.record(

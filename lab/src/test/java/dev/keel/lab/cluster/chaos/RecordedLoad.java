@@ -3,7 +3,8 @@ package dev.keel.lab.cluster.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.client.KeelClient;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.Verdict;
 import dev.keel.lab.checker.recording.HistoryRecorder;
@@ -15,7 +16,6 @@ import dev.keel.lab.cluster.traffic.RecordContents;
 import dev.keel.lab.cluster.traffic.TrafficMix;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,7 +35,7 @@ final class RecordedLoad implements AutoCloseable {
   static final ClusterWaiter PATIENCE = new ClusterWaiter(List::of);
 
   final DevClusterFixture cluster = DevClusterFixture.start();
-  final KeelClient keel = KeelClient.connect(cluster.servers());
+  final InternalClient keel = InternalClient.connect(cluster.servers());
   final HistoryRecorder recorder = new HistoryRecorder(System::nanoTime);
   final RoundClients clients;
 
@@ -57,7 +57,7 @@ final class RecordedLoad implements AutoCloseable {
 
   RecordedLoad(TrafficMix mix) {
     topics = List.copyOf(mix.topics().keySet());
-    commitObserver = new CommitObserver(recorder, keel.admin(), mix.groups());
+    commitObserver = new CommitObserver(recorder, keel.clusterAdmin(), mix.groups());
     clients =
         new RoundClients(
             new RemoteCluster(Address.parseAll(cluster.servers()), news -> {}),

@@ -3,10 +3,10 @@ package dev.keel.lab.cluster.chaos;
 import static dev.keel.lab.cluster.chaos.RecordedLoad.ok;
 
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.common.Done;
 import dev.keel.lab.checker.recording.MemberCalls;
 import dev.keel.lab.checker.recording.PollResult;
 import dev.keel.lab.checker.recording.RecordedMember;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;

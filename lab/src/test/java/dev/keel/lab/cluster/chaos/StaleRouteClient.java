@@ -3,14 +3,15 @@ package dev.keel.lab.cluster.chaos;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.GroupStatus;
-import dev.keel.client.group.FetchRequest;
+import dev.keel.client.internal.admin.GroupStatus;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.common.KeelException;
 import dev.keel.lab.checker.recording.MemberCalls;
 import dev.keel.lab.cluster.chaos.http.HttpMemberCalls;
 import dev.keel.lab.cluster.chaos.http.RoundRobinHttpClient;
 import dev.keel.lab.cluster.traffic.RawConnection;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Member;
@@ -18,7 +19,6 @@ import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -58,7 +58,7 @@ final class StaleRouteClient implements AutoCloseable {
   private final RealHost host = new RealHost("old-route", fatal::complete);
   private final Loop loop = host.newLoop("loop");
   private final GroupDescription group;
-  private final Cursor committed;
+  private final DecodedCursor committed;
   private final List<Source> sources;
   private final MemberCalls http;
   private final List<RawConnection> lines;
@@ -102,7 +102,8 @@ final class StaleRouteClient implements AutoCloseable {
     FencingToken token = group.token();
     Map<TopicId, StepFunction> own = new HashMap<>(committed.positions());
     own.replaceAll((topic, positions) -> member.ownedKeys().getFirst().keys().select(positions));
-    Cursor cursor = new Cursor(own, Cursor.Issuer.of(memberRef, token.generation()));
+    DecodedCursor cursor =
+        new DecodedCursor(own, DecodedCursor.Issuer.of(memberRef, token.generation()));
     probes.add(
         new Probe(
             "commit",

@@ -7,21 +7,21 @@ import static dev.keel.lab.cluster.chaos.RecordedLoad.ok;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.GroupStatus;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.GroupStatus;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.checker.CoverageCase;
 import dev.keel.lab.checker.Verdict;
 import dev.keel.lab.checker.recording.RecordedStart;
 import dev.keel.lab.cluster.chaos.StaleRouteClient.Probe;
 import dev.keel.lab.cluster.chaos.StaleRouteClient.Source;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +44,7 @@ class WokenCoordinatorIT {
   void itRefusesTheOldTermAndTheMembersCarryOn() {
     try (RecordedLoad play = new RecordedLoad(TopicSettings.DEFAULT.withMinRanges(RANGES))) {
       DevClusterFixture cluster = play.cluster;
-      Admin admin = play.keel.admin();
+      ClusterAdmin admin = play.keel.clusterAdmin();
       Source sealed = sealASegment(play);
       play.startThreeMembers();
       play.clients.awaitProgress();
@@ -101,7 +101,7 @@ class WokenCoordinatorIT {
   /** The woken broker could serve a sealed segment on nobody's word but its own. */
   private static Source sealASegment(RecordedLoad play) {
     play.read(RecordedStart.EARLIEST, play.clients.writeEachKey()).close();
-    Admin admin = play.keel.admin();
+    ClusterAdmin admin = play.keel.clusterAdmin();
     Bytes key = Bytes.utf8("ship-0");
     Segment parent = segmentOf(key, admin.describeTopic(TOPIC).join());
     Segment child = segmentOf(key, admin.split(TOPIC, key).join());
@@ -116,14 +116,14 @@ class WokenCoordinatorIT {
         .orElseThrow();
   }
 
-  private static List<Source> writtenByCoordinator(Admin admin, GroupStatus group) {
+  private static List<Source> writtenByCoordinator(ClusterAdmin admin, GroupStatus group) {
     return admin.describeTopic(TOPIC).join().ranges().stream()
         .filter(segment -> segment.placement().writer().equals(group.description().coordinator()))
         .map(segment -> new Source(segment, segment.keys(), SegmentLocation.OPEN))
         .toList();
   }
 
-  private static GroupStatus describe(Admin admin) {
+  private static GroupStatus describe(ClusterAdmin admin) {
     return admin.describeGroup(GROUP).join();
   }
 

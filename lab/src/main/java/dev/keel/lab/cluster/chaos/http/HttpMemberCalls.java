@@ -1,20 +1,21 @@
 package dev.keel.lab.cluster.chaos.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.FetchRequest;
-import dev.keel.client.read.ReadRecord;
-import dev.keel.client.read.RecordId;
+import dev.keel.client.Delivery;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.RecordId;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.common.Bytes;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
 import dev.keel.lab.checker.recording.MemberCalls;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cursor.Cursor;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.result.Done;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -98,7 +99,7 @@ public record HttpMemberCalls(RoundRobinHttpClient roundRobinHttpClient) impleme
     answer.required("records").forEach(record -> records.add(record(record)));
     return new Delivery(
         records,
-        Cursor.parse(answer.required("cursor").asText()),
+        DecodedCursor.parse(answer.required("cursor").asText()),
         answer.required("revoking").asBoolean(),
         false);
   }

@@ -1,9 +1,9 @@
 package dev.keel.lab.cluster.chaos.http;
 
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.cluster.traffic.ExternalPublisher;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.Done;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;

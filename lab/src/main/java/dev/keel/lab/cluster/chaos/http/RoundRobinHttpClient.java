@@ -2,11 +2,11 @@ package dev.keel.lab.cluster.chaos.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.result.Outcome;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -54,7 +54,7 @@ public final class RoundRobinHttpClient {
         .handle(
             (response, thrown) -> {
               if (thrown != null) {
-                throw new KeelException(unanswered(thrown));
+                throw unanswered(thrown).toException();
               }
               return answerIn(response);
             });
@@ -78,11 +78,11 @@ public final class RoundRobinHttpClient {
     if (response.statusCode() == 200) {
       return body;
     }
-    throw new KeelException(
-        new Failure(
+    throw new Failure(
             ErrorCode.valueOf(body.required("code").asText()),
             Outcome.valueOf(body.required("outcome").asText().toUpperCase(Locale.ROOT)),
             body.required("detail").asText(),
-            null));
+            null)
+        .toException();
   }
 }

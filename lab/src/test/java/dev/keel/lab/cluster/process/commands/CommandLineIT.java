@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.Sandbox;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
-import dev.keel.protocol.Bytes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -3,12 +3,12 @@ package dev.keel.lab.cluster.process.disks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.client.KeelClient;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Producer;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.topic.TopicSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,13 +26,13 @@ class RestoredDirectoryIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   @AutoClose private final DevClusterFixture cluster = DevClusterFixture.start();
-  @AutoClose private final KeelClient client = KeelClient.connect(cluster.servers());
+  @AutoClose private final InternalClient client = InternalClient.connect(cluster.servers());
 
   @Test
   void theBrokerSetsItAsideAndIsRebuiltWithinTheSameProcess(@TempDir Path backup)
       throws IOException {
     Path data = cluster.brokers().getFirst().data();
-    client.admin().createTopic("arrivals", TopicSettings.DEFAULT).join();
+    client.clusterAdmin().createTopic("arrivals", TopicSettings.DEFAULT).join();
     publish("a1");
     cluster.kill(0);
     copy(data, backup);
@@ -53,7 +53,7 @@ class RestoredDirectoryIT {
     await(
         () ->
             client
-                .admin()
+                .clusterAdmin()
                 .clusterStatus()
                 .handle((status, failure) -> status != null && status.underReplicated() == 0)
                 .join());

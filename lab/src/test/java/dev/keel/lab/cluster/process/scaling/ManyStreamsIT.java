@@ -2,13 +2,13 @@ package dev.keel.lab.cluster.process.scaling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.group.GroupCalls;
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Producer;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.topic.TopicSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +32,8 @@ class ManyStreamsIT {
   @Test
   void threeBrokersHoldAllOfTidewatersTopicsAndGroups() throws IOException {
     try (DevClusterFixture cluster = DevClusterFixture.start();
-        KeelClient client = KeelClient.connect(cluster.servers())) {
-      Admin admin = client.admin();
+        InternalClient client = InternalClient.connect(cluster.servers())) {
+      ClusterAdmin admin = client.clusterAdmin();
       GroupCalls groups = client.groupCalls();
       Producer producer = client.producer();
 

@@ -2,13 +2,13 @@ package dev.keel.lab.cluster.process.scaling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.KeelClient;
-import dev.keel.client.admin.Admin;
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Producer;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,16 +96,16 @@ class SelfSizingIT {
         pauses[99], pauses[197], pauses[199]);
   }
 
-  private void withTraffic(int recordsPerSecond, Consumer<Admin> story)
+  private void withTraffic(int recordsPerSecond, Consumer<ClusterAdmin> story)
       throws InterruptedException {
     try (DevClusterFixture cluster = DevClusterFixture.start();
-        KeelClient client = KeelClient.connect(cluster.servers())) {
-      client.admin().createTopic("arrivals", TopicSettings.DEFAULT).join();
+        InternalClient client = InternalClient.connect(cluster.servers())) {
+      client.clusterAdmin().createTopic("arrivals", TopicSettings.DEFAULT).join();
       Producer producer = client.producer();
       perSecond = recordsPerSecond;
       Thread feed = Thread.ofPlatform().daemon().start(() -> feed(producer));
       try {
-        story.accept(client.admin());
+        story.accept(client.clusterAdmin());
       } finally {
         perSecond = 0;
         feed.join();
@@ -132,7 +132,7 @@ class SelfSizingIT {
     }
   }
 
-  private static Duration await(Admin admin, Predicate<TopicDescription> shape) {
+  private static Duration await(ClusterAdmin admin, Predicate<TopicDescription> shape) {
     long began = System.nanoTime();
     while (!shape.test(admin.describeTopic("arrivals").join())) {
       assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(LIMIT);

@@ -2,20 +2,20 @@ package dev.keel.lab.cluster.scenario.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Producer;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;

@@ -17,12 +17,12 @@ class BrokenConnectionTest {
     cluster.createTopic("arrivals");
     SimClient client = cluster.newClient();
     SimBroker leader = cluster.coordinatorOf("arrivals");
-    cluster.await(client.keel().admin().describeTopic("arrivals"));
+    cluster.await(client.keel().clusterAdmin().describeTopic("arrivals"));
     Duration cut = cluster.world().now();
 
     cluster.othersThan(leader).get(dead).machine().cutPower();
     cluster.world().breakConnections(client.machine(), leader.machine());
-    cluster.await(client.keel().admin().describeTopic("arrivals"));
+    cluster.await(client.keel().clusterAdmin().describeTopic("arrivals"));
 
     assertThat(cluster.world().now().minus(cut)).isLessThan(Duration.ofMillis(200));
   }

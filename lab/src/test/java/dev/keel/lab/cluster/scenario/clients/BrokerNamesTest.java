@@ -2,12 +2,12 @@ package dev.keel.lab.cluster.scenario.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.GroupStatus;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.GroupStatus;
 import dev.keel.gateway.json.TopicJson;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.topic.TopicDescription;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Descriptions name brokers, never disks, whatever roster the client last saw. */
 class BrokerNamesTest {
   private final SimCluster cluster = new SimCluster(1);
-  private final Admin admin = cluster.newClient().keel().admin();
+  private final ClusterAdmin admin = cluster.newClient().keel().clusterAdmin();
 
   @BeforeEach
   void seeTheFirstRoster() {

@@ -2,14 +2,14 @@ package dev.keel.lab.cluster.scenario.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
-import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.Start;
+import dev.keel.common.Done;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.ClientFaults;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.result.Done;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

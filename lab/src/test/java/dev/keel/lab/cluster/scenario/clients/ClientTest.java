@@ -3,33 +3,38 @@ package dev.keel.lab.cluster.scenario.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keel.client.Admin;
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.GroupInfo;
 import dev.keel.client.KeelClient;
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.GroupConsumer;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.produce.ProducerOptions;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.ReadRecord;
-import dev.keel.client.read.Reader;
-import dev.keel.client.read.RecordId;
+import dev.keel.client.Page;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Reader;
+import dev.keel.client.RecordId;
+import dev.keel.client.Start;
+import dev.keel.client.TopicInfo;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.NewRecord;
+import dev.keel.common.Outcome;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.TopicSettings;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.Arrays;
@@ -49,7 +54,7 @@ class ClientTest {
 
   private final SimCluster cluster = new SimCluster(1);
   private final SimClient client = cluster.newClient();
-  private final KeelClient keel = client.keel();
+  private final InternalClient keel = client.keel();
 
   @BeforeEach
   void createTheTopic() {
@@ -127,7 +132,7 @@ class ClientTest {
         .forEach(seed -> cluster.world().cut(client.machine(), seed.machine()));
     Duration start = cluster.world().now();
 
-    cluster.await(keel.admin().view());
+    cluster.await(keel.clusterAdmin().view());
 
     assertThat(cluster.world().now().minus(start)).isLessThan(Duration.ofMillis(500));
   }
@@ -142,7 +147,8 @@ class ClientTest {
     assertThat(sent).isCompletedWithValue(Done.DONE);
     assertThat(cluster.await(cluster.admin().describeGroup("group-0")).description().members())
         .isEmpty();
-    assertThat(cluster.awaitFailure(keel.admin().listTopics()).code()).isEqualTo(ErrorCode.CLOSED);
+    assertThat(cluster.awaitFailure(keel.clusterAdmin().listTopics()).code())
+        .isEqualTo(ErrorCode.CLOSED);
   }
 
   @Test
@@ -181,7 +187,7 @@ class ClientTest {
   @Test
   void onRealThreadsEveryCallThatRacesWithCloseIsAnswered() {
     for (int round = 0; round < 20; round++) {
-      var real = KeelClient.connect("127.0.0.1:1");
+      var real = InternalClient.connect("127.0.0.1:1");
       var producer = real.producer();
       List<CompletableFuture<Done>> calls =
           IntStream.range(0, 4000)
@@ -212,9 +218,13 @@ class ClientTest {
             () -> keel.read(null, Start.EARLIEST),
             () -> keel.read("arrivals", null),
             () -> keel.read("arrivals", Start.from(null)),
-            () -> member.commit(new Cursor(null, null)),
-            () -> member.commit(new Cursor(Collections.singletonMap(new TopicId(1), null), null)),
-            () -> member.commit(new Cursor(Map.of(), new Cursor.Issuer(null, null, null))),
+            () -> member.commit(new DecodedCursor(null, null)),
+            () ->
+                member.commit(
+                    new DecodedCursor(Collections.singletonMap(new TopicId(1), null), null)),
+            () ->
+                member.commit(
+                    new DecodedCursor(Map.of(), new DecodedCursor.Issuer(null, null, null))),
             () -> keel.groupCalls().heartbeat(new MemberRef(null, someone)),
             () -> keel.groupCalls().heartbeat(new MemberRef(billing, new MemberId(null, 1))),
             () ->
@@ -223,14 +233,14 @@ class ClientTest {
                         new MemberRef(billing, someone), new FencingToken(null, null), null, true),
             () -> keel.producer().send("arrivals", new NewRecord(null, null, Map.of())),
             () -> keel.producer(ProducerOptions.DEFAULT.named(null, 0)),
-            () -> keel.admin().alterTopic("arrivals", null),
-            () -> keel.admin().split("arrivals", null),
-            () -> keel.admin().merge("arrivals", null),
+            () -> keel.clusterAdmin().alterTopic("arrivals", null),
+            () -> keel.clusterAdmin().split("arrivals", null),
+            () -> keel.clusterAdmin().merge("arrivals", null),
             () -> keel.join(null, List.of("arrivals"), Start.EARLIEST),
             () -> keel.join("billing", List.of("arrivals"), null),
             () -> keel.groupCalls().leave(null),
-            () -> keel.admin().createTopic("departures", null),
-            () -> keel.admin().describeGroup(null),
+            () -> keel.clusterAdmin().createTopic("departures", null),
+            () -> keel.clusterAdmin().describeGroup(null),
             () -> reader.poll(1, null),
             () -> member.poll(1, null),
             () -> member.commit(null));
@@ -239,6 +249,31 @@ class ClientTest {
         mistake -> assertThatThrownBy(mistake::run).isInstanceOf(NullPointerException.class));
 
     cluster.await(keel.producer().send("arrivals", "a", "a1"));
+  }
+
+  @Test
+  void anApplicationManagesTopicsAndGroupsThroughThePublicApi() {
+    KeelClient client = keel;
+    Admin admin = client.admin();
+    var settings = TopicSettings.DEFAULT.withMinRanges(2);
+    assertThat(cluster.await(admin.createTopic("departures", settings)))
+        .isEqualTo(new TopicInfo("departures", settings, 2, 0));
+
+    cluster.await(client.producer().send("departures", "a", "a1"));
+    var member = cluster.await(client.join("billing", List.of("departures"), Start.EARLIEST));
+    Delivery delivery = cluster.await(member.poll(1, Duration.ofSeconds(5)));
+    cluster.await(member.commit(delivery.cursor()));
+    cluster.await(client.producer().send("departures", "a", "a2"));
+
+    GroupInfo group = cluster.await(admin.describeGroup("billing"));
+    assertThat(group.members()).isEqualTo(1);
+    assertThat(group.lagRecords()).isEqualTo(1);
+    Start saved = Start.parse(group.committed().toString());
+    assertThat(saved).isEqualTo(Start.from(group.committed()));
+    assertThat(cluster.readValues("departures", saved)).containsExactly("a2");
+
+    cluster.await(admin.deleteTopic("departures"));
+    assertThat(cluster.await(admin.listTopics())).doesNotContain("departures");
   }
 
   @Test

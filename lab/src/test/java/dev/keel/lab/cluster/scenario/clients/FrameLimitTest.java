@@ -2,14 +2,14 @@ package dev.keel.lab.cluster.scenario.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;

@@ -2,7 +2,7 @@ package dev.keel.lab.cluster.scenario.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;

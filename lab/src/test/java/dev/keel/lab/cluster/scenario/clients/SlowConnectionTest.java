@@ -2,10 +2,10 @@ package dev.keel.lab.cluster.scenario.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.storage.StorageSettings;
@@ -53,7 +53,7 @@ class SlowConnectionTest {
     cluster.publish("arrivals", LARGE);
     SimBroker writer = cluster.writerOf("arrivals");
     SimClient client = cluster.newClient();
-    cluster.await(client.keel().admin().clusterStatus());
+    cluster.await(client.keel().clusterAdmin().clusterStatus());
     cluster.world().setSpeed(client.machine(), writer.machine(), 200_000);
     var reader = cluster.await(client.keel().read("arrivals", Start.EARLIEST));
     cluster.runFor(Duration.ofSeconds(1));

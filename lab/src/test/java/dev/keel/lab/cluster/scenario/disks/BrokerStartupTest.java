@@ -3,12 +3,12 @@ package dev.keel.lab.cluster.scenario.disks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.runtime.Disk;

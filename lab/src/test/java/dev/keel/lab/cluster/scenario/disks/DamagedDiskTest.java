@@ -2,13 +2,13 @@ package dev.keel.lab.cluster.scenario.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;

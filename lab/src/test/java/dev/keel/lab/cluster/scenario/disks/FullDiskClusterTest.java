@@ -2,21 +2,21 @@ package dev.keel.lab.cluster.scenario.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.GroupConsumer;
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Producer;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.KeelException;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Drive;
 import java.time.Duration;
 import java.util.List;
@@ -185,7 +185,7 @@ class FullDiskClusterTest {
         try {
           cluster.await(producer.send(topic, "k", VALUE));
         } catch (KeelException e) {
-          assertThat(e.failure().code()).isEqualTo(ErrorCode.DISK_FULL);
+          assertThat(e.code()).isEqualTo(ErrorCode.DISK_FULL);
           return taken;
         }
       }

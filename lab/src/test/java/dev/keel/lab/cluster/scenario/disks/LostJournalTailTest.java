@@ -2,9 +2,9 @@ package dev.keel.lab.cluster.scenario.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.FileKind;

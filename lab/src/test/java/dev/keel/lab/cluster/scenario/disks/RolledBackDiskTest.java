@@ -2,11 +2,11 @@ package dev.keel.lab.cluster.scenario.disks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.Broker;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.Fence;
 import dev.keel.simulator.Drive;

@@ -4,11 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Start;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.simulator.World;

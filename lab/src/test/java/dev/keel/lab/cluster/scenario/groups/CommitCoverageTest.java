@@ -2,24 +2,26 @@ package dev.keel.lab.cluster.scenario.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.FetchRequest;
-import dev.keel.client.group.GroupCalls;
+import dev.keel.client.Delivery;
+import dev.keel.client.Start;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.client.internal.group.KeelConsumer;
+import dev.keel.common.Bytes;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -159,7 +161,13 @@ class CommitCoverageTest {
 
     assertThat(empty.records()).isEmpty();
     assertThat(
-            cluster.await(other.assignment()).orElseThrow().topics().getFirst().ownedKeys().keys())
+            cluster
+                .await(KeelConsumer.assignmentOf(other))
+                .orElseThrow()
+                .topics()
+                .getFirst()
+                .ownedKeys()
+                .keys())
         .isNotEqualTo(KeySet.NONE);
     cluster.await(member.commit(empty.cursor()));
   }
@@ -167,10 +175,10 @@ class CommitCoverageTest {
   @Test
   void aCursorFromTheFutureMovesNoGroup() {
     MemberRef memberRef = join();
-    Cursor real = fetch(memberRef);
+    DecodedCursor real = DecodedCursor.of(fetch(memberRef));
     Map<TopicId, StepFunction> positions = new HashMap<>(real.positions());
     positions.replaceAll((topic, steps) -> steps.map(position -> position + 1));
-    Cursor forged = new Cursor(positions, real.issuer());
+    Cursor forged = new DecodedCursor(positions, real.issuer());
 
     assertFails(fetchFrom(memberRef, forged), "REFUSED INVALID_CURSOR");
     assertFails(commit(memberRef, forged, false), "REFUSED INVALID_CURSOR");
@@ -181,11 +189,13 @@ class CommitCoverageTest {
   @Test
   void norDoesItThroughTheLibrary() {
     var member = cluster.await(cluster.client().join("billing", ARRIVALS, Start.EARLIEST));
-    Cursor real = cluster.await(member.poll(100, Duration.ofSeconds(1))).cursor();
+    DecodedCursor real =
+        DecodedCursor.of(cluster.await(member.poll(100, Duration.ofSeconds(1))).cursor());
     Map<TopicId, StepFunction> positions = new HashMap<>(real.positions());
     positions.replaceAll((topic, steps) -> steps.raisedTo(1000));
 
-    assertFails(member.commit(new Cursor(positions, real.issuer())), "REFUSED INVALID_CURSOR");
+    assertFails(
+        member.commit(new DecodedCursor(positions, real.issuer())), "REFUSED INVALID_CURSOR");
   }
 
   private void assertFails(CompletableFuture<?> call, String expected) {

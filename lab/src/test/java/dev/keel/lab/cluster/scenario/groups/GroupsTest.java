@@ -3,26 +3,27 @@ package dev.keel.lab.cluster.scenario.groups;
 import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.FetchRequest;
-import dev.keel.client.group.GroupCalls;
-import dev.keel.client.read.ReadRecord;
+import dev.keel.client.Delivery;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Start;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.common.Bytes;
+import dev.keel.common.Cursor;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.topic.Lag;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.Sync;
 import java.time.Duration;
@@ -58,7 +59,10 @@ class GroupsTest {
     cluster.runFor(Duration.ofMillis(7500));
     var current = heartbeat(memberRef).token();
     var commit =
-        probe.send(sleeper, new Commit(memberRef.group(), memberRef.member(), old, cursor, false));
+        probe.send(
+            sleeper,
+            new Commit(
+                memberRef.group(), memberRef.member(), old, DecodedCursor.of(cursor), false));
     var sync = probe.send(sleeper, new Sync(memberRef.group(), memberRef.member(), false));
     cluster.runFor(Duration.ofMillis(200));
     sleeper.machine().resume();
@@ -85,13 +89,17 @@ class GroupsTest {
     var second = fetch(memberRef, first).cursor();
     cluster.await(
         probe.send(
-            sleeper, new Commit(memberRef.group(), memberRef.member(), token, first, false)));
+            sleeper,
+            new Commit(
+                memberRef.group(), memberRef.member(), token, DecodedCursor.of(first), false)));
 
     sleeper.machine().pause();
     cluster.isolate(sleeper);
     var commit =
         probe.send(
-            sleeper, new Commit(memberRef.group(), memberRef.member(), token, second, false));
+            sleeper,
+            new Commit(
+                memberRef.group(), memberRef.member(), token, DecodedCursor.of(second), false));
     cluster.runFor(Duration.ofMillis(300));
     sleeper.machine().resume();
 
@@ -105,7 +113,11 @@ class GroupsTest {
     cluster.publish("arrivals", ALPHABET);
     var commit =
         new Commit(
-            memberRef.group(), memberRef.member(), old, fetch(memberRef, null).cursor(), false);
+            memberRef.group(),
+            memberRef.member(),
+            old,
+            DecodedCursor.of(fetch(memberRef, null).cursor()),
+            false);
     var sleeper = cluster.coordinatorOf("billing");
     var probe = new RawClient(cluster);
     cluster.await(probe.send(sleeper, commit));

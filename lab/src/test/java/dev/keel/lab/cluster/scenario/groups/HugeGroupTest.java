@@ -2,12 +2,12 @@ package dev.keel.lab.cluster.scenario.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.storage.StorageSettings;
@@ -30,10 +30,11 @@ class HugeGroupTest {
     SimBroker coordinator = cluster.coordinatorOf(GROUP.value());
     RawClient probe = new RawClient(cluster);
     for (int nonce = 0; nonce < 32; nonce++) {
-      cluster.await(probe.send(coordinator, new Join(GROUP, nonce, topics, Start.EARLIEST)));
+      cluster.await(
+          probe.send(coordinator, new Join(GROUP, nonce, topics, StartPosition.EARLIEST)));
     }
 
-    var oneMore = probe.send(coordinator, new Join(GROUP, 32, topics, Start.EARLIEST));
+    var oneMore = probe.send(coordinator, new Join(GROUP, 32, topics, StartPosition.EARLIEST));
 
     assertThat(cluster.awaitFailure(oneMore).code()).isEqualTo(ErrorCode.CONFLICT);
   }

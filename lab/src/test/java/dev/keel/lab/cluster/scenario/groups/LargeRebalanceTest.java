@@ -2,15 +2,15 @@ package dev.keel.lab.cluster.scenario.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.GroupConsumer;
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Producer;
+import dev.keel.client.Start;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.GroupDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;

@@ -2,14 +2,15 @@ package dev.keel.lab.cluster.scenario.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Start;
+import dev.keel.client.internal.group.KeelConsumer;
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.ResponseWatcher;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Term;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -58,6 +59,6 @@ class LateAssignmentTest {
   }
 
   private Term termOf(GroupConsumer member) {
-    return cluster.await(member.assignment()).orElseThrow().token().term();
+    return cluster.await(KeelConsumer.assignmentOf(member)).orElseThrow().token().term();
   }
 }

@@ -2,11 +2,11 @@ package dev.keel.lab.cluster.scenario.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Producer;
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.ConsumingGroup;
-import dev.keel.protocol.Bytes;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;

@@ -2,17 +2,17 @@ package dev.keel.lab.cluster.scenario.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.FetchRequest;
-import dev.keel.client.group.GroupCalls;
+import dev.keel.client.Start;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

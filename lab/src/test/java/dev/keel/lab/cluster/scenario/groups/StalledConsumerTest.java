@@ -2,11 +2,12 @@ package dev.keel.lab.cluster.scenario.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Start;
+import dev.keel.client.internal.group.KeelConsumer;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Member;
 import java.time.Duration;
@@ -30,7 +31,7 @@ class StalledConsumerTest {
   void join() {
     cluster.createTopic("arrivals");
     consumer = cluster.await(stalling.keel().join("billing", List.of("arrivals"), Start.EARLIEST));
-    first = cluster.await(consumer.assignment()).orElseThrow();
+    first = cluster.await(KeelConsumer.assignmentOf(consumer)).orElseThrow();
   }
 
   @ParameterizedTest
@@ -46,7 +47,7 @@ class StalledConsumerTest {
     cluster.pause(coordinator, Duration.ofSeconds(7));
     cluster.runFor(Duration.ofMillis(12_000 - coordinatorPausedAfterMillis));
 
-    Assignment inherited = cluster.await(heir.assignment()).orElseThrow();
+    Assignment inherited = cluster.await(KeelConsumer.assignmentOf(heir)).orElseThrow();
     assertThat(inherited.topics().getFirst().ownedKeys().keys().share()).isEqualTo(1.0);
   }
 
@@ -72,7 +73,7 @@ class StalledConsumerTest {
     SimBroker coordinator = cluster.coordinatorOf("billing");
     cluster.runFor(Member.HEARTBEAT_PERIOD.minusMillis(200));
     consumer = cluster.await(stalling.keel().join("billing", List.of("arrivals"), Start.EARLIEST));
-    first = cluster.await(consumer.assignment()).orElseThrow();
+    first = cluster.await(KeelConsumer.assignmentOf(consumer)).orElseThrow();
     cluster.runFor(Duration.ofMillis(500));
     stalling.machine().pause();
     coordinator.machine().kill();

@@ -2,9 +2,9 @@ package dev.keel.lab.cluster.scenario.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;

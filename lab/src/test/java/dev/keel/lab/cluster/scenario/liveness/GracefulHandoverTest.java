@@ -2,7 +2,7 @@ package dev.keel.lab.cluster.scenario.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;

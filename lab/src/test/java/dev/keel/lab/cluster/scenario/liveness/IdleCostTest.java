@@ -2,9 +2,9 @@ package dev.keel.lab.cluster.scenario.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;

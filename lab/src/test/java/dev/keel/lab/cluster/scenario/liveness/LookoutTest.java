@@ -2,13 +2,13 @@ package dev.keel.lab.cluster.scenario.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
+import dev.keel.common.Done;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
-import dev.keel.protocol.result.Done;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.World;

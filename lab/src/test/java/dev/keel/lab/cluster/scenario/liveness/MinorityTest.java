@@ -3,14 +3,14 @@ package dev.keel.lab.cluster.scenario.liveness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.broker.liveness.MajorityProof;
+import dev.keel.client.Start;
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberRef;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.ClusterRequest;
@@ -105,7 +105,7 @@ class MinorityTest {
   void aClientThatIsCutOffWithOneBrokerIsToldWhy() {
     var alone = cluster.brokers().getLast();
     var client = cluster.newClient();
-    cluster.await(client.keel().admin().view());
+    cluster.await(client.keel().clusterAdmin().view());
     cutOff(List.of(alone));
     cluster.world().partition(List.of(client.machine()), machines(cluster.othersThan(alone)));
 

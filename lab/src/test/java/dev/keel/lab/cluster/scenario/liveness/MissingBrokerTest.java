@@ -2,7 +2,7 @@ package dev.keel.lab.cluster.scenario.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Producer;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.wire.Frame;

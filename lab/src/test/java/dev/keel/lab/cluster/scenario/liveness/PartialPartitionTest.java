@@ -2,9 +2,9 @@ package dev.keel.lab.cluster.scenario.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,13 +2,13 @@ package dev.keel.lab.cluster.scenario.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.protocol.Bytes;
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;

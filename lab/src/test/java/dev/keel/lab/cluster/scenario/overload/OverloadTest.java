@@ -2,17 +2,18 @@ package dev.keel.lab.cluster.scenario.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
-import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.Start;
+import dev.keel.common.NewRecord;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.ClientRequestCounter;
 import dev.keel.lab.cluster.scenario.fixture.ManyStreamsLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.record.NewRecord;
+import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Machine;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.journal.JournalSettings;
@@ -149,7 +150,7 @@ class OverloadTest {
 
     assertThat(farBeyond).isGreaterThan(atTheLimit * 3 / 4);
     assertThat(feed.machine().bytesSent() - sentBefore)
-        .isLessThan(farBeyond * LARGE.size() * 3 / 2);
+        .isLessThan(farBeyond * RecordPacker.sizeOf(LARGE) * 3 / 2);
     Set<String> kinds = new TreeSet<>(clientRequestCounter.byKind().keySet());
     assertThat(kinds).isSubsetOf("OVERLOADED", "OUT_OF_ORDER");
     storedOf(cluster, producer, 100);

@@ -2,10 +2,10 @@ package dev.keel.lab.cluster.scenario.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Producer;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.record.NewRecord;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicName;
@@ -73,7 +73,8 @@ class FlushingRulesTest {
     cluster.runFor(Duration.ofMillis(50));
 
     var latest =
-        cluster.await(peer.send(leader, new Resolve(new TopicName("arrivals"), Start.LATEST)));
+        cluster.await(
+            peer.send(leader, new Resolve(new TopicName("arrivals"), StartPosition.LATEST)));
 
     assertThat(unacknowledged).isNotDone();
     assertThat(latest.positions()).isEqualTo(KeySet.ALL.at(1));

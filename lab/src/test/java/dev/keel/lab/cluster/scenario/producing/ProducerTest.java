@@ -1,21 +1,21 @@
 package dev.keel.lab.cluster.scenario.producing;
 
-import static dev.keel.protocol.result.Outcome.REFUSED;
-import static dev.keel.protocol.result.Outcome.UNKNOWN;
+import static dev.keel.common.Outcome.REFUSED;
+import static dev.keel.common.Outcome.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
-import dev.keel.client.produce.ProducerOptions;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ClusterMap;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.record.NewRecord;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.simulator.Drive;
 import java.lang.ref.WeakReference;
@@ -152,7 +152,7 @@ class ProducerTest {
   void aProducerWhoseTimeoutIsShorterThanALookUpStillLearnsTheWay() {
     var producer = feed.keel().producer(ProducerOptions.DEFAULT.withTimeout(A_MOMENT));
     SimBroker leader = cluster.leaderFor("arrivals");
-    cluster.await(feed.keel().admin().describeTopic("arrivals"));
+    cluster.await(feed.keel().clusterAdmin().describeTopic("arrivals"));
     Duration eachWay = A_MOMENT.multipliedBy(2);
     cluster.world().setLatency(feed.machine(), leader.machine(), eachWay, eachWay);
     Duration start = cluster.world().now();

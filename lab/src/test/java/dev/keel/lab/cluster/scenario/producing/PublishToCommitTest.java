@@ -3,8 +3,8 @@ package dev.keel.lab.cluster.scenario.producing;
 import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Start;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

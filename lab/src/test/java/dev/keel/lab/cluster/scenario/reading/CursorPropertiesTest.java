@@ -3,21 +3,22 @@ package dev.keel.lab.cluster.scenario.reading;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.FetchRequest;
-import dev.keel.client.group.GroupCalls;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.ReadRecord;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Page;
+import dev.keel.client.Producer;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.common.Bytes;
+import dev.keel.common.Cursor;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -254,7 +255,7 @@ class CursorPropertiesTest {
       return now.topics()
           .getFirst()
           .ownedKeys()
-          .heldSince(requireNonNull(cursor.issuer()).generation())
+          .heldSince(requireNonNull(DecodedCursor.of(cursor).issuer()).generation())
           .contains(KeyRange.hash(Bytes.utf8(key)));
     }
 

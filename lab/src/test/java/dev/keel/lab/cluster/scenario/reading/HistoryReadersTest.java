@@ -2,12 +2,12 @@ package dev.keel.lab.cluster.scenario.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Producer;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.common.Cursor;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.record.NewRecord;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;

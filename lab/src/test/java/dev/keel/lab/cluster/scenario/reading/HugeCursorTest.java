@@ -2,19 +2,19 @@ package dev.keel.lab.cluster.scenario.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
@@ -49,7 +49,7 @@ class HugeCursorTest {
   @Test
   void commitsCannotCutTheCommittedCursorEverFiner() {
     TopicDescription topic = cluster.createTopic("arrivals");
-    Assignment member = join(List.of(topic), Start.EARLIEST);
+    Assignment member = join(List.of(topic), StartPosition.EARLIEST);
 
     cluster.await(commit(member, topic, comb(MOST_STEPS, 0, FAR)));
     for (int shift = 1; shift < 100; shift++) {
@@ -62,14 +62,14 @@ class HugeCursorTest {
   @Test
   void aGroupLargerThanAFrameIsSavedAndRestored() {
     List<TopicDescription> topics = createTopics(160);
-    Assignment member = join(topics, Start.EARLIEST);
+    Assignment member = join(topics, StartPosition.EARLIEST);
     StepFunction positions = comb(MOST_STEPS, 0, FAR);
     topics.forEach(topic -> cluster.await(commit(member, topic, positions)));
 
     cluster.brokers().forEach(SimBroker::restart);
 
     SimBroker successor = cluster.coordinatorOf(GROUP.value());
-    Join another = new Join(GROUP, 2, List.of(topics.getFirst().name()), Start.EARLIEST);
+    Join another = new Join(GROUP, 2, List.of(topics.getFirst().name()), StartPosition.EARLIEST);
     cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(1));
     assertThat(cluster.await(new RawClient(cluster).send(successor, another)).topics())
         .extracting(Assignment.TopicAssignment::committed)
@@ -82,10 +82,10 @@ class HugeCursorTest {
     topics.forEach(topic -> cluster.publish(topic.name().value(), "a1"));
     Map<TopicId, StepFunction> positions = new LinkedHashMap<>();
     topics.forEach(topic -> positions.put(topic.id(), comb(1000, 0, 1).max(StepFunction.ZERO)));
-    Cursor cursor = new Cursor(positions, null);
+    DecodedCursor cursor = new DecodedCursor(positions, null);
     long before = coordinator.machine().bytesSent();
 
-    join(topics, Start.from(cursor));
+    join(topics, new StartPosition.From(cursor));
 
     // A copy for each follower, and one in the answer.
     assertThat(coordinator.machine().bytesSent() - before)
@@ -98,7 +98,7 @@ class HugeCursorTest {
     cluster.publish("arrivals", "a1");
     SimBroker leader = cluster.leaderFor("arrivals");
     StepFunction from = comb(MOST_STEPS + 2, 0, 1).max(StepFunction.ZERO);
-    Start start = Start.from(new Cursor(Map.of(topic.id(), from), null));
+    StartPosition start = new StartPosition.From(new DecodedCursor(Map.of(topic.id(), from), null));
 
     assertThat(
             List.of(
@@ -114,7 +114,7 @@ class HugeCursorTest {
   void largeClaimsDoNotKeepAnotherMembersBatchFromBeingConfirmed() {
     TopicDescription topic = cluster.createTopic("arrivals");
     Segment segment = topic.ranges().getFirst();
-    Assignment member = join(List.of(topic), Start.LATEST);
+    Assignment member = join(List.of(topic), StartPosition.LATEST);
     MemberToken memberToken =
         new MemberToken(new MemberRef(GROUP, member.member()), member.token());
     var honest = probe.follow(segment, StepFunction.ZERO, memberToken);
@@ -160,17 +160,17 @@ class HugeCursorTest {
     return IntStream.range(0, count).mapToObj(i -> cluster.createTopic("topic-" + i)).toList();
   }
 
-  private Assignment join(List<TopicDescription> topics, Start start) {
+  private Assignment join(List<TopicDescription> topics, StartPosition start) {
     List<TopicName> names = topics.stream().map(TopicDescription::name).toList();
     return cluster.await(probe.send(coordinator, new Join(GROUP, 1, names, start)));
   }
 
   private CompletableFuture<Done> commit(
       Assignment member, TopicDescription topic, StepFunction to) {
-    Cursor cursor =
-        new Cursor(
+    DecodedCursor cursor =
+        new DecodedCursor(
             Map.of(topic.id(), to),
-            new Cursor.Issuer(GROUP, member.token().generation(), member.member()));
+            new DecodedCursor.Issuer(GROUP, member.token().generation(), member.member()));
     return probe.send(
         coordinator, new Commit(GROUP, member.member(), member.token(), cursor, false));
   }

@@ -2,10 +2,10 @@ package dev.keel.lab.cluster.scenario.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.DiskId;

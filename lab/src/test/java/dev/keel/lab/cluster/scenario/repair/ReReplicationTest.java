@@ -2,11 +2,11 @@ package dev.keel.lab.cluster.scenario.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;

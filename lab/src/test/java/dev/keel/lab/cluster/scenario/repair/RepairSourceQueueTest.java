@@ -2,12 +2,12 @@ package dev.keel.lab.cluster.scenario.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.KeelException;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;

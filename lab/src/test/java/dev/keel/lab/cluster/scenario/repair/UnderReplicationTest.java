@@ -2,13 +2,13 @@ package dev.keel.lab.cluster.scenario.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.VnodeStatus;
 import dev.keel.simulator.World;

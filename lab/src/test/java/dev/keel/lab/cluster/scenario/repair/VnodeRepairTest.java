@@ -3,8 +3,9 @@ package dev.keel.lab.cluster.scenario.repair;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.Admin;
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
@@ -14,7 +15,6 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.wire.VnodeStatus;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
@@ -193,7 +193,7 @@ class VnodeRepairTest {
                 cluster
                     .newClient()
                     .keel()
-                    .admin()
+                    .clusterAdmin()
                     .view()
                     .thenApply(view -> requireNonNull(view.map().replicaSets().get(vnode))),
             replicaSet -> replicaSet.move() != null);
@@ -208,7 +208,7 @@ class VnodeRepairTest {
   @Test
   void aClientWithAnOldMapFindsAVnodeWhoseReplicasHaveAllMoved() {
     SimCluster cluster = new SimCluster(1);
-    Admin sleeper = cluster.newClient().keel().admin();
+    ClusterAdmin sleeper = cluster.newClient().keel().clusterAdmin();
     cluster.createTopic(TOPIC);
     cluster.await(sleeper.listTopics());
     List<DiskId> founders = hosts(map(cluster));
@@ -244,7 +244,7 @@ class VnodeRepairTest {
     unlucky.machine().wipe();
     unlucky.start();
     cluster.awaitAnswer(
-        () -> cluster.newClient().keel().admin().view(), view -> !view.map().isServing(old));
+        () -> cluster.newClient().keel().clusterAdmin().view(), view -> !view.map().isServing(old));
     unlucky.machine().kill();
     cluster.runFor(SimBroker.LOST_AFTER.multipliedBy(2));
 

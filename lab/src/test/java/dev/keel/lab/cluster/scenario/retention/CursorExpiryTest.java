@@ -2,19 +2,20 @@ package dev.keel.lab.cluster.scenario.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.group.GroupConsumer;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.Cursor;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
+import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Collections;
@@ -119,7 +120,7 @@ class CursorExpiryTest {
 
   private Cursor cursorAt(long left, long right) {
     List<KeyRange> halves = KeyRange.ALL.halves();
-    return new Cursor(
+    return new DecodedCursor(
         Map.of(
             id,
             StepFunction.over(halves.getFirst(), left)

@@ -2,12 +2,12 @@ package dev.keel.lab.cluster.scenario.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.read.ReadRecord;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.simulator.Clock;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;

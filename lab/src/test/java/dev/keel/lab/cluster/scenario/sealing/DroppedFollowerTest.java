@@ -2,12 +2,12 @@ package dev.keel.lab.cluster.scenario.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Producer;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.DataRequest.Fence;

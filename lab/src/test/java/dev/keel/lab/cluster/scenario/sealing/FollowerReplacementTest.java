@@ -2,13 +2,13 @@ package dev.keel.lab.cluster.scenario.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.ClientRequestCounter;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.DropFollower;

@@ -2,11 +2,11 @@ package dev.keel.lab.cluster.scenario.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
+import dev.keel.client.Producer;
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.ResponseWatcher;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.simulator.Transmission;
 import dev.keel.simulator.World;

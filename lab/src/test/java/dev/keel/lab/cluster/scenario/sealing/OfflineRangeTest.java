@@ -3,26 +3,26 @@ package dev.keel.lab.cluster.scenario.sealing;
 import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.Admin;
-import dev.keel.client.group.Delivery;
-import dev.keel.client.group.GroupConsumer;
-import dev.keel.client.produce.Producer;
-import dev.keel.client.read.Page;
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Page;
+import dev.keel.client.Producer;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicDescription;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
@@ -39,7 +39,7 @@ class OfflineRangeTest {
   private static final String GROUP = "billing";
 
   private final SimCluster cluster = new SimCluster(new World(3), 12, 3, StorageSettings.DEFAULT);
-  private final Admin admin = cluster.admin();
+  private final ClusterAdmin admin = cluster.admin();
   private final ClusterMap map = cluster.await(admin.view()).map();
 
   /** Key "a" is in the range that goes offline, and {@link #healthyKey} in the other. */

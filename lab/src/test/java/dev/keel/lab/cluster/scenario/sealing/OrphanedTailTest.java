@@ -2,17 +2,17 @@ package dev.keel.lab.cluster.scenario.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.ClusterStatus;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.FlushWatermark;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OrphanedTail;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.simulator.Drive;

@@ -3,14 +3,14 @@ package dev.keel.lab.cluster.scenario.sealing;
 import static dev.keel.lab.cluster.harness.SimCluster.valuesOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.result.ErrorCode;
-import dev.keel.protocol.result.Outcome;
 import dev.keel.protocol.segment.Segment;
 import java.time.Duration;
 import java.util.List;

@@ -2,17 +2,17 @@ package dev.keel.lab.cluster.scenario.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
+import dev.keel.common.TopicSettings;
 import dev.keel.gateway.api.HttpApi;
 import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.result.Done;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
@@ -35,7 +35,7 @@ class AlterTopicTest {
                 cluster
                     .newClient()
                     .keel()
-                    .admin()
+                    .clusterAdmin()
                     .alterTopic(
                         "arrivals",
                         old -> old.withSegments(old.segmentBytes() + 1, old.segmentMillis())))
@@ -55,7 +55,7 @@ class AlterTopicTest {
     var altered =
         client
             .keel()
-            .admin()
+            .clusterAdmin()
             .alterTopic(
                 "arrivals",
                 old -> {
@@ -72,7 +72,7 @@ class AlterTopicTest {
   @Test
   void anHttpPutThatMadeItsTopicIsNotCalledRefused() {
     SimClient gateway = cluster.newClient();
-    cluster.awaitFailure(gateway.keel().admin().describeTopic("arrivals"));
+    cluster.awaitFailure(gateway.keel().clusterAdmin().describeTopic("arrivals"));
     HttpRoute put =
         HttpApi.routes(gateway.keel(), () -> true, Runnable::run).stream()
             .filter(route -> route.method().equals("PUT"))

@@ -2,14 +2,14 @@ package dev.keel.lab.cluster.scenario.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.topic.TopicSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

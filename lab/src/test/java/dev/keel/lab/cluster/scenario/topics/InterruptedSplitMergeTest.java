@@ -2,16 +2,16 @@ package dev.keel.lab.cluster.scenario.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.Admin;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.ReadRecord;
+import dev.keel.client.Page;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Bytes;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
@@ -78,7 +78,7 @@ class InterruptedSplitMergeTest {
       new BillingMember(cluster, "billing", List.of("arrivals"), books);
       new BillingMember(cluster, "billing", List.of("arrivals"), books);
       victim = who == Victim.WRITER ? cluster.writerOf("arrivals") : cluster.leaderFor("arrivals");
-      cluster.await(asker.keel().admin().describeTopic("arrivals"));
+      cluster.await(asker.keel().clusterAdmin().describeTopic("arrivals"));
       cluster.runFor(Duration.ofMillis(200));
       before =
           cluster.await(
@@ -90,7 +90,7 @@ class InterruptedSplitMergeTest {
       long sent = feeds.total();
       cluster.runUntil(() -> feeds.total() > sent);
       cluster.runFor(Duration.ofMillis(7));
-      Admin admin = asker.keel().admin();
+      ClusterAdmin admin = asker.keel().clusterAdmin();
       request =
           change == Change.SPLIT ? admin.split("arrivals", KEY) : admin.merge("arrivals", KEY);
     }

@@ -2,14 +2,14 @@ package dev.keel.lab.cluster.scenario.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.produce.Producer;
-import dev.keel.client.read.Page;
-import dev.keel.client.read.Reader;
+import dev.keel.client.Page;
+import dev.keel.client.Producer;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.Cursor;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Cursor;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.Arrays;

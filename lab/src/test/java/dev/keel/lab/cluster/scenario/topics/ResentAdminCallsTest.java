@@ -2,18 +2,18 @@ package dev.keel.lab.cluster.scenario.topics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.keel.client.admin.Admin;
+import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
+import dev.keel.common.TopicSettings;
 import dev.keel.gateway.api.HttpApi;
 import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.protocol.result.Failure;
-import dev.keel.protocol.result.Outcome;
-import dev.keel.protocol.topic.TopicSettings;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest.DeleteGroup;
 import dev.keel.protocol.wire.TopicRequest.AlterTopic;
@@ -40,8 +40,8 @@ class ResentAdminCallsTest {
 
   private final SimCluster cluster = new SimCluster(1);
   private final SimClient first = cluster.newClient();
-  private final Admin resending = first.keel().admin();
-  private final Admin other = cluster.admin();
+  private final ClusterAdmin resending = first.keel().clusterAdmin();
+  private final ClusterAdmin other = cluster.admin();
 
   @Test
   void aChangeOfSettings() {

@@ -4,13 +4,13 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
-import dev.keel.protocol.Bytes;
-import dev.keel.protocol.cursor.Start;
 import dev.keel.protocol.keys.KeySet;
-import dev.keel.protocol.result.ErrorCode;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;

@@ -1,0 +1,38 @@
+package dev.keel.client;
+
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Creates, alters, describes and deletes topics and groups. */
+public interface Admin {
+  /** Succeeds too if the topic exists with the same settings. */
+  CompletableFuture<TopicInfo> createTopic(String topic, TopicSettings settings);
+
+  CompletableFuture<TopicInfo> describeTopic(String topic);
+
+  /**
+   * Applies {@code change} to the settings, and again to the new ones if a concurrent change wins.
+   */
+  CompletableFuture<TopicInfo> alterTopic(String topic, UnaryOperator<TopicSettings> change);
+
+  CompletableFuture<Done> deleteTopic(String topic);
+
+  /** Halves the range that holds a key. Topics also split by themselves under load. */
+  CompletableFuture<TopicInfo> split(String topic, Bytes key);
+
+  /** Merges the range that holds a key with the other half of its parent range. */
+  CompletableFuture<TopicInfo> merge(String topic, Bytes key);
+
+  CompletableFuture<List<String>> listTopics();
+
+  CompletableFuture<List<String>> listGroups();
+
+  CompletableFuture<GroupInfo> describeGroup(String group);
+
+  /** Deletes a group, which must have no members, and with it its committed cursor. */
+  CompletableFuture<Done> deleteGroup(String group);
+}

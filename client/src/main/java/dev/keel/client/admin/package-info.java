@@ -1,5 +1,0 @@
-/** What operators do: form the cluster, and look after its topics and groups. */
-@NullMarked
-package dev.keel.client.admin;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Consuming as a member of a group. */
-@NullMarked
-package dev.keel.client.group;
-
-import org.jspecify.annotations.NullMarked;

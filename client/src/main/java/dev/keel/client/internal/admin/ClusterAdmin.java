@@ -1,0 +1,374 @@
+package dev.keel.client.internal.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.ReadRecord;
+import dev.keel.client.RecordId;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.GroupDescription;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.RecordScanner;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.Revival;
+import dev.keel.protocol.topic.TopicDescription;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.GroupRequest.DeleteGroup;
+import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
+import dev.keel.protocol.wire.TopicRequest;
+import dev.keel.protocol.wire.TopicRequest.AlterTopic;
+import dev.keel.protocol.wire.TopicRequest.CountDeletions;
+import dev.keel.protocol.wire.TopicRequest.CreateTopic;
+import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
+import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
+import dev.keel.protocol.wire.TopicRequest.MeasureLag;
+import dev.keel.protocol.wire.TopicRequest.Merge;
+import dev.keel.protocol.wire.TopicRequest.Revive;
+import dev.keel.protocol.wire.TopicRequest.Split;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.protocol.wire.VnodeRequest.ListGroups;
+import dev.keel.protocol.wire.VnodeRequest.ListTopics;
+import dev.keel.protocol.wire.VnodeRequest.Listing;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** Forms the cluster, and makes, changes, describes and deletes its topics and groups. */
+public final class ClusterAdmin {
+
+  private static final int ATTEMPTS = 32;
+
+  private final ClientSession session;
+
+  public ClusterAdmin(ClientSession session) {
+    this.session = session;
+  }
+
+  /** Founds a cluster of the brokers that the client's seeds have found. */
+  public CompletableFuture<ClusterView> initCluster(
+      int expectedBrokers, int vnodes, int maxRecordBytes) {
+    return session.submit(
+        done ->
+            init(
+                session.seeds(),
+                new ClusterRequest.Init(expectedBrokers, vnodes, maxRecordBytes),
+                done));
+  }
+
+  /** The picture of the cluster that the client has. It asks a broker only the first time. */
+  public CompletableFuture<ClusterView> view() {
+    return session.submit(session::view);
+  }
+
+  /**
+   * A view in which to look up the names of a topic's brokers. The client's own may be older than
+   * their disks, and then a new one is asked for. This never fails for want of a new one.
+   */
+  public CompletableFuture<ClusterView> viewFor(TopicDescription topic) {
+    List<DiskId> disks =
+        topic.ranges().stream().flatMap(range -> range.placement().replicas().stream()).toList();
+    return session.submit(
+        done ->
+            session.view(
+                done.delegateFailure(
+                    cached -> {
+                      if (cached.namesOf(disks).size() == disks.size()) {
+                        done.ok(cached);
+                      } else {
+                        session.freshView(Callback.of(done::ok, failure -> done.ok(cached)));
+                      }
+                    })));
+  }
+
+  public CompletableFuture<ClusterStatus> clusterStatus() {
+    return session.submit(
+        done ->
+            session.freshView(
+                done.delegateFailure(
+                    view -> new ClusterStatusQuery(view, done).begin(session.router()))));
+  }
+
+  /** Succeeds too if the topic exists with these very settings. */
+  public CompletableFuture<TopicDescription> createTopic(String topic, TopicSettings settings) {
+    requireNonNull(topic);
+    requireNonNull(settings);
+    return conditionally(
+        () ->
+            session.<CountDeletions.Count>submit(
+                done -> session.call(new CountDeletions(new TopicName(topic)), done)),
+        count -> new CreateTopic(new TopicName(topic), settings, count.deletions()));
+  }
+
+  public CompletableFuture<TopicDescription> describeTopic(String topic) {
+    requireNonNull(topic);
+    return session.submit(done -> session.call(new DescribeTopic(new TopicName(topic)), done));
+  }
+
+  /**
+   * Applies {@code change} to the settings; and again to the new ones, if another change gets in
+   * first.
+   */
+  public CompletableFuture<TopicDescription> alterTopic(
+      String topic, UnaryOperator<TopicSettings> change) {
+    requireNonNull(change);
+    return describeTopic(topic).thenCompose(found -> alter(found, change, ATTEMPTS));
+  }
+
+  public CompletableFuture<Done> deleteTopic(String topic) {
+    return describeTopic(topic)
+        .thenCompose(found -> call(new DeleteTopic(found.name(), found.id())));
+  }
+
+  /** Halves the range that holds a key. */
+  public CompletableFuture<TopicDescription> split(String topic, Bytes key) {
+    requireNonNull(key);
+    return conditionally(
+        () -> describeTopic(topic),
+        found -> new Split(found.name(), found.id(), found.layoutVersion(), found.rangeOf(key)));
+  }
+
+  /** Joins the range that holds a key with its buddy. */
+  public CompletableFuture<TopicDescription> merge(String topic, Bytes key) {
+    requireNonNull(key);
+    return conditionally(
+        () -> describeTopic(topic),
+        found -> {
+          if (found.ranges().size() == 1) {
+            throw KeelException.refused(
+                ErrorCode.CONFLICT, "The topic has only one range, so there is nothing to merge.");
+          }
+          return new Merge(
+              found.name(), found.id(), found.layoutVersion(), found.rangeOf(key).parent());
+        });
+  }
+
+  /**
+   * Carries on each {@linkplain TopicDescription#offline offline range} from its surviving copy.
+   * Acknowledged records that only the lost replicas had are lost. It fails with {@code CONFLICT}
+   * if no range is offline.
+   */
+  public CompletableFuture<Revival> reviveTopic(String topic) {
+    return describeTopic(topic)
+        .thenCompose(found -> call(new Revive(found.name(), found.id(), found.offline())));
+  }
+
+  /**
+   * Reads one or more records of an orphaned tail. Their positions have been used again, so their
+   * ids may also be those of other records.
+   *
+   * @param from {@link OrphanedTail#from}, plus the number of its records that have been read
+   */
+  public CompletableFuture<List<ReadRecord>> readOrphans(OrphanedTail tail, long from) {
+    requireNonNull(tail);
+    return session.submit(
+        done ->
+            session.call(
+                new TopicRequest.ReadOrphans(tail, from),
+                done.delegateFailure(
+                    read ->
+                        done.ok(unpack(tail.topic(), tail.segment().topic(), read.batches())))));
+  }
+
+  /** Gives up an orphaned tail for good. */
+  public CompletableFuture<Done> discardOrphans(OrphanedTail tail) {
+    requireNonNull(tail);
+    return session.submit(done -> session.call(new TopicRequest.DiscardOrphans(tail), done));
+  }
+
+  public CompletableFuture<List<String>> listTopics() {
+    return list(ListTopics::new);
+  }
+
+  public CompletableFuture<List<String>> listGroups() {
+    return list(ListGroups::new);
+  }
+
+  public CompletableFuture<GroupStatus> describeGroup(String group) {
+    requireNonNull(group);
+    return session.submit(
+        done ->
+            session.call(
+                new DescribeGroup(new GroupName(group)),
+                done.delegateFailure(description -> status(description, done))));
+  }
+
+  /** Deletes a group, which must have no members, and with it its committed cursor. */
+  public CompletableFuture<Done> deleteGroup(String group) {
+    requireNonNull(group);
+    return session.submit(
+        done ->
+            session.call(
+                new DescribeGroup(new GroupName(group)),
+                done.delegateFailure(
+                    found ->
+                        session.call(
+                            new DeleteGroup(found.name(), found.token().generation()), done))));
+  }
+
+  private void init(List<Address> seeds, ClusterRequest.Init request, Callback<ClusterView> done) {
+    session
+        .connections()
+        .call(
+            seeds.getFirst(),
+            request,
+            Callback.of(
+                done::ok,
+                failure -> {
+                  if (failure.isTransient() && failure.isRefusal() && seeds.size() > 1) {
+                    init(seeds.subList(1, seeds.size()), request, done);
+                  } else {
+                    done.fail(failure);
+                  }
+                }));
+  }
+
+  private CompletableFuture<TopicDescription> alter(
+      TopicDescription found, UnaryOperator<TopicSettings> change, int attemptsLeft) {
+    var request =
+        new AlterTopic(
+            found.name(),
+            found.id(),
+            found.settingsVersion(),
+            requireNonNull(change.apply(found.settings())));
+    CompletableFuture<TopicDescription> attempt = call(request);
+    return attempt.exceptionallyCompose(
+        thrown -> {
+          if (!(thrown instanceof KeelException lost
+              && lost.code() == ErrorCode.CONFLICT
+              && attemptsLeft > 1)) {
+            return attempt;
+          }
+          CompletableFuture<TopicDescription> latest = describeTopic(found.name().value());
+          if (Failure.of(lost).isRefusal()) {
+            return latest.thenCompose(now -> alter(now, change, attemptsLeft - 1));
+          }
+          // What got in first may have been this very change, which must not be applied twice.
+          return latest
+              .handle((now, failed) -> now != null && now.settings().equals(request.settings()))
+              .thenCompose(applied -> applied ? latest : attempt);
+        });
+  }
+
+  /**
+   * Reads a version first, and makes the request conditional on it, so that a resend cannot undo a
+   * later change. A request that was refused for an old version is made again for the new one. One
+   * that may have taken effect is not.
+   */
+  private <S, R> CompletableFuture<R> conditionally(
+      Supplier<CompletableFuture<S>> read, Function<S, TopicRequest<R>> requestFor) {
+    Supplier<CompletableFuture<TopicRequest<R>>> prepare = () -> read.get().thenApply(requestFor);
+    return prepare.get().thenCompose(request -> attempt(request, prepare, ATTEMPTS));
+  }
+
+  private <R> CompletableFuture<R> attempt(
+      TopicRequest<R> request,
+      Supplier<CompletableFuture<TopicRequest<R>>> prepare,
+      int attemptsLeft) {
+    CompletableFuture<R> attempt = call(request);
+    return attempt.exceptionallyCompose(
+        thrown ->
+            thrown instanceof KeelException lost
+                    && lost.code() == ErrorCode.CONFLICT
+                    && Failure.of(lost).isRefusal()
+                    && attemptsLeft > 1
+                ? prepare
+                    .get()
+                    .thenCompose(
+                        next ->
+                            next.equals(request)
+                                ? attempt
+                                : attempt(next, prepare, attemptsLeft - 1))
+                : attempt);
+  }
+
+  private <R> CompletableFuture<R> call(TopicRequest<R> request) {
+    return session.submit(done -> session.call(request, done));
+  }
+
+  private CompletableFuture<List<String>> list(Function<VnodeId, VnodeRequest<Listing>> request) {
+    return session.submit(
+        done ->
+            session.view(
+                done.delegateFailure(
+                    view ->
+                        Gather.<Vnode, Listing>all(
+                            view.map().ring().vnodes(),
+                            (vnode, listed) -> session.call(request.apply(vnode.id()), listed),
+                            done.delegateFailure(
+                                listings ->
+                                    done.ok(
+                                        listings.stream()
+                                            .flatMap(listing -> listing.names().stream())
+                                            .sorted()
+                                            .toList()))))));
+  }
+
+  private void status(GroupDescription group, Callback<GroupStatus> done) {
+    Map<TopicId, StepFunction> committed = new LinkedHashMap<>();
+    group.topics().forEach(topic -> committed.put(topic.id(), topic.positions()));
+    Gather.all(
+        group.topics(),
+        this::measureLag,
+        done.<List<Lag>>delegateFailure(
+            lags ->
+                done.ok(
+                    new GroupStatus(
+                        group,
+                        new DecodedCursor(committed, null),
+                        lags.stream().reduce(Lag.NONE, Lag::plus)))));
+  }
+
+  /** A group is not behind in a topic that has been deleted. */
+  private void measureLag(GroupDescription.Committed topic, Callback<Lag> done) {
+    session.call(
+        new MeasureLag(topic.topic(), topic.id(), topic.positions()),
+        Callback.of(
+            done::ok,
+            failure ->
+                done.complete(
+                    failure.isTransient() ? Result.failed(failure) : Result.ok(Lag.NONE))));
+  }
+
+  private static List<ReadRecord> unpack(TopicName topic, TopicId topicId, List<Batch> batches) {
+    List<ReadRecord> records = new ArrayList<>();
+    for (Batch batch : batches) {
+      RecordScanner scanner = new RecordScanner(batch.records());
+      for (long position = batch.position(); scanner.next(); position++) {
+        RecordId id = new RecordId(topicId.value(), scanner.keyHash(), position);
+        records.add(
+            new ReadRecord(
+                topic.value(),
+                id,
+                batch.timestampMillis(),
+                scanner.key(),
+                scanner.value(),
+                scanner.headers()));
+      }
+    }
+    return records;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.keel.client.internal.admin;
+
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.RootStatus;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.wire.VnodeStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster at a glance.
+ *
+ * @param root null if its leader did not answer
+ * @param vnodes those whose leaders answered; the map says how many there should be
+ */
+public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<VnodeStatus> vnodes) {
+  /** Whether every vnode has a leader that answers. */
+  public boolean isServing() {
+    return vnodes.size() == view.map().ring().vnodes().size();
+  }
+
+  /**
+   * How many segments and Raft groups lack a replica that is up and whole. Zero means that any one
+   * disk may be lost, so doubt counts too: a group that gave no answer, or gave it by an old map,
+   * and a broker that is silent but not yet taken for lost.
+   */
+  public int underReplicated() {
+    ClusterMap map = view.map();
+    int segments = vnodes.stream().mapToInt(VnodeStatus::underReplicated).sum();
+    long wholeVnodes = vnodes.stream().filter(this::isWhole).count();
+    int shortRoot = root != null && root.votersCaughtUp() && areServing(VnodeId.ROOT) ? 0 : 1;
+    int silent = root == null ? 0 : root.unresponsive().size();
+    return segments + map.ring().vnodes().size() - (int) wholeVnodes + shortRoot + silent;
+  }
+
+  /**
+   * The topics with a range that has lost a majority of its replicas: see {@link
+   * ClusterAdmin#reviveTopic}.
+   */
+  public List<String> offlineTopics() {
+    return vnodes.stream().flatMap(vnode -> vnode.offlineTopics().stream()).sorted().toList();
+  }
+
+  /** Records beyond sealed ends that may have been acknowledged, in the vnodes that answered. */
+  public List<OrphanedTail> orphanedTails() {
+    return vnodes.stream().flatMap(vnode -> vnode.orphanedTails().stream()).toList();
+  }
+
+  private boolean isWhole(VnodeStatus vnode) {
+    return vnode.votersCaughtUp()
+        && (root == null || vnode.epoch() >= root.epoch())
+        && areServing(vnode.leader().vnode());
+  }
+
+  private boolean areServing(VnodeId group) {
+    return view.map().replicasOf(group).stream().allMatch(view.map()::isServing);
+  }
+}

@@ -1,0 +1,58 @@
+package dev.keel.client.internal.admin;
+
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.RootStatus;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.protocol.wire.VnodeStatus;
+import dev.keel.runtime.rpc.VnodeRouter;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the root and every vnode side by side, so that those with no leader cost one wait in all.
+ */
+final class ClusterStatusQuery {
+  private static final Duration LIMIT = Duration.ofSeconds(2);
+
+  private final ClusterView view;
+  private final Callback<ClusterStatus> done;
+  private @Nullable RootStatus root;
+  private List<VnodeStatus> vnodes = List.of();
+  private int partsAwaited = 2;
+
+  ClusterStatusQuery(ClusterView view, Callback<ClusterStatus> done) {
+    this.view = view;
+    this.done = done;
+  }
+
+  void begin(VnodeRouter router) {
+    router.call(VnodeId.ROOT, new Request.InspectRoot(), LIMIT, this::rootAnswered);
+    Gather.<Vnode, VnodeStatus>each(
+        view.map().ring().vnodes(),
+        (vnode, inspected) -> router.call(new VnodeRequest.Inspect(vnode.id()), LIMIT, inspected),
+        this::vnodesAnswered);
+  }
+
+  private void rootAnswered(Result<RootStatus> result) {
+    root = result instanceof Result.Ok<RootStatus>(var status) ? status : null;
+    endPart();
+  }
+
+  private void vnodesAnswered(List<Result<VnodeStatus>> results) {
+    vnodes = Gather.values(results);
+    endPart();
+  }
+
+  private void endPart() {
+    if (--partsAwaited == 0) {
+      done.ok(new ClusterStatus(view, root, vnodes));
+    }
+  }
+}

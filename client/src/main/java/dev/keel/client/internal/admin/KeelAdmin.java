@@ -1,0 +1,86 @@
+package dev.keel.client.internal.admin;
+
+import dev.keel.client.Admin;
+import dev.keel.client.GroupInfo;
+import dev.keel.client.TopicInfo;
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
+import dev.keel.protocol.topic.TopicDescription;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** The {@link Admin}: {@link ClusterAdmin} with placement and protocol details left out. */
+public final class KeelAdmin implements Admin {
+  private final ClusterAdmin admin;
+
+  public KeelAdmin(ClusterAdmin admin) {
+    this.admin = admin;
+  }
+
+  @Override
+  public CompletableFuture<TopicInfo> createTopic(String topic, TopicSettings settings) {
+    return admin.createTopic(topic, settings).thenApply(KeelAdmin::topicInfo);
+  }
+
+  @Override
+  public CompletableFuture<TopicInfo> describeTopic(String topic) {
+    return admin.describeTopic(topic).thenApply(KeelAdmin::topicInfo);
+  }
+
+  @Override
+  public CompletableFuture<TopicInfo> alterTopic(
+      String topic, UnaryOperator<TopicSettings> change) {
+    return admin.alterTopic(topic, change).thenApply(KeelAdmin::topicInfo);
+  }
+
+  @Override
+  public CompletableFuture<Done> deleteTopic(String topic) {
+    return admin.deleteTopic(topic);
+  }
+
+  @Override
+  public CompletableFuture<TopicInfo> split(String topic, Bytes key) {
+    return admin.split(topic, key).thenApply(KeelAdmin::topicInfo);
+  }
+
+  @Override
+  public CompletableFuture<TopicInfo> merge(String topic, Bytes key) {
+    return admin.merge(topic, key).thenApply(KeelAdmin::topicInfo);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listTopics() {
+    return admin.listTopics();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listGroups() {
+    return admin.listGroups();
+  }
+
+  @Override
+  public CompletableFuture<GroupInfo> describeGroup(String group) {
+    return admin.describeGroup(group).thenApply(KeelAdmin::groupInfo);
+  }
+
+  @Override
+  public CompletableFuture<Done> deleteGroup(String group) {
+    return admin.deleteGroup(group);
+  }
+
+  private static TopicInfo topicInfo(TopicDescription topic) {
+    return new TopicInfo(
+        topic.name().value(), topic.settings(), topic.ranges().size(), topic.offline().size());
+  }
+
+  private static GroupInfo groupInfo(GroupStatus group) {
+    return new GroupInfo(
+        group.description().name().value(),
+        group.description().members().size(),
+        group.committed(),
+        group.lag().records(),
+        group.lag().millis());
+  }
+}

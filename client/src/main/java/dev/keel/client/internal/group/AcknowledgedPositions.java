@@ -1,0 +1,86 @@
+package dev.keel.client.internal.group;
+
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.common.Outcome;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Keeps a cursor from the future, which would make a group skip records, out of {@link GroupCalls}.
+ * A position needs no question if the group has committed it, or if this client has handed it out
+ * or asked about it before. So only a member that moves between gateways costs the topic a request.
+ */
+final class AcknowledgedPositions {
+  /** About 4 MiB. Beyond that all is forgotten, which costs only more requests. */
+  private static final int MAX_STEPS = 1 << 18;
+
+  private final ClientSession session;
+  private final Map<TopicId, StepFunction> known = new HashMap<>();
+  private int steps;
+
+  AcknowledgedPositions(ClientSession session) {
+    this.session = session;
+  }
+
+  boolean cover(DecodedCursor cursor) {
+    return cursor.positions().entrySet().stream()
+        .noneMatch(topic -> topic.getValue().exceeds(of(topic.getKey())));
+  }
+
+  void add(TopicId topic, StepFunction positions) {
+    StepFunction before = known.get(topic);
+    StepFunction after = before == null ? positions : before.max(positions);
+    steps += after.size() - (before == null ? 0 : before.size());
+    known.put(topic, after);
+    if (steps > MAX_STEPS) {
+      known.clear();
+      steps = 0;
+    }
+  }
+
+  /** Checks the keys that the member holds, since the cursor can move no others. */
+  void check(Assignment assignment, DecodedCursor cursor, Callback<Done> done) {
+    Gather.<Assignment.TopicAssignment, Done>all(
+        assignment.topics(),
+        (share, checked) ->
+            check(
+                share, cursor.positions().getOrDefault(share.topic(), StepFunction.NONE), checked),
+        done.delegateFailure(shares -> done.ok(Done.DONE)));
+  }
+
+  private void check(
+      Assignment.TopicAssignment share, StepFunction positions, Callback<Done> done) {
+    StepFunction doubtful =
+        share
+            .ownedKeys()
+            .keys()
+            .select(positions)
+            .combine(
+                of(share.topic()).max(share.committed()),
+                (position, certain) -> position > certain ? position : StepFunction.ABSENT);
+    if (doubtful.isEmpty()) {
+      done.ok(Done.DONE);
+      return;
+    }
+    session.call(
+        new CheckAcknowledged(share.ownedKeys().topic(), share.topic(), doubtful),
+        Callback.of(
+            checked -> {
+              add(share.topic(), doubtful);
+              done.ok(checked);
+            },
+            failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));
+  }
+
+  private StepFunction of(TopicId topic) {
+    return known.getOrDefault(topic, StepFunction.NONE);
+  }
+}

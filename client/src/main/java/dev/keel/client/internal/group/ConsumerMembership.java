@@ -1,0 +1,217 @@
+package dev.keel.client.internal.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.Delivery;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.internal.read.PollDispatcher;
+import dev.keel.client.internal.read.RecordStreams;
+import dev.keel.client.internal.session.CancellableCallback;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.MemberId;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.GroupRequest.ReportLag;
+import dev.keel.protocol.wire.Notice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A consumer's side of the loop. It goes through one {@link MemberSession} in the group after
+ * another: when it loses its place, it drops all that it had not committed and joins as a new
+ * member.
+ */
+final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Owner {
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  private final ClientSession session;
+  private final Heartbeats heartbeats;
+  private final PollDispatcher dispatcher;
+  private final List<Callback<Done>> awaitingLeave = new ArrayList<>();
+  private Join join;
+  private @Nullable MemberSession memberSession;
+  private boolean restarted;
+  private boolean reportedLag;
+  private boolean joiningOrLeaving;
+  private boolean closed;
+
+  ConsumerMembership(
+      ClientSession session, RecordStreams streams, Heartbeats heartbeats, Join join) {
+    this.session = session;
+    this.heartbeats = heartbeats;
+    this.dispatcher = new PollDispatcher(session, streams, this);
+    this.join = join;
+  }
+
+  void join(Callback<Done> done) {
+    joiningOrLeaving = true;
+    session.call(
+        join,
+        result -> {
+          joiningOrLeaving = false;
+          if (result instanceof Result.Ok<Assignment>(var assignment)) {
+            memberSession =
+                new MemberSession(
+                    session, heartbeats, dispatcher, join.group(), assignment, this::lostPlace);
+            session.add(this);
+            memberSession.begin();
+          }
+          if (closed) {
+            finish(Callback.ignore());
+          }
+          done.complete(result.map(assignment -> Done.DONE));
+        });
+  }
+
+  Optional<Assignment> assignment() {
+    return Optional.ofNullable(memberSession).map(MemberSession::assignment);
+  }
+
+  void poll(int max, Duration wait, CancellableCallback<Delivery> done) {
+    dispatcher.poll(
+        max,
+        wait,
+        new CancellableCallback<>() {
+          @Override
+          public void complete(Result<List<ReadRecord>> result) {
+            if (result instanceof Result.Ok<List<ReadRecord>>(var records)) {
+              done.ok(deliveryOf(records));
+              restarted &= done.isAbandoned();
+              dispatcher.laggingIn(records).ifPresent(ConsumerMembership.this::reportLag);
+            } else {
+              done.complete(result.map(ConsumerMembership.this::deliveryOf));
+            }
+          }
+
+          @Override
+          public boolean isAbandoned() {
+            return done.isAbandoned();
+          }
+        });
+  }
+
+  void commit(DecodedCursor cursor, Callback<Done> done) {
+    if (closed) {
+      done.fail(ClientSession.CLOSED);
+    } else if (memberSession == null) {
+      MemberCommits.failAsLost(session, join.group(), cursor, done);
+    } else {
+      memberSession.commits().commit(cursor, done);
+    }
+  }
+
+  void skipExpired(Callback<Done> done) {
+    dispatcher.skipExpired(done);
+  }
+
+  @Override
+  public Notice.Subscribe.MemberToken memberToken() {
+    MemberSession current = requireNonNull(memberSession, "Only a member reads.");
+    return new Notice.Subscribe.MemberToken(current.memberRef(), current.token());
+  }
+
+  @Override
+  public void halted(PollDispatcher from, Failure failure) {
+    MemberSession current = requireNonNull(memberSession, "Only a member reads.");
+    switch (failure.code()) {
+      case STALE_TERM, STALE_GENERATION, UNKNOWN_MEMBER -> current.sync();
+      case INVALID_CURSOR -> current.recheckTopics(); // The topic was made again.
+      default -> dispatcher.report(failure);
+    }
+  }
+
+  @Override
+  public void finish(Callback<Done> done) {
+    awaitingLeave.add(done);
+    MemberSession last = memberSession;
+    stop();
+    if (last != null) {
+      joiningOrLeaving = true;
+      last.leave(this::left);
+    } else if (!joiningOrLeaving) {
+      left(Result.ok(Done.DONE));
+    }
+  }
+
+  @Override
+  public void abort() {
+    stop();
+    session.remove(this);
+  }
+
+  private Delivery deliveryOf(List<ReadRecord> records) {
+    if (memberSession == null) {
+      MemberRef nobody = new MemberRef(join.group(), new MemberId(Generation.NONE, join.nonce()));
+      DecodedCursor nowhere =
+          new DecodedCursor(Map.of(), DecodedCursor.Issuer.of(nobody, Generation.NONE));
+      return new Delivery(records, nowhere, false, restarted);
+    }
+    return new Delivery(
+        records,
+        new DecodedCursor(dispatcher.positions(), memberSession.issuer()),
+        memberSession.isOwedACommit(),
+        restarted);
+  }
+
+  private void left(Result<Done> result) {
+    joiningOrLeaving = false;
+    session.remove(this);
+    List<Callback<Done>> waiting = List.copyOf(awaitingLeave);
+    awaitingLeave.clear();
+    waiting.forEach(done -> done.complete(result));
+  }
+
+  private void reportLag(TopicName topic) {
+    if (!reportedLag) {
+      reportedLag = true;
+      session.call(
+          new ReportLag(join.group(), topic),
+          result -> session.loop().schedule(PAUSE, () -> reportedLag = false));
+    }
+  }
+
+  private void stop() {
+    closed = true;
+    if (memberSession != null) {
+      memberSession.end();
+      memberSession = null;
+    }
+    dispatcher.close();
+  }
+
+  private void lostPlace() {
+    requireNonNull(memberSession).leave(Callback.ignore());
+    memberSession = null;
+    restarted = true;
+    dispatcher.clear();
+    dispatcher.interrupt();
+    join = new Join(join.group(), session.loop().random().nextLong(), join.topics(), join.start());
+    rejoin();
+  }
+
+  private void rejoin() {
+    if (!closed) {
+      join(
+          Callback.of(
+              joined -> {},
+              failure -> {
+                if (!failure.isTransient()) {
+                  dispatcher.report(failure);
+                }
+                session.loop().schedule(PAUSE, this::rejoin);
+              }));
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.keel.client.internal.group;
+
+import dev.keel.client.Delivery;
+import dev.keel.client.internal.read.PollDispatcher;
+import dev.keel.client.internal.read.RecordStreams;
+import dev.keel.client.internal.session.CancellableCallback;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Coverage;
+import dev.keel.protocol.group.Generation;
+import dev.keel.protocol.group.OwnedKeys;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.GroupRequest.CheckCoverage;
+import dev.keel.protocol.wire.GroupRequest.ReportLag;
+import dev.keel.protocol.wire.GroupRequest.Sync;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.runtime.Timer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out one {@link FetchRequest}. The brokers that serve its records have each batch
+ * confirmed; an answer with no records is confirmed here, by asking the coordinator once more at
+ * the end.
+ */
+final class FetchOperation implements PollDispatcher.Owner {
+  /** How often a waiting fetch shows that its member is alive, and looks for a new generation. */
+  private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+
+  private final ClientSession session;
+  private final AcknowledgedPositions acknowledged;
+  private final FetchRequest fetch;
+  private final Callback<Delivery> done;
+  private final PollDispatcher dispatcher;
+  private @Nullable Timer nextCheck;
+  private boolean finished;
+
+  FetchOperation(
+      ClientSession session,
+      RecordStreams streams,
+      AcknowledgedPositions acknowledged,
+      FetchRequest fetch,
+      Callback<Delivery> done) {
+    this.session = session;
+    this.acknowledged = acknowledged;
+    this.fetch = fetch;
+    this.dispatcher = new PollDispatcher(session, streams, this);
+    this.done =
+        result -> {
+          if (!finished) {
+            finish();
+            done.complete(result);
+          }
+        };
+  }
+
+  void start() {
+    confirm(
+        false,
+        assignment -> {
+          Cursor given = fetch.cursor();
+          if (given == null) {
+            read(assignment, Map.of(), Generation.NONE);
+          } else {
+            DecodedCursor cursor = DecodedCursor.of(given);
+            done.<DecodedCursor.Issuer>delegateFailure(issuer -> readOn(assignment, cursor, issuer))
+                .complete(cursor.issuerIn(fetch.memberRef().group(), fetch.token().generation()));
+          }
+        });
+  }
+
+  void abandon() {
+    done.fail(ClientSession.CLOSED);
+  }
+
+  @Override
+  public Notice.Subscribe.MemberToken memberToken() {
+    return new Notice.Subscribe.MemberToken(fetch.memberRef(), fetch.token());
+  }
+
+  @Override
+  public void halted(PollDispatcher from, Failure failure) {
+    if (failure.code() == ErrorCode.INVALID_CURSOR) {
+      confirm(
+          true,
+          assignment -> dispatcher.report(failure)); // A topic made again is a new generation.
+    } else {
+      dispatcher.report(failure);
+    }
+  }
+
+  /**
+   * The next cursor stands for all that was handed out under this one, yet says nothing of keys
+   * that have been lost. So a fetch fails, as a commit would, unless their records were committed.
+   */
+  private void readOn(Assignment assignment, DecodedCursor cursor, DecodedCursor.Issuer issuer) {
+    boolean own = issuer.member().equals(assignment.member());
+    Map<TopicId, StepFunction> lost = new LinkedHashMap<>(own ? Map.of() : cursor.positions());
+    if (own) {
+      for (Assignment.TopicAssignment share : assignment.topics()) {
+        StepFunction positions = cursor.positions().getOrDefault(share.topic(), StepFunction.NONE);
+        lost.put(share.topic(), share.ownedKeys().lostPositions(positions, issuer.generation()));
+      }
+    }
+    lost.values().removeIf(StepFunction::isEmpty);
+    Callback<Done> checked =
+        done.delegateFailure(
+            passed -> read(assignment, own ? cursor.positions() : Map.of(), issuer.generation()));
+    if (lost.isEmpty()) {
+      acknowledged.check(assignment, cursor, checked);
+      return;
+    }
+    session.call(
+        new CheckCoverage(issuer.group(), new DecodedCursor(lost, issuer)),
+        done.delegateFailure(
+            answer -> {
+              if (answer.coverage() == Coverage.COMMITTED) {
+                acknowledged.check(assignment, cursor, checked);
+              } else {
+                done.fail(answer.coverage().notOwner());
+              }
+            }));
+  }
+
+  private void read(Assignment assignment, Map<TopicId, StepFunction> given, Generation issued) {
+    if (finished) {
+      return;
+    }
+    for (Assignment.TopicAssignment share : assignment.topics()) {
+      OwnedKeys holding = share.ownedKeys();
+      StepFunction own =
+          holding.heldSince(issued).select(given.getOrDefault(share.topic(), StepFunction.NONE));
+      StepFunction others = holding.keys().minus(new KeySet(own)).select(share.committed());
+      dispatcher.read(
+          holding.topic(),
+          share.topic(),
+          own.max(others),
+          holding.keys().minus(holding.revoking()));
+    }
+    checkLater();
+    if (fetch.skipExpired()) {
+      dispatcher.skipExpired(done.delegateFailure(skipped -> poll(assignment)));
+    } else {
+      poll(assignment);
+    }
+  }
+
+  private void poll(Assignment assignment) {
+    if (assignment.isRevoking()) {
+      dispatcher.interrupt();
+    }
+    dispatcher.poll(
+        fetch.max(),
+        fetch.maxWait(),
+        CancellableCallback.of(
+            done.delegateFailure(
+                records -> {
+                  DecodedCursor cursor =
+                      new DecodedCursor(
+                          dispatcher.positions(),
+                          DecodedCursor.Issuer.of(fetch.memberRef(), fetch.token().generation()));
+                  cursor.positions().forEach(acknowledged::add);
+                  Delivery delivery = new Delivery(records, cursor, assignment.isRevoking(), false);
+                  dispatcher
+                      .laggingIn(records)
+                      .ifPresent(
+                          topic ->
+                              session.call(
+                                  new ReportLag(fetch.memberRef().group(), topic),
+                                  Callback.ignore()));
+                  if (records.isEmpty()) {
+                    confirm(false, same -> done.ok(delivery));
+                  } else {
+                    done.ok(delivery);
+                  }
+                })));
+  }
+
+  private void checkLater() {
+    nextCheck = session.loop().schedule(CHECK_PERIOD, () -> confirm(false, same -> checkLater()));
+  }
+
+  /** Goes on with the assignment if the token is still good, and otherwise ends the fetch. */
+  private void confirm(boolean recheck, Consumer<Assignment> next) {
+    session.call(
+        new Sync(fetch.memberRef().group(), fetch.memberRef().member(), recheck),
+        Callback.of(
+            assignment -> {
+              Failure stale = fetch.token().refusalIfStale(assignment.token());
+              if (stale != null) {
+                done.fail(stale);
+              } else if (!finished) {
+                next.accept(assignment);
+              }
+            },
+            done::fail));
+  }
+
+  private void finish() {
+    finished = true;
+    dispatcher.close();
+    if (nextCheck != null) {
+      nextCheck.cancel();
+    }
+  }
+}

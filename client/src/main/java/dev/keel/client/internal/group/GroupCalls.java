@@ -1,0 +1,148 @@
+package dev.keel.client.internal.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.Delivery;
+import dev.keel.client.Start;
+import dev.keel.client.internal.read.RecordStreams;
+import dev.keel.client.internal.read.StartPositions;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.StartPosition;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.protocol.wire.GroupRequest.Join;
+import dev.keel.protocol.wire.GroupRequest.Leave;
+import dev.keel.protocol.wire.GroupRequest.Sync;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The group protocol one call at a time, for a member that lives elsewhere, such as behind the HTTP
+ * API. No call depends on an earlier one's having come here, and no token is ever refreshed for the
+ * caller.
+ */
+public final class GroupCalls {
+  private final ClientSession session;
+  private final RecordStreams streams;
+  private final AcknowledgedPositions acknowledged;
+
+  public GroupCalls(ClientSession session, RecordStreams streams) {
+    this.session = session;
+    this.streams = streams;
+    this.acknowledged = new AcknowledgedPositions(session);
+  }
+
+  public CompletableFuture<Assignment> join(String group, List<String> topics, Start start) {
+    requireNonNull(group);
+    StartPosition position = StartPositions.of(start);
+    List<String> names = List.copyOf(topics);
+    return session.submit(done -> session.call(joinRequest(session, group, names, position), done));
+  }
+
+  /** Keeps the member's place for another ten seconds, and gives its current token. */
+  public CompletableFuture<Assignment> heartbeat(MemberRef memberRef) {
+    requireNonNull(memberRef);
+    return session.submit(
+        done -> session.call(new Sync(memberRef.group(), memberRef.member(), false), done));
+  }
+
+  /**
+   * Reads the member's keys. It counts as a heartbeat for as long as it waits, so cancel the future
+   * once the member has gone.
+   */
+  public CompletableFuture<Delivery> fetch(FetchRequest fetch) {
+    requireNonNull(fetch);
+    CompletableFuture<Done> unwanted = new CompletableFuture<>();
+    CompletableFuture<Delivery> delivery =
+        session.submit(
+            done -> {
+              FetchOperation fetchOperation =
+                  new FetchOperation(session, streams, acknowledged, fetch, done);
+              var unused = unwanted.thenRun(fetchOperation::abandon);
+              fetchOperation.start();
+            });
+    var unused =
+        delivery.whenComplete(
+            (records, thrown) -> {
+              if (delivery.isCancelled()) {
+                session.execute(unwanted, () -> unwanted.complete(Done.DONE));
+              }
+            });
+    return delivery;
+  }
+
+  /**
+   * Commits a cursor, if there is one. With {@code release} it then gives up the revoked keys. It
+   * fails with {@code NOT_OWNER} unless it can cover all that was handed out under the cursor.
+   */
+  public CompletableFuture<Done> commit(
+      MemberRef memberRef, FencingToken token, @Nullable Cursor cursor, boolean release) {
+    requireNonNull(memberRef);
+    requireNonNull(token);
+    DecodedCursor given =
+        cursor != null
+            ? DecodedCursor.of(cursor)
+            : new DecodedCursor(Map.of(), DecodedCursor.Issuer.of(memberRef, token.generation()));
+    Commit commit = new Commit(memberRef.group(), memberRef.member(), token, given, release);
+    return session.submit(
+        done -> {
+          if (acknowledged.cover(given)) {
+            session.call(commit, done);
+          } else {
+            checkAndCommit(commit, done);
+          }
+        });
+  }
+
+  public CompletableFuture<Done> leave(MemberRef memberRef) {
+    requireNonNull(memberRef);
+    return session.submit(
+        done -> session.call(new Leave(memberRef.group(), memberRef.member()), done));
+  }
+
+  private void checkAndCommit(Commit commit, Callback<Done> done) {
+    session.call(
+        new Sync(commit.group(), commit.member(), false),
+        Callback.of(
+            assignment -> {
+              Failure stale = commit.token().refusalIfStale(assignment.token());
+              if (stale != null) {
+                done.fail(stale);
+              } else {
+                acknowledged.check(
+                    assignment,
+                    commit.cursor(),
+                    done.delegateFailure(checked -> session.call(commit, done)));
+              }
+            },
+            failure -> {
+              if (failure.code() == ErrorCode.UNKNOWN_MEMBER) {
+                MemberCommits.failAsLost(session, commit.group(), commit.cursor(), done);
+              } else {
+                done.fail(failure.withOutcome(Outcome.REFUSED));
+              }
+            }));
+  }
+
+  static Join joinRequest(
+      ClientSession session, String group, List<String> topics, StartPosition start) {
+    return new Join(
+        new GroupName(group),
+        session.loop().random().nextLong(),
+        topics.stream().map(TopicName::new).toList(),
+        start);
+  }
+}

@@ -1,0 +1,203 @@
+package dev.keel.client.internal.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.group.Member;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.Request.Heartbeat;
+import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Timer;
+import dev.keel.runtime.rpc.ConnectionPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps all of a client's members alive. Each coordinator is sent its members when they change.
+ * While they stay the same, one message to the {@link Lookout} does for all coordinators, and any
+ * that it fails to do for is sent its own.
+ */
+public final class Heartbeats implements ConnectionPool.Listener {
+  private static final Duration PERIOD = Member.HEARTBEAT_PERIOD;
+
+  /** By then other requests have mostly found the new coordinators, and no member need ask. */
+  private static final Duration AFTER_A_LOSS = Duration.ofMillis(200);
+
+  /** What a coordinator was last sent, and the ticket that will say so again. */
+  private record Standing(List<Heartbeat.Beat> beats, long ticket) {}
+
+  private final ClientSession session;
+  private final Lookout lookout;
+  private final Map<MemberRef, MemberSession> members = new LinkedHashMap<>();
+  private final Map<DiskId, Standing> standings = new HashMap<>();
+
+  /**
+   * Members whose coordinator has just been found. It can nudge them once it has heard from them.
+   */
+  private final Set<MemberSession> rehomed = new LinkedHashSet<>();
+
+  private final Deferred following;
+  private final Deferred greeting;
+
+  /** A member that holds no keys has no stream to miss its coordinator by. */
+  private List<DiskId> watched = List.of();
+
+  private @Nullable Timer timer;
+
+  public Heartbeats(ClientSession session) {
+    this.session = session;
+    this.lookout = new Lookout(session);
+    this.following = new Deferred(session.loop(), this::followTerms);
+    this.greeting = new Deferred(session.loop(), this::greetCoordinators);
+    session.connections().listen(this);
+    session.router().onNewTerm(following::request);
+  }
+
+  void add(MemberSession member) {
+    members.put(member.memberRef(), member);
+    if (timer == null) {
+      timer = session.loop().every(PERIOD, this::beatAll);
+    }
+  }
+
+  void remove(MemberSession member) {
+    members.remove(member.memberRef());
+    rehomed.remove(member);
+    if (members.isEmpty() && timer != null) {
+      timer.cancel();
+      timer = null;
+      watch(List.of());
+      standings.clear();
+      lookout.dismiss();
+    }
+  }
+
+  @Override
+  public void hear(DiskId peer, Notice notice) {
+    if (notice instanceof Notice.AssignmentChanged(var memberRef, var successor)) {
+      if (successor != null) {
+        session.router().learn(successor);
+      }
+      sync(memberRef);
+    }
+  }
+
+  @Override
+  public void down(DiskId peer) {
+    standings.remove(peer);
+    List<MemberSession> orphans =
+        members.values().stream().filter(member -> peer.equals(member.lastCoordinator())).toList();
+    if (!orphans.isEmpty()) {
+      session
+          .loop()
+          .schedule(
+              AFTER_A_LOSS,
+              () ->
+                  orphans.stream()
+                      .filter(member -> peer.equals(member.lastCoordinator()))
+                      .forEach(this::findCoordinator));
+    }
+  }
+
+  private void followTerms() {
+    members.values().stream().filter(MemberSession::followTerm).forEach(this::rehome);
+  }
+
+  private void findCoordinator(MemberSession member) {
+    session.router().find(member.vnode(), PERIOD, () -> rehome(member));
+  }
+
+  private void rehome(MemberSession member) {
+    if (member.equals(members.get(member.memberRef()))) {
+      rehomed.add(member);
+      greeting.request();
+    }
+  }
+
+  private void greetCoordinators() {
+    List<MemberSession> these = List.copyOf(rehomed);
+    rehomed.clear();
+    byCoordinator(these)
+        .forEach((coordinator, beats) -> send(coordinator, beats, Heartbeat.NO_TICKET));
+  }
+
+  private void beatAll() {
+    Map<DiskId, List<Heartbeat.Beat>> due = byCoordinator(members.values());
+    watch(List.copyOf(due.keySet()));
+    standings.keySet().retainAll(due.keySet());
+    Map<DiskId, Long> tickets = new LinkedHashMap<>();
+    due.forEach(
+        (coordinator, beats) -> {
+          Standing last = standings.get(coordinator);
+          if (last != null && last.beats().equals(beats)) {
+            tickets.put(coordinator, last.ticket());
+            standings.put(coordinator, new Standing(beats, last.ticket() + 1));
+          } else {
+            sendAfresh(coordinator, beats);
+          }
+        });
+    lookout.pulse(tickets, missed -> sendAfresh(missed, requireNonNull(due.get(missed))));
+  }
+
+  private void watch(List<DiskId> coordinators) {
+    coordinators.forEach(session.connections()::watch);
+    watched.forEach(session.connections()::unwatch);
+    watched = coordinators;
+  }
+
+  /** A member whose coordinator is not known has its heartbeat once that has been found. */
+  private Map<DiskId, List<Heartbeat.Beat>> byCoordinator(Collection<MemberSession> these) {
+    Map<DiskId, List<Heartbeat.Beat>> byCoordinator = new LinkedHashMap<>();
+    for (MemberSession member : these) {
+      DiskId coordinator = session.router().leaderOf(member.vnode());
+      if (coordinator == null) {
+        findCoordinator(member);
+      } else {
+        byCoordinator.computeIfAbsent(coordinator, unused -> new ArrayList<>()).add(member.beat());
+      }
+    }
+    return byCoordinator;
+  }
+
+  private void sendAfresh(DiskId coordinator, List<Heartbeat.Beat> beats) {
+    long ticket = session.loop().random().nextLong();
+    standings.put(coordinator, new Standing(beats, ticket));
+    send(coordinator, beats, ticket);
+  }
+
+  private void send(DiskId coordinator, List<Heartbeat.Beat> beats, long ticket) {
+    session
+        .connections()
+        .call(
+            coordinator,
+            new Heartbeat(beats, ticket),
+            Callback.of(
+                behind -> behind.memberRefs().forEach(this::sync),
+                failure -> unanswered(coordinator, beats)));
+  }
+
+  /** The loss of a link is seen to for all its members together. */
+  private void unanswered(DiskId coordinator, List<Heartbeat.Beat> beats) {
+    if (!session.connections().isDown(coordinator)) {
+      beats.forEach(beat -> sync(beat.memberRef()));
+    }
+  }
+
+  private void sync(MemberRef memberRef) {
+    MemberSession member = members.get(memberRef);
+    if (member != null) {
+      member.sync();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.keel.client.internal.group;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Start;
+import dev.keel.client.internal.read.RecordStreams;
+import dev.keel.client.internal.read.StartPositions;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Cursor;
+import dev.keel.common.Done;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.StartPosition;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.result.Callback;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The {@link GroupConsumer}: it hands each call from the application thread to a {@link
+ * ConsumerMembership} on the loop.
+ */
+public final class KeelConsumer implements GroupConsumer {
+  private final ClientSession session;
+  private final ConsumerMembership membership;
+
+  private KeelConsumer(ClientSession session, ConsumerMembership membership) {
+    this.session = session;
+    this.membership = membership;
+  }
+
+  public static CompletableFuture<GroupConsumer> join(
+      ClientSession session,
+      RecordStreams streams,
+      Heartbeats heartbeats,
+      String group,
+      List<String> topics,
+      Start start) {
+    requireNonNull(group);
+    StartPosition position = StartPositions.of(start);
+    List<String> names = List.copyOf(topics);
+    return session.submit(
+        done -> {
+          ConsumerMembership membership =
+              new ConsumerMembership(
+                  session,
+                  streams,
+                  heartbeats,
+                  GroupCalls.joinRequest(session, group, names, position));
+          membership.join(
+              done.delegateFailure(
+                  joined -> {
+                    done.ok(new KeelConsumer(session, membership));
+                    if (done.isAbandoned()) {
+                      membership.finish(Callback.ignore());
+                    }
+                  }));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Delivery> poll(int max, Duration wait) {
+    requireNonNull(wait);
+    return session.submitPoll(done -> membership.poll(max, wait, done));
+  }
+
+  @Override
+  public CompletableFuture<Done> follow(
+      int max, Duration firstWait, Function<Delivery, Optional<Duration>> handler) {
+    requireNonNull(firstWait);
+    requireNonNull(handler);
+    return session.submit(
+        over ->
+            membership.poll(max, firstWait, new ContinuousPoll(membership, max, handler, over)));
+  }
+
+  @Override
+  public CompletableFuture<Done> commit(Cursor cursor) {
+    DecodedCursor decoded = DecodedCursor.of(cursor);
+    return session.submit(done -> membership.commit(decoded, done));
+  }
+
+  @Override
+  public CompletableFuture<Done> skipExpired() {
+    return session.submit(membership::skipExpired);
+  }
+
+  /** The member's id, token and keys as it last heard them; empty while it is joining again. */
+  public static CompletableFuture<Optional<Assignment>> assignmentOf(GroupConsumer consumer) {
+    KeelConsumer member = (KeelConsumer) consumer;
+    return member.session.submit(done -> done.ok(member.membership.assignment()));
+  }
+
+  @Override
+  public CompletableFuture<Done> leave() {
+    return session.submit(membership::finish);
+  }
+
+  @Override
+  public void close() {
+    var unused = leave();
+  }
+}

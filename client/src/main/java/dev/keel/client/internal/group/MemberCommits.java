@@ -1,0 +1,204 @@
+package dev.keel.client.internal.group;
+
+import dev.keel.client.internal.read.PollDispatcher;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.Coverage;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.GroupRequest.CheckCoverage;
+import dev.keel.protocol.wire.GroupRequest.Commit;
+import dev.keel.protocol.wire.VnodeRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One member's commits and releases. It gives up keys only by its own release, and only once their
+ * records are committed. So it has held throughout whatever it has not committed, and may answer a
+ * stale token by getting the current one and trying again.
+ */
+final class MemberCommits {
+  private static final Failure FORGED =
+      Failure.refused(
+          ErrorCode.INVALID_CURSOR,
+          "The cursor lies beyond what this consumer has handed out: pass one exactly as Keel gave it.");
+  private static final String FOREIGN = "The cursor was given to another consumer";
+  private static final Duration LIMIT = Duration.ofSeconds(30);
+
+  private final ClientSession session;
+  private final PollDispatcher dispatcher;
+  private final MemberRef memberRef;
+  private final AssignmentSync assignmentSync;
+  private final MemberSession memberSession;
+  private final Map<TopicId, StepFunction> committed = new HashMap<>();
+  private boolean releasing;
+
+  MemberCommits(
+      ClientSession session,
+      PollDispatcher dispatcher,
+      AssignmentSync assignmentSync,
+      MemberSession memberSession) {
+    this.session = session;
+    this.dispatcher = dispatcher;
+    this.memberRef = memberSession.memberRef();
+    this.assignmentSync = assignmentSync;
+    this.memberSession = memberSession;
+  }
+
+  /** Whether keys that are being revoked have records that were given out and not committed. */
+  boolean isOwed() {
+    for (Assignment.TopicAssignment share : memberSession.assignment().topics()) {
+      KeySet revoking = share.ownedKeys().revoking();
+      if (!revoking.isEmpty()
+          && revoking
+              .select(dispatcher.handedOut(share.topic()))
+              .exceeds(
+                  committed
+                      .getOrDefault(share.topic(), StepFunction.NONE)
+                      .max(share.committed()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void commit(DecodedCursor cursor, Callback<Done> done) {
+    Callback<DecodedCursor.Issuer> checked =
+        done.delegateFailure(
+            issuer -> {
+              if (memberRef.member().joined().isAfter(issuer.generation())) {
+                failAsLost(session, memberRef.group(), cursor, done);
+              } else if (!issuer.member().equals(memberRef.member())) {
+                checkCoverage(
+                    session,
+                    memberRef.group(),
+                    cursor,
+                    coverage -> done.fail(coverage.toFailure(ErrorCode.INVALID_CURSOR, FOREIGN)));
+              } else if (!dispatcher.hasReached(cursor)) {
+                done.fail(FORGED);
+              } else {
+                attempt(cursor, session.loop().nanoTime() + LIMIT.toNanos(), Outcome.REFUSED, done);
+              }
+            });
+    checked.complete(cursor.issuerIn(memberRef.group(), memberSession.issuer().generation()));
+  }
+
+  /** Only the coordinator can say whether this is the resend of a commit that took effect. */
+  static void failAsLost(
+      ClientSession session, GroupName group, DecodedCursor cursor, Callback<Done> done) {
+    checkCoverage(session, group, cursor, coverage -> done.fail(coverage.unknownMember()));
+  }
+
+  /** Gives up the keys that are being revoked, unless a commit is owed first. */
+  void releaseIfDue() {
+    if (!assignmentSync.isStopped() && !releasing && memberSession.isRevoking() && !isOwed()) {
+      releasing = true;
+      session.call(
+          new Commit(memberRef.group(), memberRef.member(), token(), cursorOfRevoked(), true),
+          result ->
+              assignmentSync.then(
+                  () -> {
+                    releasing = false;
+                    releaseIfDue();
+                  }));
+    }
+  }
+
+  /**
+   * A cursor also moves where there are no records to hand out. The release commits that stretch,
+   * so that the coordinator finds every cursor given out so far to be covered.
+   */
+  private DecodedCursor cursorOfRevoked() {
+    Map<TopicId, StepFunction> reached = dispatcher.positions();
+    Map<TopicId, StepFunction> positions = new LinkedHashMap<>();
+    for (Assignment.TopicAssignment share : memberSession.assignment().topics()) {
+      KeySet revoking = share.ownedKeys().revoking();
+      if (!revoking.isEmpty()) {
+        positions.put(
+            share.topic(), revoking.select(reached.getOrDefault(share.topic(), StepFunction.NONE)));
+      }
+    }
+    return new DecodedCursor(positions, memberSession.issuer());
+  }
+
+  private static void checkCoverage(
+      ClientSession session, GroupName group, DecodedCursor cursor, Consumer<Coverage> next) {
+    session.call(
+        new CheckCoverage(group, cursor),
+        Callback.of(
+            answer -> next.accept(answer.coverage()),
+            unanswered -> next.accept(Coverage.UNCERTAIN)));
+  }
+
+  private void attempt(
+      DecodedCursor cursor, long deadlineNanos, Outcome soFar, Callback<Done> done) {
+    if (assignmentSync.isStopped()) {
+      if (soFar == Outcome.REFUSED) {
+        failAsLost(session, memberRef.group(), cursor, done);
+      } else {
+        done.fail(Coverage.UNCERTAIN.unknownMember());
+      }
+      return;
+    }
+    Wording wording = new Wording(cursor);
+    session.callAfresh(
+        memberSession.vnode(),
+        wording,
+        Callback.of(
+            ok -> {
+              cursor
+                  .positions()
+                  .forEach(
+                      (topic, positions) -> committed.merge(topic, positions, StepFunction::max));
+              memberSession.accepted(wording.token);
+              done.ok(ok);
+              releaseIfDue();
+            },
+            failure -> {
+              Outcome outcome = failure.isRefusal() ? soFar : Outcome.UNKNOWN;
+              Runnable again = () -> attempt(cursor, deadlineNanos, outcome, done);
+              if (failure.code() == ErrorCode.NOT_OWNER
+                  || session.loop().nanoTime() - deadlineNanos >= 0) {
+                done.fail(failure.withOutcome(outcome));
+              } else if (token().isAfter(wording.token)) {
+                again.run();
+              } else {
+                assignmentSync.then(again);
+              }
+            }));
+  }
+
+  private FencingToken token() {
+    return memberSession.token();
+  }
+
+  /** A commit that has waited for a new coordinator goes to it under the new term. */
+  private final class Wording implements Supplier<VnodeRequest<Done>> {
+    final DecodedCursor cursor;
+    FencingToken token = token();
+
+    Wording(DecodedCursor cursor) {
+      this.cursor = cursor;
+    }
+
+    @Override
+    public Commit get() {
+      token = token();
+      return new Commit(memberRef.group(), memberRef.member(), token, cursor, false);
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.keel.client.internal.group;
+
+import dev.keel.client.internal.read.PollDispatcher;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.group.Assignment;
+import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.group.OwnedKeys;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.GroupRequest.Leave;
+import dev.keel.protocol.wire.Request.Heartbeat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member, from its join until it leaves or loses its place. It keeps the inbox reading the keys
+ * of its latest assignment.
+ */
+final class MemberSession {
+  private final ClientSession session;
+  private final Heartbeats heartbeats;
+  private final PollDispatcher dispatcher;
+  private final MemberRef memberRef;
+  private final VnodeId vnode;
+  private final Runnable onLost;
+  private final AssignmentSync assignmentSync;
+  private final MemberCommits commits;
+  private Assignment assignment;
+
+  // What each delivery and heartbeat needs of the assignment, without a walk through it.
+  private DecodedCursor.Issuer issuer;
+  private Heartbeat.Beat beat;
+  private boolean revoking;
+
+  /** The latest under which its streams were opened. */
+  private Term followed;
+
+  MemberSession(
+      ClientSession session,
+      Heartbeats heartbeats,
+      PollDispatcher dispatcher,
+      GroupName group,
+      Assignment assignment,
+      Runnable onLost) {
+    this.session = session;
+    this.heartbeats = heartbeats;
+    this.dispatcher = dispatcher;
+    this.memberRef = new MemberRef(group, assignment.member());
+    this.assignment = assignment;
+    this.issuer = DecodedCursor.Issuer.of(memberRef, assignment.token().generation());
+    this.beat = new Heartbeat.Beat(memberRef, assignment.token().generation());
+    this.vnode = session.router().ring().ownerOf(group.value());
+    this.revoking = assignment.isRevoking();
+    this.followed = token().term();
+    this.onLost = onLost;
+    this.assignmentSync =
+        new AssignmentSync(
+            session, memberRef, assignment.token(), Callback.of(this::adopt, gone -> lose()));
+    this.commits = new MemberCommits(session, dispatcher, assignmentSync, this);
+  }
+
+  void begin() {
+    heartbeats.add(this);
+    assignment.topics().forEach(share -> read(share, KeySet.NONE));
+    commits.releaseIfDue();
+  }
+
+  void end() {
+    assignmentSync.stop();
+    heartbeats.remove(this);
+  }
+
+  MemberRef memberRef() {
+    return memberRef;
+  }
+
+  Assignment assignment() {
+    return assignment;
+  }
+
+  VnodeId vnode() {
+    return vnode;
+  }
+
+  Heartbeat.Beat beat() {
+    return beat;
+  }
+
+  DecodedCursor.Issuer issuer() {
+    return issuer;
+  }
+
+  boolean isRevoking() {
+    return revoking;
+  }
+
+  boolean isOwedACommit() {
+    return revoking && commits.isOwed();
+  }
+
+  /**
+   * A failover changes only the term, which is the vnode's. So the latest that the client has heard
+   * of is worth a try, and spares a question. It is shown to nobody until it has been accepted.
+   */
+  FencingToken token() {
+    LeaderHint leader = lastLeader();
+    FencingToken given = assignment.token();
+    return leader != null && leader.term().isAfter(given.term())
+        ? new FencingToken(leader.term(), given.generation())
+        : given;
+  }
+
+  /** Opens its streams again if the term has changed, and says whether it has. */
+  boolean followTerm() {
+    Term latest = token().term();
+    if (!latest.isAfter(followed)) {
+      return false;
+    }
+    followed = latest;
+    dispatcher.resume();
+    return true;
+  }
+
+  void accepted(FencingToken token) {
+    if (token.term().isAfter(assignment.token().term())
+        && token.generation().equals(assignment.token().generation())) {
+      assignment = new Assignment(assignment.member(), token, assignment.topics());
+      dispatcher.resume();
+    }
+  }
+
+  @Nullable DiskId lastCoordinator() {
+    LeaderHint leader = lastLeader();
+    return leader == null ? null : leader.leader();
+  }
+
+  MemberCommits commits() {
+    return commits;
+  }
+
+  void sync() {
+    assignmentSync.request();
+  }
+
+  void recheckTopics() {
+    assignmentSync.recheckTopics();
+  }
+
+  void leave(Callback<Done> done) {
+    session.call(
+        new Leave(memberRef.group(), memberRef.member()),
+        Callback.of(
+            done::ok,
+            failure ->
+                done.complete(
+                    failure.code() == ErrorCode.UNKNOWN_MEMBER
+                        ? Result.ok(Done.DONE)
+                        : Result.failed(failure))));
+  }
+
+  private @Nullable LeaderHint lastLeader() {
+    return session.router().lastKnown(vnode);
+  }
+
+  /** An answer of an earlier term than has been {@link #accepted} since has nothing new in it. */
+  private void adopt(Assignment answer) {
+    Assignment old = assignment;
+    Assignment next = old.token().isAfter(answer.token()) ? old : answer;
+    assignment = next;
+    issuer = DecodedCursor.Issuer.of(memberRef, next.token().generation());
+    beat = new Heartbeat.Beat(memberRef, next.token().generation());
+    revoking = next.isRevoking();
+    for (int i = 0; i < next.topics().size(); i++) {
+      Assignment.TopicAssignment was = old.topics().get(i);
+      Assignment.TopicAssignment now = next.topics().get(i);
+      if (!now.topic().equals(was.topic())) {
+        lose(); // The topic was made again, so this member's cursors are void.
+        return;
+      }
+      if (!now.ownedKeys().equals(was.ownedKeys())) {
+        read(now, now.ownedKeys().heldSince(old.token().generation()));
+      }
+    }
+    dispatcher.resume();
+    if (next.token().generation().isAfter(old.token().generation()) && commits.isOwed()) {
+      dispatcher.interrupt();
+    }
+    commits.releaseIfDue();
+  }
+
+  /**
+   * Keys that were {@code kept} go on from where they are, and new ones from the committed cursor.
+   */
+  private void read(Assignment.TopicAssignment share, KeySet kept) {
+    OwnedKeys holding = share.ownedKeys();
+    StepFunction mine =
+        kept.select(dispatcher.positions().getOrDefault(share.topic(), StepFunction.NONE));
+    StepFunction gained = holding.keys().minus(kept).select(share.committed());
+    dispatcher.read(
+        holding.topic(), share.topic(), mine.max(gained), holding.keys().minus(holding.revoking()));
+  }
+
+  private void lose() {
+    end();
+    onLost.run();
+  }
+}

@@ -1,0 +1,140 @@
+package dev.keel.client.internal.produce;
+
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import dev.keel.runtime.Deferred;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Decides how much a client has in flight to one broker. The window halves when the broker refuses
+ * or is slow, and grows while it keeps up. So under overload records wait in their lanes, where
+ * they form larger batches and cost the broker nothing, and other requests do not queue behind
+ * them.
+ */
+final class InFlightWindow {
+  private static final long SMALLEST_WINDOW_BYTES = 4 << 10;
+  private static final long FIRST_WINDOW_BYTES = 2 << 20;
+  private static final long LARGEST_WINDOW_BYTES = 32 << 20;
+  private static final int SMALLEST_BATCH_BYTES = 16 << 10;
+  private static final int LARGEST_BATCH_BYTES = 256 << 10;
+
+  /** What a batch costs a broker, however little it holds. */
+  private static final int OVERHEAD_BYTES = 1 << 10;
+
+  private static final Duration SLOW = Duration.ofSeconds(1);
+
+  private final ClientSession session;
+  private final DiskId broker;
+  private final Deferred sending;
+  private final SequencedSet<ProducePipeline> ready = new LinkedHashSet<>();
+  private long windowBytes = FIRST_WINDOW_BYTES;
+  private long inFlightBytes;
+  private long halvings;
+  private int refusals;
+  private boolean paused;
+
+  InFlightWindow(ClientSession session, DiskId broker) {
+    this.session = session;
+    this.broker = broker;
+    this.sending = new Deferred(session.loop(), this::giveTurns);
+  }
+
+  /** Gives the lane a turn, after those that are waiting already. */
+  void await(ProducePipeline pipeline) {
+    ready.add(pipeline);
+    sending.request();
+  }
+
+  void send(Produce batch, Callback<Done> done) {
+    int weight = batch.records().length() + OVERHEAD_BYTES;
+    long sentNanos = session.loop().nanoTime();
+    long halvingsBefore = halvings;
+    inFlightBytes += weight;
+    session
+        .connections()
+        .call(
+            broker,
+            batch,
+            result -> {
+              // What was sent before the last halving says nothing of the present window.
+              if (halvings == halvingsBefore) {
+                adjust(result, weight, session.loop().nanoTime() - sentNanos);
+              }
+              inFlightBytes -= weight;
+              done.complete(result);
+              if (!ready.isEmpty()) {
+                sending.request();
+              }
+            });
+  }
+
+  private void giveTurns() {
+    // After a refusal only a small batch or two go ahead, so that little is sent in vain.
+    long roomBytes = refusals > 0 ? 1 : windowBytes;
+    if (refusals > 1 && !paused && inFlightBytes == 0 && ready.size() > 1) {
+      sendLongestWaiting();
+      roomBytes += inFlightBytes;
+    }
+    while (!paused && inFlightBytes < roomBytes && !ready.isEmpty()) {
+      ready
+          .removeFirst()
+          .sendBatch(Math.clamp(roomBytes, SMALLEST_BATCH_BYTES, LARGEST_BATCH_BYTES));
+    }
+  }
+
+  /**
+   * When even a lone batch is refused, room comes seldom, and in rotation a lane could keep missing
+   * it. The rotation still follows, since this lane may be refused for a reason of its own.
+   */
+  private void sendLongestWaiting() {
+    long now = session.loop().nanoTime();
+    ProducePipeline longest =
+        Collections.max(ready, Comparator.comparingLong(pipeline -> pipeline.waitNanos(now)));
+    ready.remove(longest);
+    longest.sendBatch(SMALLEST_BATCH_BYTES);
+  }
+
+  private void adjust(Result<Done> result, long weight, long tookNanos) {
+    if (result instanceof Result.Failed<Done>(var failure)) {
+      if (failure.code() == ErrorCode.OVERLOADED && !paused) {
+        if (refusals == 0) {
+          halve();
+        }
+        pause();
+      }
+      return;
+    }
+    refusals = 0;
+    if (tookNanos > SLOW.toNanos()) {
+      halve();
+    } else if (2 * inFlightBytes >= windowBytes) {
+      windowBytes = Math.min(windowBytes + weight / 2, LARGEST_WINDOW_BYTES);
+    }
+  }
+
+  private void halve() {
+    halvings++;
+    windowBytes = Math.max(Math.min(windowBytes, inFlightBytes) / 2, SMALLEST_WINDOW_BYTES);
+  }
+
+  private void pause() {
+    paused = true;
+    session
+        .retries()
+        .after(
+            ++refusals + 2,
+            () -> {
+              paused = false;
+              sending.request();
+            });
+  }
+}

@@ -1,0 +1,64 @@
+package dev.keel.client.internal.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.common.NewRecord;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The {@link Producer}: it hands each call from the application thread to a {@link
+ * RecordAccumulator} on the loop.
+ */
+public final class KeelProducer implements Producer {
+  private final ClientSession session;
+  private final long bufferBytes;
+  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final RecordAccumulator recordAccumulator;
+
+  public KeelProducer(
+      ClientSession session, InFlightWindows inFlightWindows, ProducerOptions options) {
+    this.session = session;
+    this.bufferBytes = options.bufferBytes();
+    this.recordAccumulator =
+        new RecordAccumulator(session, inFlightWindows, options, bufferedBytes);
+  }
+
+  @Override
+  public CompletableFuture<Done> send(String topic, String key, String value) {
+    return send(topic, NewRecord.of(key, value));
+  }
+
+  @Override
+  public CompletableFuture<Done> send(String topic, NewRecord record) {
+    requireNonNull(topic);
+    PendingRecord outgoing = new PendingRecord(record);
+    boolean fits = bufferedBytes.getAndAdd(outgoing.weight()) < bufferBytes;
+    session.execute(outgoing.future, () -> recordAccumulator.add(topic, outgoing, fits));
+    return outgoing.future;
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return bufferedBytes.get() < bufferBytes;
+  }
+
+  @Override
+  public CompletableFuture<Done> room() {
+    return session.submit(recordAccumulator::awaitRoom);
+  }
+
+  @Override
+  public CompletableFuture<Done> flush() {
+    return session.submit(recordAccumulator::flush);
+  }
+
+  @Override
+  public void close() {
+    var unused = session.submit(recordAccumulator::finish);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.keel.client.internal.produce;
+
+import dev.keel.common.Done;
+import dev.keel.common.NewRecord;
+import dev.keel.common.Outcome;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.record.RecordPacker;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A record on its way. */
+final class PendingRecord {
+  private static final int OVERHEAD_BYTES = 160;
+
+  final NewRecord record;
+  final long size;
+  final long keyHash;
+  final CompletableFuture<Done> future = new CompletableFuture<>();
+
+  /** Its place among all that its producer has sent. */
+  long ticket;
+
+  /** Its number in its topic. */
+  long sequence;
+
+  long takenNanos;
+  long deadlineNanos;
+
+  /** The number of the first segment at which an attempt ended without a refusal. */
+  long triedSince = Produce.NEVER_TRIED;
+
+  /** The topic of that segment. */
+  private @Nullable TopicId triedIn;
+
+  /** Whether its sender has been told what became of it. */
+  boolean settled;
+
+  PendingRecord(NewRecord record) {
+    this.record = record;
+    this.size = RecordPacker.sizeOf(record);
+    this.keyHash = KeyRange.hash(record.key());
+  }
+
+  void mayBeIn(SegmentId segment) {
+    triedSince = Math.min(triedSince, segment.number());
+    triedIn = segment.topic();
+  }
+
+  /**
+   * Whether it may be stored in a deleted topic of the same name. The new topic could not know it
+   * for a duplicate, so a group that had it from the old one would bill it twice.
+   */
+  boolean mayBeInNamesakeOf(TopicId topic) {
+    return triedIn != null && !triedIn.equals(topic);
+  }
+
+  Outcome outcomeOfFailure() {
+    return triedSince == Produce.NEVER_TRIED ? Outcome.REFUSED : Outcome.UNKNOWN;
+  }
+
+  /** About how much memory it holds. */
+  long weight() {
+    return size + OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,184 @@
+package dev.keel.client.internal.produce;
+
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.record.RecordPacker;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.wire.DataRequest.Produce;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pipeline from one producer to one active segment. Each batch names the one before it, so the
+ * writer takes none out of turn. At the first failure the lane is broken: it sends no more, waits
+ * for its answers, and has everything unacknowledged sent again in order.
+ */
+final class ProducePipeline {
+  private static final int MAX_BATCHES_IN_FLIGHT = 8;
+  private static final int PACKING_BYTES = 12;
+  private static final Failure RETIRED =
+      Failure.refused(ErrorCode.MOVED, "The range has been merged.");
+
+  private static final class InFlight {
+    final List<PendingRecord> records = new ArrayList<>();
+    @Nullable Result<Done> result;
+  }
+
+  private final InFlightWindow inFlightWindow;
+  private final TopicAccumulator accumulator;
+  private final ProducerId producer;
+  private final SegmentLocation location;
+  private final Deque<PendingRecord> unsent = new ArrayDeque<>();
+  private final Deque<InFlight> inFlight = new ArrayDeque<>();
+  private final List<PendingRecord> unacknowledged = new ArrayList<>();
+  private @Nullable Failure broken;
+  private boolean proven;
+
+  ProducePipeline(
+      InFlightWindow inFlightWindow,
+      TopicAccumulator accumulator,
+      ProducerId producer,
+      SegmentLocation location) {
+    this.inFlightWindow = inFlightWindow;
+    this.accumulator = accumulator;
+    this.producer = producer;
+    this.location = location;
+  }
+
+  KeyRange range() {
+    return location.range();
+  }
+
+  SegmentId segment() {
+    return location.segment();
+  }
+
+  void add(PendingRecord record) {
+    unsent.add(record);
+    if (unsent.size() == 1) {
+      awaitTurn();
+    }
+  }
+
+  /** Breaks the lane, because its segment is known to be sealed. */
+  void retire() {
+    broken = RETIRED;
+    proceed();
+  }
+
+  /** Gives up everything at once, without waiting to hear what became of the batches in flight. */
+  List<PendingRecord> stop() {
+    while (!inFlight.isEmpty()) {
+      takeBack(inFlight.removeFirst().records, true);
+    }
+    unacknowledged.addAll(unsent);
+    unsent.clear();
+    List<PendingRecord> all = List.copyOf(unacknowledged);
+    unacknowledged.clear();
+    return all;
+  }
+
+  /** Gives up the records that {@code overdue} accepts. The others carry on undisturbed. */
+  void giveUp(Predicate<PendingRecord> overdue) {
+    for (InFlight batch : inFlight) {
+      batch.records.stream().filter(overdue).forEach(record -> record.mayBeIn(segment()));
+    }
+    unacknowledged.removeIf(overdue);
+    unsent.removeIf(overdue);
+  }
+
+  /** How long its next record has waited. */
+  long waitNanos(long now) {
+    return maySend() ? now - unsent.getFirst().takenNanos : 0;
+  }
+
+  void sendBatch(int maxBytes) {
+    if (!maySend()) {
+      return;
+    }
+    long previous = inFlight.isEmpty() ? 0 : inFlight.getLast().records.getLast().sequence;
+    InFlight batch = new InFlight();
+    int bytes = 0;
+    do {
+      batch.records.add(unsent.removeFirst());
+      bytes += (int) batch.records.getLast().size + PACKING_BYTES;
+    } while (!unsent.isEmpty() && bytes + unsent.getFirst().size <= maxBytes);
+    inFlight.add(batch);
+    inFlightWindow.send(pack(batch.records, bytes, previous), result -> answered(batch, result));
+    awaitTurn();
+  }
+
+  private boolean maySend() {
+    return broken == null && !unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT;
+  }
+
+  private void awaitTurn() {
+    if (maySend()) {
+      inFlightWindow.await(this);
+    }
+  }
+
+  private Produce pack(List<PendingRecord> records, int bytes, long previous) {
+    RecordPacker packer = new RecordPacker(bytes);
+    long[] sequences = new long[records.size()];
+    long triedSince = Produce.NEVER_TRIED;
+    for (int i = 0; i < sequences.length; i++) {
+      packer.add(records.get(i).record);
+      sequences[i] = records.get(i).sequence;
+      triedSince = Math.min(triedSince, records.get(i).triedSince);
+    }
+    return new Produce(
+        location.segment(), producer, previous, sequences, packer.finish(), triedSince);
+  }
+
+  /** Answers count in the order of their batches, so that acknowledgments are reported in order. */
+  private void answered(InFlight batch, Result<Done> result) {
+    if (!inFlight.contains(batch)) {
+      return; // The lane was stopped.
+    }
+    batch.result = result;
+    while (!inFlight.isEmpty() && inFlight.getFirst().result != null) {
+      InFlight oldest = inFlight.removeFirst();
+      if (oldest.result instanceof Result.Failed<Done>(var failure)) {
+        broken = broken == null ? failure : broken;
+        takeBack(oldest.records, !failure.isRefusal());
+      } else if (unacknowledged.isEmpty()) {
+        accumulator.acknowledged(oldest.records, !proven);
+        proven = true;
+      } else {
+        takeBack(oldest.records, true);
+      }
+    }
+    proceed();
+  }
+
+  private void takeBack(List<PendingRecord> records, boolean maybeStored) {
+    if (maybeStored) {
+      records.forEach(record -> record.mayBeIn(segment()));
+    }
+    records.stream().filter(record -> !record.settled).forEach(unacknowledged::add);
+  }
+
+  /** A writer that is overloaded is still the right one, so its vnode is not troubled. */
+  private void proceed() {
+    if (broken == null || !inFlight.isEmpty()) {
+      awaitTurn();
+    } else if (broken.code() == ErrorCode.OVERLOADED) {
+      accumulator.note(broken);
+      broken = null;
+      unsent.addAll(stop());
+      awaitTurn();
+    } else {
+      accumulator.dissolve(this, stop(), broken);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package dev.keel.client.internal.produce;
+
+import dev.keel.client.ProducerOptions;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.runtime.DeadlineTimer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer's side of the loop: an outbox for each topic, and those who wait for them to empty.
+ */
+final class RecordAccumulator implements ClientSession.Part {
+  private static final Failure FULL =
+      Failure.refused(
+          ErrorCode.OVERLOADED,
+          "The producer's buffer is full: wait for room before sending more.");
+
+  /** How long after its deadline a record may be failed, so that many share one look. */
+  private static final long SLACK_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** Waits for the records up to a ticket, of which {@code remaining} have not settled. */
+  private static final class Flush {
+    final long lastTicket;
+    final Callback<Done> done;
+    long remaining;
+
+    Flush(long lastTicket, long remaining, Callback<Done> done) {
+      this.lastTicket = lastTicket;
+      this.remaining = remaining;
+      this.done = done;
+    }
+  }
+
+  private final ClientSession session;
+  private final InFlightWindows inFlightWindows;
+  private final ProducerOptions options;
+  private final AtomicLong bufferedBytes;
+  private final Map<String, TopicAccumulator> byTopic = new LinkedHashMap<>();
+  private final Deque<Flush> flushes = new ArrayDeque<>();
+  private final Deque<Callback<Done>> wantRoom = new ArrayDeque<>();
+  private final DeadlineTimer expiry;
+  private long tickets;
+  private long unsettled;
+  private @Nullable Failure refusal;
+
+  RecordAccumulator(
+      ClientSession session,
+      InFlightWindows inFlightWindows,
+      ProducerOptions options,
+      AtomicLong bufferedBytes) {
+    this.inFlightWindows = inFlightWindows;
+    this.session = session;
+    this.options = options;
+    this.bufferedBytes = bufferedBytes;
+    this.expiry = new DeadlineTimer(session.loop(), this::expire);
+  }
+
+  void add(String topic, PendingRecord record, boolean fits) {
+    record.ticket = ++tickets;
+    record.takenNanos = session.loop().nanoTime();
+    record.deadlineNanos = record.takenNanos + options.timeout().toNanos();
+    if (unsettled++ == 0) {
+      session.add(this);
+      expiry.fireBy(record.deadlineNanos + SLACK_NANOS);
+    }
+    if (refusal != null || !fits) {
+      turnAway(record, refusal != null ? refusal : FULL);
+      return;
+    }
+    try {
+      byTopic.computeIfAbsent(topic, this::open).add(record);
+    } catch (KeelException badName) {
+      turnAway(record, Failure.of(badName));
+    }
+  }
+
+  void succeed(PendingRecord record) {
+    settle(record, Result.ok(Done.DONE));
+  }
+
+  void fail(PendingRecord record, Failure failure) {
+    settle(record, Result.failed(failure.withOutcome(record.outcomeOfFailure())));
+    if (options.name() != null) {
+      stop(failure);
+    }
+  }
+
+  /** Drops an outbox that is empty and leads nowhere, so that mistaken names do not pile up. */
+  void forget(TopicName topic, TopicAccumulator accumulator) {
+    byTopic.remove(topic.value(), accumulator);
+  }
+
+  void flush(Callback<Done> done) {
+    if (unsettled == 0) {
+      done.ok(Done.DONE);
+    } else {
+      flushes.add(new Flush(tickets, unsettled, done));
+    }
+  }
+
+  void awaitRoom(Callback<Done> done) {
+    wantRoom.add(done);
+    wakeWaiters();
+  }
+
+  @Override
+  public void finish(Callback<Done> done) {
+    refusal = ClientSession.CLOSED;
+    flushes.add(new Flush(tickets, unsettled, done));
+    wakeWaiters();
+  }
+
+  @Override
+  public void abort() {
+    stop(ClientSession.CLOSED);
+  }
+
+  /** A record that got no number leaves no gap among the earlier ones, so they carry on. */
+  private void turnAway(PendingRecord record, Failure why) {
+    if (options.name() != null) {
+      refusal = why;
+    }
+    settle(record, Result.failed(why.withOutcome(Outcome.REFUSED)));
+  }
+
+  private void stop(Failure why) {
+    refusal = why;
+    List<TopicAccumulator> stopping = List.copyOf(byTopic.values());
+    byTopic.clear();
+    stopping.forEach(accumulator -> accumulator.stop(why));
+  }
+
+  private TopicAccumulator open(String topic) {
+    String name = options.name();
+    ProducerId id =
+        name != null ? ProducerId.named(name) : ProducerId.anonymous(session.loop().random());
+    return new TopicAccumulator(
+        session, inFlightWindows, this, new TopicName(topic), id, options.firstSequence());
+  }
+
+  private void expire() {
+    long now = session.loop().nanoTime();
+    long leastLeftNanos = options.timeout().toNanos();
+    for (TopicAccumulator accumulator : List.copyOf(byTopic.values())) {
+      leastLeftNanos = Math.min(leastLeftNanos, accumulator.expire(now));
+    }
+    if (unsettled > 0) {
+      expiry.fireBy(now + leastLeftNanos + SLACK_NANOS);
+    }
+  }
+
+  /** Only the first word on a record counts: one that timed out in flight may yet be answered. */
+  private void settle(PendingRecord record, Result<Done> result) {
+    if (record.settled) {
+      return;
+    }
+    record.settled = true;
+    bufferedBytes.addAndGet(-record.weight());
+    if (--unsettled == 0) {
+      session.remove(this);
+    }
+    for (Flush flush : flushes) {
+      flush.remaining -= record.ticket <= flush.lastTicket ? 1 : 0;
+    }
+    ClientSession.complete(record.future, result);
+    wakeWaiters();
+  }
+
+  private void wakeWaiters() {
+    if (unsettled == 0 && refusal != null) {
+      expiry.cancel();
+    }
+    while (!flushes.isEmpty() && flushes.getFirst().remaining == 0) {
+      flushes.removeFirst().done.ok(Done.DONE);
+    }
+    while (!wantRoom.isEmpty() && bufferedBytes.get() <= options.bufferBytes() / 2) {
+      wantRoom.removeFirst().ok(Done.DONE);
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package dev.keel.client.internal.produce;
+
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.ProducerId;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest.Locate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer's records for one topic. Each goes into the lane of its key's range. When a lane
+ * breaks, its records wait here, in order, until the topic's vnode has said where they go now.
+ */
+final class TopicAccumulator {
+  private static final Failure TIMED_OUT =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "No broker took the record in time: check that a majority of them is up.");
+
+  private static final Failure TOPIC_DELETED =
+      Failure.unknown(
+          ErrorCode.CONFLICT,
+          "The topic was deleted, perhaps with this record in it, and has been made again.");
+
+  /** A look-up may outlive the records that began it, so that later ones find their lane open. */
+  private static final Duration SHORTEST_LOOK_UP = Duration.ofSeconds(1);
+
+  private final ClientSession session;
+  private final InFlightWindows inFlightWindows;
+  private final RecordAccumulator owner;
+  private final TopicName topic;
+  private final ProducerId producer;
+  private final NavigableMap<Long, ProducePipeline> pipelines = new TreeMap<>();
+  private final Queue<PendingRecord> unrouted =
+      new PriorityQueue<>(Comparator.comparingLong(record -> record.sequence));
+  private final List<SegmentId> suspects = new ArrayList<>();
+  private long lastSequence;
+  private int maxRecordBytes;
+  private int failures;
+  private Failure lastFailure = TIMED_OUT;
+  private boolean locating;
+
+  TopicAccumulator(
+      ClientSession session,
+      InFlightWindows inFlightWindows,
+      RecordAccumulator owner,
+      TopicName topic,
+      ProducerId producer,
+      long firstSequence) {
+    this.inFlightWindows = inFlightWindows;
+    this.session = session;
+    this.owner = owner;
+    this.topic = topic;
+    this.producer = producer;
+    this.lastSequence = firstSequence; // On the wire, numbers begin at 1.
+  }
+
+  void add(PendingRecord record) {
+    record.sequence = ++lastSequence;
+    ProducePipeline pipeline = laneOf(record);
+    if (pipeline == null) {
+      // If nothing waits, those that failed have given up. Their backoff might outlast this one
+      // too.
+      failures = locating ? failures : 0;
+      unrouted.add(record);
+      locateSoon();
+    } else if (record.size > maxRecordBytes) {
+      owner.fail(record, tooLarge());
+    } else {
+      pipeline.add(record);
+    }
+  }
+
+  /** Only a new lane's success ends the backing off: that of others says nothing of what failed. */
+  void acknowledged(List<PendingRecord> records, boolean firstOfLane) {
+    failures = firstOfLane ? 0 : failures;
+    records.forEach(owner::succeed);
+  }
+
+  /** Takes back the records of a broken lane, which has nothing in flight any more. */
+  void dissolve(ProducePipeline pipeline, List<PendingRecord> records, Failure why) {
+    pipelines.remove(pipeline.range().from());
+    if (why.code() == ErrorCode.CONFLICT) {
+      records.forEach(record -> owner.fail(record, why)); // No writer would answer otherwise.
+      return;
+    }
+    suspects.add(pipeline.segment());
+    unrouted.addAll(records);
+    tryAgain(why);
+  }
+
+  /** Keeps the reason to give for records that time out. */
+  void note(Failure why) {
+    lastFailure =
+        switch (why.code()) {
+          case UNAVAILABLE, OVERLOADED, MINORITY, DISK_FULL -> why;
+          default -> TIMED_OUT;
+        };
+  }
+
+  /** Fails the records whose time is up, and says how many nanoseconds the next has left. */
+  long expire(long now) {
+    List<PendingRecord> overdue = new ArrayList<>();
+    LongSummaryStatistics left = new LongSummaryStatistics();
+    Predicate<PendingRecord> isOverdue =
+        record -> {
+          if (record.deadlineNanos - now > 0) {
+            left.accept(record.deadlineNanos - now);
+            return false;
+          }
+          return overdue.add(record);
+        };
+    pipelines.values().forEach(pipeline -> pipeline.giveUp(isOverdue));
+    unrouted.removeIf(isOverdue);
+    overdue.forEach(record -> owner.fail(record, lastFailure));
+    return left.getMin();
+  }
+
+  /** Fails all that is unacknowledged, and sends nothing more. */
+  void stop(Failure why) {
+    pipelines.values().forEach(pipeline -> unrouted.addAll(pipeline.stop()));
+    pipelines.clear();
+    failUnrouted(lastSequence, why);
+  }
+
+  private @Nullable ProducePipeline laneOf(PendingRecord record) {
+    Map.Entry<Long, ProducePipeline> nearest = pipelines.floorEntry(record.keyHash);
+    return nearest != null && nearest.getValue().range().contains(record.keyHash)
+        ? nearest.getValue()
+        : null;
+  }
+
+  private void tryAgain(Failure why) {
+    failures++;
+    note(why);
+    locateSoon();
+  }
+
+  private void locateSoon() {
+    if (!locating && !unrouted.isEmpty()) {
+      locating = true;
+      session.retries().after(failures, this::locate);
+    }
+  }
+
+  private void locate() {
+    long now = session.loop().nanoTime();
+    while (!unrouted.isEmpty() && unrouted.element().deadlineNanos - now <= 0) {
+      owner.fail(unrouted.remove(), lastFailure);
+    }
+    if (unrouted.isEmpty()) {
+      locating = false;
+      return;
+    }
+    KeySet laneless = KeySet.ALL;
+    for (ProducePipeline pipeline : pipelines.values()) {
+      laneless = laneless.minus(KeySet.of(pipeline.range()));
+    }
+    var request = new Locate(topic, null, laneless.at(SegmentLocation.TAIL), List.copyOf(suspects));
+    suspects.clear();
+    long wanted =
+        unrouted.stream().mapToLong(record -> record.deadlineNanos - now).max().orElseThrow();
+    Duration limit =
+        Duration.ofNanos(
+            Math.clamp(wanted, SHORTEST_LOOK_UP.toNanos(), ClientSession.REQUEST_LIMIT.toNanos()));
+    long askedAfter = lastSequence;
+    Callback<Locate.Locations> located =
+        Callback.of(this::located, failure -> notLocated(askedAfter, failure));
+    session.view(
+        located.delegateFailure(
+            view -> {
+              maxRecordBytes = view.map().maxRecordBytes();
+              session.call(request, limit, located);
+            }));
+  }
+
+  private void located(Locate.Locations found) {
+    found.locations().forEach(this::openLane);
+    List<PendingRecord> laneless = new ArrayList<>();
+    List<PendingRecord> oversized = new ArrayList<>();
+    List<PendingRecord> ofDeletedTopic = new ArrayList<>();
+    while (!unrouted.isEmpty()) {
+      PendingRecord record = unrouted.remove();
+      ProducePipeline pipeline = laneOf(record);
+      if (record.size > maxRecordBytes) {
+        oversized.add(record);
+      } else if (pipeline == null) {
+        laneless.add(record);
+      } else if (record.mayBeInNamesakeOf(pipeline.segment().topic())) {
+        ofDeletedTopic.add(record);
+      } else {
+        pipeline.add(record);
+      }
+    }
+    unrouted.addAll(laneless);
+    oversized.forEach(record -> owner.fail(record, tooLarge()));
+    ofDeletedTopic.forEach(record -> owner.fail(record, TOPIC_DELETED));
+    locating = false;
+    if (!unrouted.isEmpty()) {
+      tryAgain(TIMED_OUT);
+    }
+  }
+
+  /**
+   * After a merge, the other half's old lane may still hold earlier records. It is broken first,
+   * and the merged range gets a lane only once they are back here to go ahead of the later ones.
+   */
+  private void openLane(SegmentLocation location) {
+    KeyRange range = location.range();
+    List<ProducePipeline> inTheWay =
+        pipelines.values().stream()
+            .filter(
+                pipeline -> range.contains(pipeline.range()) || pipeline.range().contains(range))
+            .toList();
+    inTheWay.forEach(ProducePipeline::retire);
+    if (inTheWay.stream().noneMatch(pipelines::containsValue)) {
+      pipelines.put(
+          range.from(),
+          new ProducePipeline(
+              inFlightWindows.to(location.sources().getFirst()), this, producer, location));
+    }
+  }
+
+  /**
+   * "No such topic" says nothing of records sent since the question: it may have been made since.
+   */
+  private void notLocated(long askedAfter, Failure failure) {
+    locating = false;
+    if (failure.isTransient()) {
+      tryAgain(failure);
+      return;
+    }
+    failUnrouted(askedAfter, failure);
+    if (unrouted.isEmpty() && pipelines.isEmpty()) {
+      owner.forget(topic, this);
+    }
+    locateSoon();
+  }
+
+  private void failUnrouted(long upToSequence, Failure why) {
+    while (!unrouted.isEmpty() && unrouted.element().sequence <= upToSequence) {
+      owner.fail(unrouted.remove(), why);
+    }
+  }
+
+  private Failure tooLarge() {
+    return Failure.refused(
+        ErrorCode.TOO_LARGE,
+        "A record may hold at most " + maxRecordBytes + " bytes: send a smaller one.");
+  }
+}

@@ -1,0 +1,18 @@
+package dev.keel.client.internal.read;
+
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+
+/**
+ * How far the application has got in one topic.
+ *
+ * @param wanted those of its keys that are still being read
+ * @param handedOut the positions as of the last record given out; only these have to be committed
+ */
+record ConsumedPosition(KeySet wanted, StepFunction positions, StepFunction handedOut) {
+  /** Moves on to {@code reached}, over some records or over none. */
+  ConsumedPosition advancedTo(StepFunction reached, boolean overRecords) {
+    return new ConsumedPosition(
+        wanted, positions.max(reached), overRecords ? handedOut.max(reached) : handedOut);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.keel.client.internal.read;
+
+import dev.keel.client.ReadRecord;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.TopicId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has arrived and not been taken, and the bookmarks that lie just before it. Nothing that
+ * merely waits here has moved any cursor.
+ */
+final class FetchBuffer {
+  /**
+   * No further delivery is taken once there is this much, so a poll's answer has a bounded size.
+   */
+  private static final int TAKE_BYTES = 4 << 20;
+
+  private final Map<TopicId, TopicFetcher> fetchers = new LinkedHashMap<>();
+
+  /** How far the feeds that were replaced had got. */
+  private final Map<TopicId, StepFunction> formerly = new HashMap<>();
+
+  /**
+   * Most read one topic, and for each delivery a walk through the map would cost more than the
+   * rest.
+   */
+  private @Nullable TopicFetcher only;
+
+  private @Nullable FetchedBatch first;
+  private @Nullable FetchedBatch last;
+  private long records;
+
+  long records() {
+    return records;
+  }
+
+  List<TopicFetcher> fetchers() {
+    return only != null ? List.of(only) : List.copyOf(fetchers.values());
+  }
+
+  @Nullable ConsumedPosition consumedPosition(TopicId topic) {
+    TopicFetcher fetcher = fetchers.get(topic);
+    return fetcher == null ? null : fetcher.consumedPosition();
+  }
+
+  Map<TopicId, StepFunction> positions() {
+    if (only != null) {
+      return Map.of(only.id(), only.consumedPosition().positions());
+    }
+    Map<TopicId, StepFunction> positions = new LinkedHashMap<>();
+    fetchers.forEach((id, fetcher) -> positions.put(id, fetcher.consumedPosition().positions()));
+    return Collections.unmodifiableMap(positions);
+  }
+
+  /**
+   * Whether each key has stood at least this far on, at some time since the last {@link #clear}.
+   */
+  boolean hasReached(TopicId topic, StepFunction positions) {
+    ConsumedPosition now =
+        only != null && only.id().equals(topic) ? only.consumedPosition() : consumedPosition(topic);
+    return now == null
+        ? positions.isEmpty()
+        : !positions.exceeds(now.positions())
+            || !positions.exceeds(
+                now.positions().max(formerly.getOrDefault(topic, StepFunction.NONE)));
+  }
+
+  boolean isCaughtUp() {
+    return fetchers.values().stream().allMatch(TopicFetcher::isCaughtUp);
+  }
+
+  /** Gives a topic a new feed, and drops the old one with all that it brought. */
+  void replace(TopicFetcher fetcher) {
+    TopicFetcher old = fetchers.put(fetcher.id(), fetcher);
+    only = fetchers.size() == 1 ? fetcher : null;
+    if (old != null) {
+      old.close();
+      formerly.merge(old.id(), old.consumedPosition().positions(), StepFunction::max);
+      FetchedBatch each = first;
+      dropParcels();
+      while (each != null) {
+        FetchedBatch behind = each.behind;
+        if (!each.fetcher().equals(old)) {
+          add(each);
+        }
+        each = behind;
+      }
+    }
+  }
+
+  void clear() {
+    fetchers.values().forEach(TopicFetcher::close);
+    fetchers.clear();
+    formerly.clear();
+    only = null;
+    dropParcels();
+  }
+
+  void add(FetchedBatch fetchedBatch) {
+    fetchedBatch.behind = null;
+    if (last == null) {
+      first = fetchedBatch;
+    } else {
+      last.behind = fetchedBatch;
+    }
+    last = fetchedBatch;
+    records += fetchedBatch.remaining();
+  }
+
+  /** Takes up to {@code max} records, and passes over the deliveries that hold none. */
+  List<ReadRecord> take(int max) {
+    List<ReadRecord> taken = new ArrayList<>((int) Math.min(max, records));
+    long bytes = 0;
+    while (first != null && bytes < TAKE_BYTES && (taken.size() < max || first.remaining() == 0)) {
+      FetchedBatch fetchedBatch = first;
+      int count = Math.min(fetchedBatch.remaining(), max - taken.size());
+      for (int i = 0; i < count; i++) {
+        taken.add(fetchedBatch.take());
+      }
+      bytes += count > 0 ? fetchedBatch.weight() : 0;
+      fetchedBatch.fetcher().advanceTo(fetchedBatch.reached(), count > 0);
+      if (fetchedBatch.remaining() == 0) {
+        first = fetchedBatch.behind;
+        last = first == null ? null : last;
+        fetchedBatch.release();
+      }
+    }
+    records -= taken.size();
+    return taken;
+  }
+
+  private void dropParcels() {
+    first = null;
+    last = null;
+    records = 0;
+  }
+}

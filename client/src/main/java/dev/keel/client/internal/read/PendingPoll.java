@@ -1,0 +1,61 @@
+package dev.keel.client.internal.read;
+
+import dev.keel.client.ReadRecord;
+import dev.keel.client.internal.session.CancellableCallback;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.protocol.result.Result;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One call of {@code poll} that has not been answered. */
+final class PendingPoll {
+  /** How long past its wait a first poll holds out for the brokers, before it fails. */
+  private static final long EXTRA_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private static final Duration LONGEST_WAIT = Duration.ofDays(1);
+  private static final long ROUNDING_NANOS = (1 << 20) - 1;
+
+  private final int max;
+  private final long waitsUntilNanos;
+  private final CancellableCallback<List<ReadRecord>> done;
+
+  PendingPoll(int max, long now, Duration wait, CancellableCallback<List<ReadRecord>> done) {
+    if (max < 1) {
+      throw KeelException.refused(ErrorCode.BAD_REQUEST, "Ask for at least one record.");
+    }
+    this.max = max;
+    this.waitsUntilNanos =
+        now + Math.clamp(TimeUnit.NANOSECONDS.convert(wait), 0, LONGEST_WAIT.toNanos());
+    this.done = done;
+  }
+
+  int max() {
+    return max;
+  }
+
+  boolean hasWaited(long now) {
+    return now - waitsUntilNanos >= 0;
+  }
+
+  boolean isOverdue(long now) {
+    return hasWaited(now - EXTRA_NANOS);
+  }
+
+  /**
+   * When it will have waited, or if it has, when it will be overdue. It is rounded up, so that
+   * polls that wait for the same moment can share an alarm.
+   */
+  long nextDeadlineNanos(long now) {
+    return (waitsUntilNanos + (hasWaited(now) ? EXTRA_NANOS : 0)) | ROUNDING_NANOS;
+  }
+
+  boolean isAbandoned() {
+    return done.isAbandoned();
+  }
+
+  void complete(Result<List<ReadRecord>> result) {
+    done.complete(result);
+  }
+}

@@ -1,0 +1,266 @@
+package dev.keel.client.internal.read;
+
+import dev.keel.client.ReadRecord;
+import dev.keel.client.internal.session.CancellableCallback;
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cursor.DecodedCursor;
+import dev.keel.protocol.cursor.StartPosition;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.ResolvedStart;
+import dev.keel.protocol.topic.TopicLayout;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.TopicRequest.Resolve;
+import dev.keel.runtime.DeadlineTimer;
+import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Timer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Where feeds and polls meet. It decides when a poll is answered, and with what. */
+public final class PollDispatcher {
+  /** How long the first records wait for those of other ranges, so that a one-off read gets all. */
+  private static final Duration GATHERING = Duration.ofMillis(250);
+
+  /** A reader that is given records this old, with more waiting behind them, is lagging. */
+  private static final Duration LAGGING = Duration.ofSeconds(2);
+
+  /** A reader, or a member of a group. */
+  public interface Owner {
+    Owner NONE = new Owner() {};
+
+    default Notice.Subscribe.@Nullable MemberToken memberToken() {
+      return null;
+    }
+
+    /** A feed has stopped. Unless the owner can mend that, the application must be told. */
+    default void halted(PollDispatcher dispatcher, Failure failure) {
+      dispatcher.report(failure);
+    }
+  }
+
+  private final ClientSession session;
+  private final Loop loop;
+  private final RecordStreams streams;
+  private final Owner owner;
+  private final Deferred reviewing;
+  private final DeadlineTimer deadlineTimer;
+  private final FetchBuffer fetchBuffer = new FetchBuffer();
+  private @Nullable PendingPoll poll;
+  private @Nullable Failure problem;
+  private long recordsBeforeProblem;
+  private @Nullable Timer gathering;
+  private boolean gathered;
+  private boolean onceCaughtUp;
+  private boolean interrupted;
+  private boolean closed;
+
+  public PollDispatcher(ClientSession session, RecordStreams streams, Owner owner) {
+    this.session = session;
+    this.loop = session.loop();
+    this.streams = streams;
+    this.owner = owner;
+    this.reviewing = new Deferred(loop, this::review);
+    this.deadlineTimer = new DeadlineTimer(loop, this::review);
+  }
+
+  /**
+   * Starts a topic afresh at {@code positions}, and reads those of its keys that are {@code
+   * wanted}.
+   */
+  public void read(TopicName topic, TopicId id, StepFunction positions, KeySet wanted) {
+    read(topic, id, new ConsumedPosition(wanted, positions, handedOut(id)));
+  }
+
+  /** Forgets every topic, and any trouble with them. */
+  public void clear() {
+    fetchBuffer.clear();
+    problem = null;
+  }
+
+  public void close() {
+    closed = true;
+    deadlineTimer.cancel();
+    clear();
+    if (poll != null) {
+      answer(poll, Result.failed(ClientSession.CLOSED));
+    }
+  }
+
+  public Map<TopicId, StepFunction> positions() {
+    return fetchBuffer.positions();
+  }
+
+  /** Whether a cursor could have been given out here, since the last {@link #clear}. */
+  public boolean hasReached(DecodedCursor cursor) {
+    for (Map.Entry<TopicId, StepFunction> topic : cursor.positions().entrySet()) {
+      if (!fetchBuffer.hasReached(topic.getKey(), topic.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The positions as of the last record given out. Only these have to be committed. */
+  public StepFunction handedOut(TopicId id) {
+    ConsumedPosition consumedPosition = fetchBuffer.consumedPosition(id);
+    return consumedPosition == null ? StepFunction.NONE : consumedPosition.handedOut();
+  }
+
+  /** The topic in which the reader is lagging, judging by the records that it has just taken. */
+  public Optional<TopicName> laggingIn(List<ReadRecord> taken) {
+    boolean lagging =
+        fetchBuffer.records() > 0
+            && !taken.isEmpty()
+            && loop.wallMillis() - taken.getLast().timestampMillis() > LAGGING.toMillis();
+    return lagging ? Optional.of(new TopicName(taken.getLast().topic())) : Optional.empty();
+  }
+
+  /** If the answer turns out to be abandoned, its records are read again for the next poll. */
+  public void poll(int max, Duration wait, CancellableCallback<List<ReadRecord>> done) {
+    if (poll != null && poll.isAbandoned()) {
+      answer(poll, Result.failed(ClientSession.CLOSED));
+    }
+    if (closed) {
+      done.fail(ClientSession.CLOSED);
+    } else if (poll != null) {
+      done.refuse(ErrorCode.CONFLICT, "Wait for one poll to complete before making the next.");
+    } else {
+      poll = new PendingPoll(max, loop.nanoTime(), wait, done);
+      reviewing.request();
+    }
+  }
+
+  /** Has the waiting poll, or else the next, return without waiting for records. */
+  public void interrupt() {
+    interrupted = true;
+    reviewing.request();
+  }
+
+  /** Has a poll fail, once what has arrived so far is taken. Halted feeds try again after that. */
+  public void report(Failure failure) {
+    if (problem == null) {
+      recordsBeforeProblem = fetchBuffer.records();
+    }
+    problem = failure;
+    reviewing.request();
+  }
+
+  public void resume() {
+    fetchBuffer.fetchers().forEach(TopicFetcher::resume);
+  }
+
+  public void skipExpired(Callback<Done> done) {
+    Gather.<TopicFetcher, ResolvedStart>all(
+        fetchBuffer.fetchers(),
+        (fetcher, resolved) ->
+            session.call(new Resolve(fetcher.topic(), StartPosition.EARLIEST), resolved),
+        done.delegateFailure(
+            resolvedStarts -> {
+              resolvedStarts.forEach(this::skipTo);
+              if (problem != null && problem.code() == ErrorCode.CURSOR_EXPIRED) {
+                problem = null;
+              }
+              done.ok(Done.DONE);
+            }));
+  }
+
+  Notice.Subscribe.@Nullable MemberToken memberToken() {
+    return owner.memberToken();
+  }
+
+  void halted(Failure failure) {
+    owner.halted(this, failure);
+  }
+
+  void reviewSoon() {
+    reviewing.request();
+  }
+
+  void add(FetchedBatch fetchedBatch) {
+    fetchBuffer.add(fetchedBatch);
+    if (gathering == null && fetchBuffer.records() > 0) {
+      gathering =
+          loop.schedule(
+              GATHERING,
+              () -> {
+                gathered = true;
+                review();
+              });
+    }
+    reviewing.request();
+  }
+
+  private void read(TopicName topic, TopicId id, ConsumedPosition from) {
+    TopicFetcher fetcher = new TopicFetcher(session, streams, this, topic, id, from);
+    fetchBuffer.replace(fetcher);
+    fetcher.resume();
+    reviewing.request();
+  }
+
+  private void skipTo(ResolvedStart oldest) {
+    TopicLayout layout = oldest.layout();
+    ConsumedPosition now = fetchBuffer.consumedPosition(layout.id());
+    if (now != null) {
+      read(layout.topic(), layout.id(), now.positions().raisedTo(oldest.positions()), now.wanted());
+    }
+  }
+
+  private void review() {
+    onceCaughtUp = onceCaughtUp || fetchBuffer.isCaughtUp();
+    if (poll == null) {
+      return;
+    }
+    long now = loop.nanoTime();
+    fetchBuffer.take(0);
+    gathered |= onceCaughtUp || fetchBuffer.records() >= poll.max() || problem != null;
+    if (problem != null && (recordsBeforeProblem <= 0 || fetchBuffer.records() == 0)) {
+      Failure failure = problem;
+      problem = null;
+      resume();
+      answer(poll, Result.failed(failure));
+    } else if ((gathered && fetchBuffer.records() > 0)
+        || interrupted
+        || (poll.hasWaited(now) && onceCaughtUp)) {
+      handOut(poll);
+    } else if (poll.isOverdue(now)) {
+      answer(poll, Result.failed(RecordStream.CUT_OFF));
+    } else {
+      deadlineTimer.fireBy(poll.nextDeadlineNanos(now));
+    }
+  }
+
+  private void handOut(PendingPoll waiting) {
+    List<TopicFetcher> fetchers = fetchBuffer.fetchers();
+    ConsumedPosition[] before = new ConsumedPosition[fetchers.size()];
+    Arrays.setAll(before, i -> fetchers.get(i).consumedPosition());
+    List<ReadRecord> records = fetchBuffer.take(waiting.max());
+    recordsBeforeProblem -= records.size();
+    answer(waiting, Result.ok(records));
+    if (!waiting.isAbandoned()) {
+      interrupted = false;
+    } else if (!records.isEmpty()) {
+      for (int i = 0; i < before.length; i++) {
+        read(fetchers.get(i).topic(), fetchers.get(i).id(), before[i]);
+      }
+    }
+  }
+
+  private void answer(PendingPoll waiting, Result<List<ReadRecord>> result) {
+    poll = null;
+    waiting.complete(result);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.keel.client.internal.read;
+
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.wire.Notice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One stream: some keys of one segment, pushed by one broker within a window. */
+final class RecordStream {
+  static final Failure CUT_OFF =
+      Failure.refused(ErrorCode.UNAVAILABLE, "The broker that has the records does not answer.");
+
+  private final ClientSession session;
+  private final RecordStreams streams;
+  private final TopicFetcher fetcher;
+  private final SegmentLocation location;
+  private final DiskId source;
+  private final StepFunction from;
+  private List<SegmentLocation> onward = List.of();
+  private int windowBytes;
+  private Notice.Subscribe.@Nullable MemberToken memberToken;
+  private long number;
+  private long next;
+  private int consumedBytes;
+  private boolean proven;
+  private boolean caughtUp;
+  private boolean open;
+
+  RecordStream(
+      ClientSession session,
+      RecordStreams streams,
+      TopicFetcher fetcher,
+      SegmentLocation location,
+      DiskId source,
+      StepFunction from,
+      int windowBytes) {
+    this.session = session;
+    this.streams = streams;
+    this.fetcher = fetcher;
+    this.location = location;
+    this.source = source;
+    this.from = from;
+    this.windowBytes = windowBytes;
+  }
+
+  void open(Notice.Subscribe.@Nullable MemberToken memberToken) {
+    this.memberToken = memberToken;
+    open = true;
+    number = streams.add(this);
+    if (session.connections().isDown(source)) {
+      session.loop().execute(() -> end(CUT_OFF));
+    } else {
+      session
+          .connections()
+          .tell(
+              source,
+              new Notice.Subscribe(
+                  number,
+                  location.segment(),
+                  from.raisedTo(location.start()),
+                  location.end(),
+                  memberToken,
+                  windowBytes));
+    }
+  }
+
+  long number() {
+    return number;
+  }
+
+  SegmentLocation location() {
+    return location;
+  }
+
+  void leadOnTo(List<SegmentLocation> next) {
+    onward = next;
+  }
+
+  /** Where some of its keys go on, once it has brought all that it has. */
+  List<SegmentLocation> onward() {
+    return onward;
+  }
+
+  DiskId source() {
+    return source;
+  }
+
+  Notice.Subscribe.@Nullable MemberToken memberToken() {
+    return memberToken;
+  }
+
+  boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  /**
+   * This stream's keys, and where each stands once all records before {@code position} are read.
+   */
+  StepFunction positionsAt(long position) {
+    return from.raisedTo(position);
+  }
+
+  /** Where its keys stand after all that it has brought. */
+  StepFunction reached() {
+    return positionsAt(next);
+  }
+
+  void receive(Notice.Deliver delivery) {
+    next = delivery.next();
+    caughtUp |= delivery.caughtUp();
+    fetcher.received(new FetchedBatch(fetcher, this, delivery), !proven);
+    proven = true;
+  }
+
+  /**
+   * Opens the window again by what the application has taken, and widens it by as much. So a short
+   * read has little sent in vain, and a long one keeps up with a broker that is slow to hear of it.
+   */
+  void consumed(int bytes) {
+    consumedBytes += bytes;
+    if (open && consumedBytes >= windowBytes / 2) {
+      int growthBytes = Math.clamp(fetcher.shareBytes() - windowBytes, 0, consumedBytes);
+      session.connections().tell(source, new Notice.Grant(number, consumedBytes + growthBytes));
+      windowBytes += growthBytes;
+      consumedBytes = 0;
+    }
+  }
+
+  void end(@Nullable Failure failure) {
+    if (open) {
+      open = false;
+      streams.remove(number);
+      fetcher.ended(this, failure);
+    }
+  }
+
+  void cancel() {
+    open = false;
+    streams.remove(number);
+    session.connections().tell(source, new Notice.Cancel(number));
+  }
+}

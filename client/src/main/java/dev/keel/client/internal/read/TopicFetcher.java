@@ -1,0 +1,253 @@
+package dev.keel.client.internal.read;
+
+import dev.keel.client.internal.session.ClientSession;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.TopicRequest.Locate;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows some keys of one topic down their lineage. Each key is either on one stream or waiting to
+ * be located, and a stream's keys are located afresh only when it has ended. So a key's records
+ * arrive in order, whatever splits, merges or fails.
+ */
+final class TopicFetcher {
+  private static final int BUFFER_BYTES = 8 << 20;
+  private static final int SMALLEST_WINDOW_BYTES = 16 << 10;
+  private static final int FIRST_WINDOW_BYTES = 1 << 20;
+  private static final int LARGEST_WINDOW_BYTES = 4 << 20;
+
+  private final ClientSession session;
+  private final RecordStreams streams;
+  private final PollDispatcher dispatcher;
+  private final TopicName topic;
+  private final TopicId id;
+  private final Map<SegmentId, RecordStream> recordStreams = new LinkedHashMap<>();
+  private final List<SegmentId> suspects = new ArrayList<>();
+
+  /** Legs that need no look-up: they follow one that has ended, or were stopped for their token. */
+  private final List<SegmentLocation> known = new ArrayList<>();
+
+  private ConsumedPosition consumedPosition;
+  private StepFunction unlocated;
+
+  /** Keys that were found merged into a range with another member's. */
+  private KeySet withheld = KeySet.NONE;
+
+  private @Nullable DiskId lastFailedSource;
+  private long bufferedBytes;
+  private int failures;
+  private boolean locating;
+  private boolean halted;
+  private boolean closed;
+
+  TopicFetcher(
+      ClientSession session,
+      RecordStreams streams,
+      PollDispatcher dispatcher,
+      TopicName topic,
+      TopicId id,
+      ConsumedPosition from) {
+    this.session = session;
+    this.streams = streams;
+    this.dispatcher = dispatcher;
+    this.topic = topic;
+    this.id = id;
+    this.consumedPosition = from;
+    this.unlocated = from.wanted().select(from.positions());
+  }
+
+  TopicName topic() {
+    return topic;
+  }
+
+  TopicId id() {
+    return id;
+  }
+
+  ConsumedPosition consumedPosition() {
+    return consumedPosition;
+  }
+
+  /** Notes that the application has got to {@code reached}, over some records or over none. */
+  void advanceTo(StepFunction reached, boolean overRecords) {
+    consumedPosition = consumedPosition.advancedTo(reached, overRecords);
+  }
+
+  /** Whether all that may be had has come. What is withheld may stay so for a member's timeout. */
+  boolean isCaughtUp() {
+    return withheld.containsAll(new KeySet(unlocated))
+        && recordStreams.values().stream()
+            .allMatch(
+                recordStream ->
+                    recordStream.isCaughtUp()
+                        || withheld.containsAll(recordStream.location().keys()));
+  }
+
+  /**
+   * Starts, or goes on after a failure that the inbox's owner has dealt with. Streams under an old
+   * token are opened afresh now, or their next record would wait for that.
+   */
+  void resume() {
+    halted = false;
+    for (RecordStream recordStream : List.copyOf(recordStreams.values())) {
+      if (!Objects.equals(recordStream.memberToken(), dispatcher.memberToken())) {
+        recordStream.cancel();
+        takeBack(recordStream);
+        known.add(recordStream.location());
+      }
+    }
+    locateSoon();
+  }
+
+  void close() {
+    closed = true;
+    recordStreams.values().forEach(RecordStream::cancel);
+    recordStreams.clear();
+  }
+
+  /**
+   * Only a new stream's success ends the backing off: that of others says nothing of what failed.
+   */
+  void received(FetchedBatch fetchedBatch, boolean firstOfStream) {
+    failures = firstOfStream ? 0 : failures;
+    bufferedBytes += fetchedBatch.weight();
+    dispatcher.add(fetchedBatch);
+  }
+
+  void consumed(int bytes) {
+    boolean wasHeldBack = bufferedBytes >= SMALLEST_WINDOW_BYTES;
+    bufferedBytes -= bytes;
+    if (wasHeldBack) {
+      locateSoon();
+    }
+  }
+
+  /** How far a stream's window may grow. */
+  int shareBytes() {
+    return shareAmong(recordStreams.size());
+  }
+
+  void ended(RecordStream recordStream, @Nullable Failure failure) {
+    takeBack(recordStream);
+    if (failure != null && failure.redirect() != null && failure.code() != ErrorCode.NOT_OWNER) {
+      known.add(recordStream.location());
+    } else if (failure == null && !recordStream.location().isActive()) {
+      known.addAll(recordStream.onward());
+    } else if (recordStream.location().isActive() && (failure == null || failure.isTransient())) {
+      suspects.add(recordStream.location().segment());
+    }
+    // A refusal of a token that the member no longer uses is no failure.
+    if (failure == null || !Objects.equals(recordStream.memberToken(), dispatcher.memberToken())) {
+      locateSoon();
+    } else {
+      if (failure.code() == ErrorCode.NOT_OWNER) {
+        withheld = withheld.plus(new KeySet(recordStream.reached()));
+        dispatcher.reviewSoon();
+      }
+      lastFailedSource = recordStream.source();
+      failed(failure);
+    }
+  }
+
+  private void takeBack(RecordStream recordStream) {
+    recordStreams.remove(recordStream.location().segment());
+    unlocated = unlocated.max(recordStream.reached());
+  }
+
+  private void failed(Failure failure) {
+    failures++;
+    // NOT_OWNER passes: a range was merged, and the group has yet to give all of it to one member.
+    if (failure.isTransient() || failure.code() == ErrorCode.NOT_OWNER) {
+      locateSoon();
+    } else if (!halted) {
+      halted = true;
+      dispatcher.halted(failure);
+    }
+  }
+
+  private void locateSoon() {
+    if (!locating
+        && !halted
+        && !unlocated.isEmpty()
+        && bufferedBytes < Math.clamp(streams.shareBytes(), SMALLEST_WINDOW_BYTES, BUFFER_BYTES)) {
+      locating = true;
+      session.retries().after(failures, this::locate);
+    }
+  }
+
+  private void locate() {
+    if (closed) {
+      return;
+    }
+    if (!known.isEmpty()) {
+      var locations = new Locate.Locations(List.copyOf(known), Map.of());
+      known.clear();
+      locating = false;
+      located(locations);
+      return;
+    }
+    var request = new Locate(topic, id, unlocated, List.copyOf(suspects));
+    suspects.clear();
+    session.call(
+        request,
+        result -> {
+          if (!closed) {
+            locating = false;
+            Callback.of(this::located, this::failed).complete(result);
+          }
+        });
+  }
+
+  private void located(Locate.Locations found) {
+    failures += found.locations().isEmpty() ? 1 : 0;
+    int windowBytes =
+        Math.min(shareAmong(recordStreams.size() + found.locations().size()), FIRST_WINDOW_BYTES);
+    for (SegmentLocation location : found.locations()) {
+      StepFunction from = location.keys().select(unlocated);
+      unlocated = KeySet.ALL.minus(location.keys()).select(unlocated);
+      // After a merge the halves arrive one by one. One stream for both lets their cursor be one
+      // step.
+      RecordStream earlier = recordStreams.get(location.segment());
+      if (earlier != null) {
+        earlier.cancel();
+        from = from.max(earlier.reached());
+      }
+      RecordStream recordStream =
+          new RecordStream(session, streams, this, location, sourceOf(location), from, windowBytes);
+      recordStream.leadOnTo(found.successors().getOrDefault(location.segment(), List.of()));
+      recordStreams.put(location.segment(), recordStream);
+      recordStream.open(dispatcher.memberToken());
+    }
+    locateSoon();
+  }
+
+  private int shareAmong(int count) {
+    return Math.clamp(
+        Math.min(streams.shareBytes(), BUFFER_BYTES / Math.max(1, count)),
+        SMALLEST_WINDOW_BYTES,
+        LARGEST_WINDOW_BYTES);
+  }
+
+  private DiskId sourceOf(SegmentLocation location) {
+    return location.sources().stream()
+        .filter(source -> !source.equals(lastFailedSource) && !session.connections().isDown(source))
+        .findFirst()
+        .orElseGet(
+            () ->
+                location.sources().get(session.loop().random().nextInt(location.sources().size())));
+  }
+}

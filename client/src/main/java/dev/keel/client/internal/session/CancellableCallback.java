@@ -1,0 +1,40 @@
+package dev.keel.client.internal.session;
+
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Takes an answer for an application, which may have stopped waiting for it. */
+public interface CancellableCallback<T> extends Callback<T> {
+  /**
+   * Whether the application has cancelled its future or timed it out, and so will never see the
+   * answer. Another thread may do that at any moment, so "no" is final only after {@link
+   * #complete}.
+   */
+  boolean isAbandoned();
+
+  /** One that waits for as long as it takes. */
+  static <T> CancellableCallback<T> of(Callback<T> done) {
+    return of(done, () -> false);
+  }
+
+  /** A recipient for what this one's answer is made from. */
+  default <U> CancellableCallback<U> from(Function<U, T> maker) {
+    return of(result -> complete(result.map(maker)), this::isAbandoned);
+  }
+
+  private static <T> CancellableCallback<T> of(Callback<T> done, BooleanSupplier abandoned) {
+    return new CancellableCallback<>() {
+      @Override
+      public void complete(Result<T> result) {
+        done.complete(result);
+      }
+
+      @Override
+      public boolean isAbandoned() {
+        return abandoned.getAsBoolean();
+      }
+    };
+  }
+}

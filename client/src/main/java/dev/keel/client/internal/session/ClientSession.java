@@ -1,0 +1,205 @@
+package dev.keel.client.internal.session;
+
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.Outcome;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.Network;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.Timer;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.RetryBudget;
+import dev.keel.runtime.rpc.VnodeRouter;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One client's hold on the cluster. Applications never see it. Other threads may use only {@link
+ * #submit}, {@link #submitPoll}, {@link #execute} and {@link #shutDown}; everything else belongs to
+ * the loop.
+ */
+public final class ClientSession {
+  /** How long one request may take, retries included. */
+  public static final Duration REQUEST_LIMIT = Duration.ofSeconds(9);
+
+  public static final Failure CLOSED = Failure.refused(ErrorCode.CLOSED, "It has been closed.");
+
+  /** A producer, reader or member, which has work to finish before the client goes. */
+  public interface Part {
+    void finish(Callback<Done> done);
+
+    /** Stops at once, failing whatever is outstanding. */
+    void abort();
+  }
+
+  private final Loop loop;
+  private final List<Address> seeds;
+  private final ClientTaskQueue taskQueue;
+  private final ClusterDiscovery discovery;
+  private final ConnectionPool connections;
+  private final RetryBudget retries;
+  private final VnodeRouter router;
+  private final Set<Part> parts = new LinkedHashSet<>();
+  private final Set<Callback<?>> outstanding = new LinkedHashSet<>();
+  private final CompletableFuture<Done> closed = new CompletableFuture<>();
+
+  public ClientSession(Loop loop, Network network, List<Address> seeds) {
+    this.loop = loop;
+    this.seeds = List.copyOf(seeds);
+    this.taskQueue = new ClientTaskQueue(loop);
+    this.discovery = new ClusterDiscovery(this, this.seeds);
+    this.connections = new ConnectionPool(loop, network, Plane.CLIENTS, null, discovery::addressOf);
+    this.retries = new RetryBudget(loop);
+    this.router = new VnodeRouter(loop, connections, retries);
+    connections.listen(discovery);
+    router.onLost(discovery::lookAgain);
+  }
+
+  /** Runs an operation on the loop. A {@link KeelException} that it throws fails the future. */
+  public <T> CompletableFuture<T> submit(Consumer<FutureCallback<T>> operation) {
+    return begin(
+        outstanding::remove,
+        done -> {
+          outstanding.add(done);
+          operation.accept(done);
+        });
+  }
+
+  /**
+   * The same for a poll, which its {@link Part} fails on an abort. Polls are many, and wait long.
+   */
+  public <T> CompletableFuture<T> submitPoll(Consumer<FutureCallback<T>> operation) {
+    return begin(done -> {}, operation);
+  }
+
+  private <T> CompletableFuture<T> begin(
+      Consumer<FutureCallback<T>> onAnswer, Consumer<FutureCallback<T>> operation) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    FutureCallback<T> done = new FutureCallback<>(future, onAnswer);
+    execute(
+        future,
+        () -> {
+          try {
+            operation.accept(done);
+          } catch (KeelException e) {
+            done.fail(Failure.of(e));
+          }
+        });
+    return future;
+  }
+
+  /**
+   * Runs a task on the loop; or, if the client is closed, fails the future that it would complete.
+   */
+  public void execute(CompletableFuture<?> future, Runnable task) {
+    taskQueue.add(future, task);
+  }
+
+  /** Completes a future, and says whether that was in time: the application may do so first. */
+  public static <T> boolean complete(CompletableFuture<T> future, Result<T> result) {
+    return switch (result) {
+      case Result.Ok<T>(var value) -> future.complete(value);
+      case Result.Failed<T>(var failure) -> future.completeExceptionally(failure.toException());
+    };
+  }
+
+  /** Takes a request to its vnode's leader. */
+  public <R> void call(VnodeRequest<R> request, Callback<R> done) {
+    call(request, REQUEST_LIMIT, done);
+  }
+
+  public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
+    long startNanos = loop.nanoTime();
+    view(
+        done.delegateFailure(
+            view ->
+                router.call(
+                    request,
+                    limit.minusNanos(loop.nanoTime() - startNanos),
+                    Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))))));
+  }
+
+  /** For a member, which has a picture of the cluster, and a request that carries its token. */
+  public <R> void callAfresh(VnodeId vnode, Supplier<VnodeRequest<R>> request, Callback<R> done) {
+    router.callRebuilding(
+        vnode,
+        request,
+        REQUEST_LIMIT,
+        Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))));
+  }
+
+  /** The picture of the cluster that the client has, or its first. */
+  public void view(Callback<ClusterView> done) {
+    discovery.view(done);
+  }
+
+  public void freshView(Callback<ClusterView> done) {
+    discovery.refresh(done);
+  }
+
+  public void add(Part part) {
+    parts.add(part);
+  }
+
+  public void remove(Part part) {
+    parts.remove(part);
+  }
+
+  public CompletableFuture<Done> shutDown() {
+    execute(
+        new CompletableFuture<>(),
+        () -> {
+          Timer limit = loop.schedule(REQUEST_LIMIT, this::abort);
+          Gather.each(
+              List.copyOf(parts),
+              Part::finish,
+              results -> {
+                limit.cancel();
+                abort();
+              });
+        });
+    return closed.copy();
+  }
+
+  public void abort() {
+    List.copyOf(parts).forEach(Part::abort);
+    connections.close();
+    taskQueue.close();
+    List.copyOf(outstanding).forEach(done -> done.fail(CLOSED.withOutcome(Outcome.UNKNOWN)));
+    closed.complete(Done.DONE);
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public List<Address> seeds() {
+    return seeds;
+  }
+
+  public ConnectionPool connections() {
+    return connections;
+  }
+
+  public RetryBudget retries() {
+    return retries;
+  }
+
+  public VnodeRouter router() {
+    return router;
+  }
+}

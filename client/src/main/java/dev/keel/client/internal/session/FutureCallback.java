@@ -1,0 +1,34 @@
+package dev.keel.client.internal.session;
+
+import dev.keel.protocol.result.Result;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The loop's end of a future that an application holds. */
+public final class FutureCallback<T> implements CancellableCallback<T> {
+  private final CompletableFuture<T> future;
+  private final Consumer<FutureCallback<T>> onAnswer;
+  private boolean received;
+
+  FutureCallback(CompletableFuture<T> future, Consumer<FutureCallback<T>> onAnswer) {
+    this.future = future;
+    this.onAnswer = onAnswer;
+  }
+
+  @Override
+  public void complete(Result<T> result) {
+    onAnswer.accept(this);
+    received |= ClientSession.complete(future, result);
+  }
+
+  /** Fails the future with what the application's own code has thrown. */
+  public void rethrow(Throwable thrown) {
+    onAnswer.accept(this);
+    future.completeExceptionally(thrown);
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return !received && future.isDone();
+  }
+}

@@ -1,7 +1,0 @@
-package dev.keel.client.read;
-
-import dev.keel.protocol.cursor.Cursor;
-import java.util.List;
-
-/** Records, perhaps none, and the cursor from which reading goes on exactly after them. */
-public record Page(List<ReadRecord> records, Cursor cursor) {}

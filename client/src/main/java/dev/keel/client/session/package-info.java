@@ -1,5 +1,0 @@
-/** What a client's parts share: its loop, its links and routes, and its picture of the cluster. */
-@NullMarked
-package dev.keel.client.session;
-
-import org.jspecify.annotations.NullMarked;

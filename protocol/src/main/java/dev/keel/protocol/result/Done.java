@@ -1,6 +1,0 @@
-package dev.keel.protocol.result;
-
-/** The result of a successful operation that returns no value. */
-public record Done() {
-  public static final Done DONE = new Done();
-}
