@@ -1,6 +1,6 @@
 # Faults are aimed by watching the wire
 
-**The problem.** The first random test [caught 4 of 14](can-the-stories-fail.md) removed safety rules. Most rules guard a window
+**The problem.** The first random test [caught 4 of 14](mutation-testing.md) removed safety rules. Most rules guard a window
 of a millisecond, between a message and a flush, and faults at random times seldom fall into it.
 
 **Options.** Hooks in the broker, at which a test may strike, would be exact. But they put test code on every delicate path, and

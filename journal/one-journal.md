@@ -72,4 +72,4 @@ case by hand, and that fails without the rule.
 ## What it cannot see
 
 The journal alone cannot tell a lost tail from a torn one. That takes the [flush watermark](flush-watermark.md), or
-[a peer](witnesses-of-a-disk.md) that remembers how far this journal had got.
+[a peer](rollback-detection.md) that remembers how far this journal had got.

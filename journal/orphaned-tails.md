@@ -11,7 +11,7 @@ No rival was built. These were reasoned through:
 - **Have the disowned broker tell the vnodes.** It is disowned only after the holder has returned, and by then the holder may have deleted the
   tail. It may also never run again.
 - **Keep every tail until it is shown to be harmless.** This was built. A replica's answer to `Settle` says where its copy ends, and the vnode records
-  any excess. `OrphanAudit` then holds each of the segment's other replicas against the holder's [marks](witnesses-of-a-disk.md) of it. If all match, the
+  any excess. `OrphanAudit` then holds each of the segment's other replicas against the holder's [marks](rollback-detection.md) of it. If all match, the
   tail is dropped, within about a second. If one is a lost disk, as a disowned one is, the tail is reported. The cost is two Raft entries at most for
   each tail, and four calls for each set of replicas, and nothing while there is no tail.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Asking](asking-before-delivery.md) puts a message to the coordinator, and a quorum round, on every delivery. For small streams that is
+[Asking](fencing-fetches.md) puts a message to the coordinator, and a quorum round, on every delivery. For small streams that is
 one question for each record and group.
 
 ## What was built

@@ -31,7 +31,7 @@ each segment in each file would grow by about a megabyte for every 32 MiB of rec
   Without that, a load that never let up kept the deleted records: after 25 short runs flat out on
   a real, shared disk with tiny settings, about 50 MB lay in 3,000 files, against 3 MB in 170 with
   it. The writers pay: they got through about half as many records.
-- **Damage** fails the reads that meet it. See `mending-by-editions.md` for what happens then.
+- **Damage** fails the reads that meet it. See `repairing-damaged-copies.md` for what happens then.
 
 No rival was built. A general key-value store would bring its own threads and files, which the
 simulator could not drive.

@@ -1,4 +1,4 @@
-# Taking work away from a broker that is up
+# Moving work off a degraded broker
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Can the stories fail?
+# Mutation testing of the safety rules
 
 A test that passes may only be blunt. The first random test passed 2,000 seeds, at 719a81c, and then caught 4 of 14 rules that were taken
 out of the code, at a6f364a. [`simulate`](aiming-faults.md) has replaced it.

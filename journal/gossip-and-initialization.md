@@ -1,4 +1,4 @@
-# Gossip, and founding one cluster only
+# Gossip, and initializing one cluster only
 
 **Problem.** Brokers must find each other from a few seeds, learn of each other's new boots at once (segments are placed on
 them), and become exactly one cluster when an operator asks, all before there is any Raft group to agree through.

@@ -1,4 +1,4 @@
-# A share for readers
+# A read window that grows
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# How the host holds MicroRaft
+# Hosting MicroRaft on one loop
 
 **Problem.** MicroRaft expects a thread, a blocking disk and a real clock for each group. Keel has one loop for all groups,
 which may never block, and every delivery waits on a confirming round. The design is in 9b2dbd1. Durations below are

@@ -1,4 +1,4 @@
-# Witnesses of a disk
+# Peers detect a rolled-back disk
 
 **Problem.** A restored copy, [flush watermark](flush-watermark.md) and all, looks sound to itself. If it votes or reports a length under its old
 identity, an acknowledged record can be sealed away. Only a peer can know better. No rival was built; what follows was reasoned, and

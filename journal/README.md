@@ -1,0 +1,108 @@
+# The design journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry describes the commits that it names;
+[the architecture](../docs/architecture.md) describes Keel as it is now. Older entries use [some earlier words](names-and-tags.md#earlier-words).
+
+## The project
+
+- [Milestones](milestones.md): the first commit to do each thing.
+- [Bugs](bugs.md): each bug, how it was found, and its test.
+- [Raw results](results/README.md): the output behind quoted figures, where it was kept.
+- [Names and tags](names-and-tags.md): classes have the field's names, and explicit tags keep names out of the formats.
+
+## Protocol and runtime
+
+- [Records as the schema](records-as-schema.md): the codec is derived from Java records, in the Protocol Buffers wire format.
+- [Compiled codec](compiled-codec.md): each record's codec is generated as bytecode.
+- [Loops](loops-are-netty-loops.md): a loop is a Netty event loop, and batches by turn.
+- [Files and interrupts](files-survive-interrupts.md): files are channels that an interrupt cannot close.
+- [Overload](overload.md): fair queues above the sockets, explicit refusals, and a client window that halves.
+
+## Raft and metadata
+
+- [Raft library](raft-library.md): MicroRaft, with patches.
+- [Hosting MicroRaft](hosting-microraft.md): all Raft groups share one loop and one journal, and messages wait for the fsync.
+- [Moving replicas](moving-replicas.md): the root plans, and each Raft group reconfigures one replica at a time.
+- [Gossip and initialization](gossip-and-initialization.md): SWIM, and how racing `init` requests make only one cluster.
+
+## Topics and segments
+
+- [Positions](positions-without-lineage.md): a key's positions rise for life, so cursors store no lineage of ranges.
+- [Sealing](one-way-to-end-a-segment.md): roll, split, merge, failover and deletion are one procedure.
+- [Splitting and merging](when-ranges-split.md): a pure policy over reported load and lag.
+- [Producer table](producers-beyond-the-table.md): a full table refuses new names, and tells an evicted producer that its outcome is unknown.
+- [Replacing a follower](replacing-a-follower.md): a lost follower is replaced in place, without a roll.
+- [Re-replication](rebuilding-copies.md): a sealed segment gains replicas until three copies are complete.
+- [Offline ranges](offline-ranges.md): a lost majority is confined to its range, which an operator can revive.
+- [Retention and clocks](clocks-and-the-floor.md): a majority of clocks decides deletion, and the floor is exact for each slice of keys.
+
+## Consumer groups and delivery
+
+- [Fencing fetches](fencing-fetches.md): the coordinator confirms a batch after a ReadIndex round.
+- [Permits](permits.md): at a live writer one confirmation lasts until it is revoked.
+- [What a commit covers](what-a-commit-covers.md): an ok commit covers all that was handed out under its cursor, or it is refused.
+- [Cheap commits](cheap-commits.md): commits linger to share a Raft entry, and skip the ReadIndex round.
+- [Batched rebalances](batched-rebalances.md): one generation takes many joins, leaves and releases.
+- [Session timeouts](session-timeouts.md): missed heartbeats are replicated, so a timeout continues across a failover.
+- [Read window](read-window.md): a stream's window grows to 4 MiB, so readers keep up with a firehose.
+
+## Storage
+
+- [One journal](one-journal.md): one WAL and one fsync for all segments and Raft groups.
+- [Sorted files](sorted-files.md): records move into files sorted by segment, which are compacted in tiers.
+- [Write buffer](batches-as-bytes.md): batches are kept encoded and off the heap.
+- [Direct I/O](direct-io.md): the journal and sorted files bypass the page cache.
+- [Writing once](writing-once.md): a journal file of large batches is retained, not copied.
+- [Small batches of a firehose](small-batches-of-a-firehose.md): so is a journal file of a few busy segments; producers do not linger.
+- [Repairing damaged copies](repairing-damaged-copies.md): a new version of the copy is written before the damaged one is deleted.
+- [Full disks](full-disks.md): headroom, a reserve file, and writes that wait.
+- [Flush watermark](flush-watermark.md): a separate file shows that the journal has lost its tail.
+- [Rollback detection](rollback-detection.md): peers hold a disk's flush watermark, and are asked at its start.
+- [Orphaned tails](orphaned-tails.md): records beyond a sealed end are kept and reported.
+
+## Failure detection and failover
+
+- [Routes and suspicion](routes-and-suspicion.md): one route for each vnode, and suspicion by connection.
+- [Relaying](relaying-around-a-broken-link.md): a call goes through a replica when the leader cannot be reached directly.
+- [Minority detection](counting-the-reachable.md): a broker pings the whole roster only when in doubt.
+- [Degraded brokers](degraded-brokers.md): work moves off a broker that is slow, full or stopping.
+- [After a pause](waiting-after-a-pause.md): clients are told of a silent broker, so that timeouts do not add up.
+- [The cost of a failover](what-a-failover-costs.md): members take the term from their route, and revocations are batched.
+- [Failing over in bulk](failing-over-in-bulk.md): a dead writer's segments are sealed together.
+- [The stampede](stampede.md): the requests that 15,000 groups spend on finding a new coordinator, in the simulator.
+
+## Client, HTTP and command line
+
+- [Deliveries without futures](following-without-futures.md): `follow` runs a handler on the client's loop.
+- [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
+- [Class data sharing](classes-archived-at-build.md): classes are archived at build time, for a quick start.
+- [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.
+
+## Performance
+
+- [The baseline](the-baseline.md): Keel before tuning, beside Kafka.
+- [Tuning Kafka](tuning-kafka.md): the settings that Kafka is compared with, and their trials.
+- [First tuning](first-tuning.md): lingering loops, I/O threads and the heap's size.
+- [Second tuning](second-tuning.md): fewer objects touched, and fewer threads woken.
+- [Third tuning](third-tuning.md): paced compaction, and the targets that are still missed.
+- [Batching by connection](batching-on-each-connection.md): where a loop's linger pays.
+- [Idle cost](idle-cost.md): what idle topics and groups cost, and the relaying of heartbeats.
+- [Memory](a-brokers-memory.md): where a broker's memory goes, and how it is kept flat.
+- [Split storm](what-a-split-storm-costs.md): its latency was mostly the load generator's garbage collector.
+- [Three scenarios at full counts](the-three-stories.md): a paused leader, a coordinator stampede and a split storm.
+
+## Testing and measuring
+
+- [Simulator](simulator.md): disk calls block, and a crash can fall between any two.
+- [Aiming faults](aiming-faults.md): faults are triggered by messages on the wire, with no hooks in the broker.
+- [Mutation testing](mutation-testing.md): each safety rule was removed in turn, to see a test fail.
+- [Fair chaos](chaos-within-the-promise.md): faults on real processes stay within what is promised.
+- [Faults during repairs](faults-during-repairs.md): faults aimed at re-replication.
+- [Separate machines](on-separate-machines.md): real power cuts, lost machines and partitions.
+- [Partitions](partitions-are-cut-at-a-router.md): a router between network namespaces drops the packets.
+- [Checking by generation](checking-by-generation.md): the checker orders a key's holders by generation, not by time.
+- [Checking expired records](checking-expired-records.md): deleted records are checked without positions.
+- [Deadlines](deadlines-follow-the-fault-log.md): progress is demanded only where the fault log shows that it is promised.
+- [One set of rules](one-set-of-rules.md): the benchmark and the checker share the rules for one key.
+- [Generators only record](generators-only-record.md): load generators write rows, and check nothing.
+- [Judging a run](judging-a-run.md): a benchmark is checked afterwards, in buckets by key.
