@@ -8,7 +8,7 @@ A broker should stay within 512 MiB at the full counts, and be flat over an hour
 
 Three brokers with a quarter of `tidewater-one-machine`, on 8 cores, at 19a36c9; from `smaps` and native memory tracking, in MiB:
 
-| Heap, of which 57 live | Tape | Freed by the compiler, and kept by the C library | The JVM's library and archive of classes | Code | The collector's tables, metaspace, stacks, Netty and the rest | In all |
+| Heap, of which 57 live | Write buffer | Freed by the compiler, and kept by the C library | The JVM's library and archive of classes | Code | The collector's tables, metaspace, stacks, Netty and the rest | In all |
 |---|---|---|---|---|---|---|
 | 262 | 53 | 36 | 27 | 26 | 102 | 506 |
 
@@ -27,7 +27,7 @@ Over 46 minutes the live heap stayed at 28 to 37 MiB from the third, and each di
 Two whole runs followed, at 15,000 events a second. From the 6th minute on, all three brokers stayed within 425 to 457 MiB for an hour at the last of those commits or just after, on cores that other work shared,
 and within 425 to 456 for 65 minutes at 7f32d00.
 
-The old flags were chosen on runs of a minute or two. The C library now has two arenas and is trimmed every 5 s, and the tape lets go of pages that it has not needed for a minute (0f7bad5).
+The old flags were chosen on runs of a minute or two. The C library now has two arenas and is trimmed every 5 s, and the write buffer lets go of pages that it has not needed for a minute (0f7bad5).
 Those are freed only when the collector next marks the heap. A start after an overload may still need 224 MiB outside the heap, so that limit no longer follows the heap's.
 
 ## What it costs
@@ -35,5 +35,5 @@ Those are freed only when the collector next marks the heap. A start after an ov
 - Young is about 140 MiB where it had been up to 230. A firehose of 300,000 a second was collected 90 times in place of 52, for 0.4 to 0.5 s in all in place of 0.3.
 - With only 45% kept free, the stampede's 140 to 200 MiB of old objects sat in a heap of 330 to 380, which was marked without a break. Hence the 55%.
 - A quarter of `tidewater-one-machine` with a kill now peaks at 455 MiB (at 45%; no marking ended in it). A quarter of the slice takes 407 to 433.
-- **256 MiB was not tried.** The tape and all else outside the heap take about 180, and 57 are live, which would leave some 20 for the young generation.
+- **256 MiB was not tried.** The write buffer and all else outside the heap take about 180, and 57 are live, which would leave some 20 for the young generation.
 - A broker that is overloaded takes more: 800 MiB on a firehose that it had fallen behind.

@@ -31,7 +31,7 @@ memory did help, as a refused batch is the only way for one to be overtaken.
 | a follower flushes before it answers | 10 of 100 |
 | no batch overtakes another | 1 of 100 |
 | a batch waits at the gate | 77 of 100 |
-| the coordinator's confirming round | 10 of 100 |
+| the coordinator's ReadIndex round | 10 of 100 |
 | a cursor speaks only for keys held since | 75 of 100 |
 | a majority holds a segment before its end is committed | 0 of 300; 9 once `fe49e3a` gave it a plot |
 | a fence is flushed before it is answered | none lost a record, of 300; one missed a deadline, and was not looked into |

@@ -7,9 +7,9 @@ Every cached or unsorted batch was five or more objects that lived for seconds, 
 
 ## What was built (31eddd8)
 
-- **One encoding.** The data loop puts each change on a `Tape`, in the journal's format. The tape is pages of 64 KiB outside the heap, made
+- **One encoding.** The data loop puts each change on a `WriteBuffer`, in the journal's format. The write buffer is pages of 64 KiB outside the heap, made
   when first needed and then reused. The journal, the sorter and reads from memory all take bytes from it, and pass each other addresses.
-- **No index for each segment.** Each append has three numbers on a second tape: its address, its segment's last append, and a longer leap
+- **No index for each segment.** Each append has three numbers on a second buffer: its address, its segment's last append, and a longer leap
   back, which bounds a search. An append looks its copy up in one table, and allocates nothing that survives.
 - **Sorting by counting**, on arrays of numbers. A merge copies whole blocks without decoding them, and reads 256 KiB ahead.
 - **Fewer checkpoints.** A copy takes about 100 bytes in one, so 45,000 would add a seventh to every sort. A checkpoint now waits until 16
@@ -35,5 +35,5 @@ a young generation of 128 MiB. It ran at idle priority on four cores of a busy, 
 - *Without objects, sorting would be nearly free.* It fell by only a quarter. Most of what is left is waiting for memory: a look-up in the
   catalog took about 0.4 µs here, and a batch must be fetched from a random place. A first version chained each segment's batches and read
   each header to find the next, so that every fetch waited for the last. Counting took that step from 2,245 samples to 1,477.
-- *The journal could write the tape's pages without a copy.* A unit's header and checksum depend on the file, and direct I/O wants aligned
+- *The journal could write the write buffer's pages without a copy.* A unit's header and checksum depend on the file, and direct I/O wants aligned
   blocks. Copying is about 3% of the journal's samples; nearly all the rest is the kernel.

@@ -21,7 +21,7 @@ The waits are of the 14 s before the kill, and the stall is the kill's. All fift
 
 - **Clients go on resting.** Sending at once is slower in every seed, even at the median: each write must then wake a client's thread, at the broker's cost.
 - **Data loops go on resting.** Not to rest takes 2 to 4 ms off the median, but costs 6 to 15% more, in flushes and wakings, and the p99 was worse in two seeds.
-- **Porters cannot be told apart here**, since at this rate a porter has work for most of each millisecond anyway. They keep the rule of the other loops. The
+- **I/O threads cannot be told apart here**, since at this rate an I/O thread has work for most of each millisecond anyway. They keep the rule of the other loops. The
   full counts, where they are nearly idle and it should matter, were not run without it.
 - **Acknowledgments are not held.** By arithmetic that should have saved 5%. It did not show above the noise, and their p99 nearly doubled.
 

@@ -2,9 +2,9 @@
 
 | What was wrong | How it was found | The test |
 |---|---|---|
-| Each side of a partition could found a cluster, though all the brokers had met. | Review; 25 seeds of 25 then failed | `FoundingTest.theTwoSidesOfAPartitionDoNotEachFoundACluster` |
-| New brokers that met each other before their seed had answered could found a rival to its cluster. | Review; 25 seeds of 25 then failed | `FoundingTest.newcomersThatMeetEachOtherFirstDoNotFoundARivalToTheirSeed` |
-| After an hour gossip forgot a founder that was down, and a second init made a second cluster. | Review | `FoundingTest.aFounderThatIsCutOffIsRememberedForLongerThanTheDead` |
+| Each side of a partition could found a cluster, though all the brokers had met. | Review; 25 seeds of 25 then failed | `ClusterInitializerTest.theTwoSidesOfAPartitionDoNotEachFoundACluster` |
+| New brokers that met each other before their seed had answered could found a rival to its cluster. | Review; 25 seeds of 25 then failed | `ClusterInitializerTest.newcomersThatMeetEachOtherFirstDoNotFoundARivalToTheirSeed` |
+| After an hour gossip forgot a founder that was down, and a second init made a second cluster. | Review | `ClusterInitializerTest.aFounderThatIsCutOffIsRememberedForLongerThanTheDead` |
 | A snapshot's pieces ended only between groups. A group of over 8 MiB, which any client could build by commits, stopped each replica of its vnode at the next snapshot. | Review | `HugeCursorTest.aGroupLargerThanAFrameIsSavedAndRestored` |
 | Forged cursors could cut a committed cursor finer without end, and look-ups and streams took cursors of any size. | Review | `HugeCursorTest.commitsCannotCutTheCommittedCursorEverFiner`, `aCursorCutTooFineIsRefusedWhereverItIsShown` |
 | Streams were limited by their number but not by the size of their cursors, so one connection could fill the heap. | Review | `HugeCursorTest.aConnectionsStreamsAreBoundedByTheSizeOfTheirCursors` |
@@ -15,10 +15,10 @@
 | A range's table of producers was limited by its rows, but merges lengthen each row, so it could outgrow the message that opens a segment. | Review | `ProducerTableTest` |
 | A writer that missed its topic's deletion was never stopped, and went on telling readers that they were caught up. | Review | `DeletedTopicTest` |
 | A request or answer that outgrew a frame broke its connection, with every other call on it, at each retry. | Review | `FrameLimitTest` |
-| Under a load that never let up, sorting left no time to free the space of deleted segments, so the disk filled. | Review, with storage on real threads and a real disk | `SortingTest.spaceComesBackEvenUnderALoadThatNeverLetsUp` |
-| With the link between two brokers cut and every majority standing, deliveries and joins that needed that link stopped for as long as the cut lasted. | Review | `BrokenLinkTest` |
+| Under a load that never let up, sorting left no time to free the space of deleted segments, so the disk filled. | Review, with storage on real threads and a real disk | `SortAndCompactionTest.spaceComesBackEvenUnderALoadThatNeverLetsUp` |
+| With the link between two brokers cut and every majority standing, deliveries and joins that needed that link stopped for as long as the cut lasted. | Review | `PartialPartitionTest` |
 | An idle segment whose writer had given up was never filled in on a follower that came back. | Review | `AbandonedSegmentTest` |
-| Altering a topic while a writer was being opened left that writer with the old settings. | Review | `AlteringTest` |
+| Altering a topic while a writer was being opened left that writer with the old settings. | Review | `AlterTopicTest` |
 | A group could have 2,048 members of 1,000 topics each, and sharing it out took time in the square of its topics, on the control loop of every replica. | Review | `HugeGroupTest` |
 | A poll whose future was cancelled or timed out still took records, and the next commit covered them unseen. Until it ended, it also kept other polls out. | Review of the client | `ConsumerTest.aCommitNeverCoversTheRecordsOfACancelledPoll`, `ReaderTest.aCancelledPollMakesWayForTheNext` |
 | A join whose future was cancelled left a member that held keys and sent heartbeats for ever. | Review of the client | `ConsumerTest.aCancelledJoinLeavesNoMemberHoldingKeys` |
@@ -38,82 +38,82 @@
 | A split of a range that had been merged away could halve its ancestors, meet the limit on ranges, and say `refused`. | Review | none |
 | A leader that knew of no broker as up threw when it placed a segment. | Review | none |
 | Beyond 50,000 producers a range forgot the longest silent without a word, and stored their resends again. | Known limit, then a story | `ManyProducersTest.aResendThatTheRangeCanNoLongerJudgeIsUnknownAndNotStoredAgain`, `aNameOutlastsAnyCrowdAndNewNamesWaitForOldOnesToAge` |
-| Of two changes to a topic's settings made at once, both succeeded and one was lost. | Review | `AlteringTest.changesMadeAtOnceAreAllKept` |
-| Only a whole frame was a sign of life, so a large record never crossed a slow line, in either direction. | Review | `SlowLineTest` |
+| Of two changes to a topic's settings made at once, both succeeded and one was lost. | Review | `AlterTopicTest.changesMadeAtOnceAreAllKept` |
+| Only a whole frame was a sign of life, so a large record never crossed a slow line, in either direction. | Review | `SlowConnectionTest` |
 | A record in flight outlived its producer's timeout by up to 10 s. | Review of the client | `ProducerTest.aRecordInFlightFailsOnTimeAndLaterOnesCarryOn` |
 | Each silent seed cost a client its whole timeout, on top of the request's own limit. | Review of the client | `ClientTest.silentSeedsDoNotEachCostTheirTimeout` |
 | A search that probed a damaged sorted file failed, though the records it wanted were in a sound one. | Review | `DamageTest.aMissingFileHidesNothingInTheOthers` |
-| A broker that fell idle could keep up to eight old journal files for ever. | A story that waited for a damaged one to go | `SortingTest.anIdleBrokerKeepsNoOldJournalFilesForReuse` |
+| A broker that fell idle could keep up to eight old journal files for ever. | A story that waited for a damaged one to go | `SortAndCompactionTest.anIdleBrokerKeepsNoOldJournalFilesForReuse` |
 | Offered a few times what it could take, a cluster suspected its own brokers, sealed and resent, and stored almost nothing for long after the load had gone. | Real brokers on two cores; then a story | `OverloadTest.brokersOfferedTwentyTimesAsMuchSettleIntoCarryingItAndLoseNoMember` |
 | Each reader that stopped reading could hold 16 MiB of a broker's memory, with no limit on them all. | Review | `OverloadTest.hundredsOfStuckReadersHoldBoundedMemoryAndDelayNobody` |
 | A producer answered `OVERLOADED` with a look-up and a resend of its whole window, so most of what it sent was in vain. | Review; counting bytes | `OverloadTest.disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain` |
-| An HTTP `PUT` that had made its topic, and then failed to alter it, said `refused`. | Review of the gateway | `AlteringTest.anHttpPutThatMadeItsTopicIsNotCalledRefused` |
+| An HTTP `PUT` that had made its topic, and then failed to alter it, said `refused`. | Review of the gateway | `AlterTopicTest.anHttpPutThatMadeItsTopicIsNotCalledRefused` |
 | HTTP callers that hung up left their work running, with no limit on how much. | Review of the gateway | `HttpServerTest.workThatNobodyWaitsForAnyMoreIsBounded` |
-| MicroRaft counted a learner in its check for a lost quorum, so a leader cut off with one never stepped down. | Known from reading, and it mattered once there were learners | `MovingTest.aLearnerKeepsNoLeaderInOffice`, patch 19 |
+| MicroRaft counted a learner in its check for a lost quorum, so a leader cut off with one never stepped down. | Known from reading, and it mattered once there were learners | `ReconfigurationTest.aLearnerKeepsNoLeaderInOffice`, patch 19 |
 | MicroRaft's timer for a transfer of leadership outlived the term. A leader elected again within 100 ms logged `no leadership transfer state` as an error. Nothing else came of it. | The log of a run, then reading | Patch 20 |
-| Cluster status could show nothing under-replicated for seconds after a disk was wiped, and while a vnode gave no answer. | Review | `HealingTest.theStatusIsNeverZeroAfterAWipeOfAnyBrokerUntilItIsRepaired` |
-| A link that had heard its peer's mark but not yet its welcome stopped counting silence. If the peer lost power just then, it was never dialled again, and a Raft replica stayed mute to that leader for good. | `simulate`, seed 1968 | `DiallingTest.aPeerThatLosesPowerJustBeforeItsWelcomeIsDialledAgain` |
-| A client that was sent to a new broker learnt its address at once, but dialled only after its link had given up, 0.9 s later. A failover onto that broker took over 2 s. | `simulate`, seeds 72 and 2395 | `DiallingTest.aPeerIsDialledAsSoonAsItsAddressIsKnown` |
+| Cluster status could show nothing under-replicated for seconds after a disk was wiped, and while a vnode gave no answer. | Review | `VnodeRepairTest.theStatusIsNeverZeroAfterAWipeOfAnyBrokerUntilItIsRepaired` |
+| A link that had heard its peer's mark but not yet its welcome stopped counting silence. If the peer lost power just then, it was never dialled again, and a Raft replica stayed mute to that leader for good. | `simulate`, seed 1968 | `ReconnectTest.aPeerThatLosesPowerJustBeforeItsWelcomeIsDialledAgain` |
+| A client that was sent to a new broker learnt its address at once, but dialled only after its link had given up, 0.9 s later. A failover onto that broker took over 2 s. | `simulate`, seeds 72 and 2395 | `ReconnectTest.aPeerIsDialledAsSoonAsItsAddressIsKnown` |
 | A new leader began to find out that the last one was gone only when a client asked for its segment, and the last one had held that client for 0.75 s first: over 2 s in all. | `simulate`, seed 2270 | `CutOffLeaderTest.theNewLeaderFindsOutThatTheWriterIsGoneBeforeAnyoneAsks` |
 | A member that was sent to a cut-off replica just after an election waited 1.5 s at its gate, and so over 2 s in all. | `simulate`, seed 2877 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
-| The lab's Kafka members rested whenever records came late, even with cores to spare, which only added to Kafka's waits. | Review of the driver | `PaceTest.noRestIsTakenWhileThereAreCoresToSpare` |
+| The lab's Kafka members rested whenever records came late, even with cores to spare, which only added to Kafka's waits. | Review of the driver | `FetchPacerTest.noRestIsTakenWhileThereAreCoresToSpare` |
 | After a failed flush, a restart without a reboot trusted journal pages that had never reached the disk. | Review | `JournalTest.whatARestartShowsAfterAFailedFlushOutlivesAPowerCut` |
-| An acknowledgment that arrived after its sender's restored disk had been cleared was never held against it. | Review | `OldDiskTest.anAcknowledgmentThatArrivesAfterTheQuestionIsStillHeldAgainstIt` |
-| A broker with a new disk was told that another was running with its id, until gossip had buried the old one. | The log of `RestoredDirectoryIT` | `JoiningTest.aNewDiskAtTheOldOnesAddressHasItsNameAtOnce` |
+| An acknowledgment that arrived after its sender's restored disk had been cleared was never held against it. | Review | `RolledBackDiskTest.anAcknowledgmentThatArrivesAfterTheQuestionIsStillHeldAgainstIt` |
+| A broker with a new disk was told that another was running with its id, until gossip had buried the old one. | The log of `RestoredDirectoryIT` | `BrokerRegistrationTest.aNewDiskAtTheOldOnesAddressHasItsNameAtOnce` |
 | Probes recorded their fetches under a name of their own, and their descriptions without the coordinator. An ok for a member that had left, or from a second coordinator, would have gone unseen. | A false "unknown member" alarm in `simulate`, then reading the workload | `LEFT_MEMBER_REFUSED` now counts them |
 | A fleet waited at its close for processes long dead, by numbers that others had since been given, and threw after 30 s. | Two `chaos` runs, of 14 and 19 minutes | none |
 | After an outage, a producer whose timeout was shorter than its backoff could be refused for ever: each record expired before the next look-up, or left it no time. | `chaos`, twice, as a missed deadline | `ProducerTest.aProducerWhoseTimeoutIsShorterThanItsBackoffRecoversFromAnOutage` |
 | A MicroRaft follower rejected a late heartbeat of an old term as if the logs differed. A leader that had won the new term too logged `Cannot decrement next index` as an error, though nothing was lost. The first guess, a rejection overtaken by a success, was wrong: mending that left all 18 such lines in 1,500 seeds. | The log of `simulate`; seed 700107 at f7ddada, with `--frames` | Patch 21 |
-| When a broker died, a vnode that its third replica had won was handed to its second six seconds later, so its groups moved twice. | `StampedeTest` at 15,000 groups | `StampedeTest`, with 64 vnodes |
+| When a broker died, a vnode that its third replica had won was handed to its second six seconds later, so its groups moved twice. | `MassGroupFailoverTest` at 15,000 groups | `MassGroupFailoverTest`, with 64 vnodes |
 | A link that had once been wrong about a death stayed more patient for 20 s, which took the next real failover past 2 s. | The checker, in about one seed in 1,100 | `BusyServerTest.aPeerThatKeepsBeingWronglyGivenUpIsWaitedForLongerUntilItHasBeenCalm` |
-| A replacement disk that died before it held anything was dropped from a roster of three. New segments then named two disks, counted as whole, and could never be sealed once either was lost. | Review | `HealingTest.aReplacementThatDiesUnusedStaysOnTheRosterSoThatSegmentsStillNameThreeDisks` |
-| A full disk that was replaced within a round by another full one looked like no change, so its sealed segments were not rebuilt until their vnodes changed leaders. | Review | `RebuildingTest.aFullDiskThatIsReplacedAtOnceByAnotherFullOneIsStillRebuilt` |
-| If the only broker that could take a lost Raft replica was limping, the group stayed at two of three for as long as it limped. | Review | `HealingTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
-| Ranges that split at once were each placed without knowing of the others' halves, so 24 ranges fell 5, 10 and 9 on three brokers, and a broker could be left with none. | `ReshapingTest.aHundredfoldLoadSpreadsOverTheBrokersAndThenMergesBack`, once other changes had reshuffled its run | `ReshapingTest.rangesThatSplitAtOnceAreSharedEvenly` |
-| A start waited for a majority of the whole roster. If a second broker of four went after the first was rebuilt but before it was dropped, one that restarted never served again, nor did the root. | `simulate`, seeds 6189 and 16293 | `HealingTest.aBrokerThatIsRebuiltButNotYetDroppedHoldsUpNoStartAfterTheNextLoss` |
-| A wiped broker, which has no reserve yet, crashed if there was no room for its identity or the map. | `simulate`, seeds 1008515, 1009236 and 1012039 | `FullDiskTest.aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome` |
-| Peers ask an overloaded broker again sooner than clients do, so they took each bit of room, and its own producers waited for seconds. | `simulate`, seed 1008627 | `AdmissionTest` |
+| A replacement disk that died before it held anything was dropped from a roster of three. New segments then named two disks, counted as whole, and could never be sealed once either was lost. | Review | `VnodeRepairTest.aReplacementThatDiesUnusedStaysOnTheRosterSoThatSegmentsStillNameThreeDisks` |
+| A full disk that was replaced within a round by another full one looked like no change, so its sealed segments were not rebuilt until their vnodes changed leaders. | Review | `ReReplicationTest.aFullDiskThatIsReplacedAtOnceByAnotherFullOneIsStillRebuilt` |
+| If the only broker that could take a lost Raft replica was limping, the group stayed at two of three for as long as it limped. | Review | `VnodeRepairTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
+| Ranges that split at once were each placed without knowing of the others' halves, so 24 ranges fell 5, 10 and 9 on three brokers, and a broker could be left with none. | `SplitMergeTest.aHundredfoldLoadSpreadsOverTheBrokersAndThenMergesBack`, once other changes had reshuffled its run | `SplitMergeTest.rangesThatSplitAtOnceAreSharedEvenly` |
+| A start waited for a majority of the whole roster. If a second broker of four went after the first was rebuilt but before it was dropped, one that restarted never served again, nor did the root. | `simulate`, seeds 6189 and 16293 | `VnodeRepairTest.aBrokerThatIsRebuiltButNotYetDroppedHoldsUpNoStartAfterTheNextLoss` |
+| A wiped broker, which has no reserve yet, crashed if there was no room for its identity or the map. | `simulate`, seeds 1008515, 1009236 and 1012039 | `FullDiskClusterTest.aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome` |
+| Peers ask an overloaded broker again sooner than clients do, so they took each bit of room, and its own producers waited for seconds. | `simulate`, seed 1008627 | `AppendAdmissionTest` |
 | The check of minorities counted a newcomer that had not yet joined, and so took three brokers of six for three of seven. | `simulate`, seed 1006544 | `FailedSeedsTest` |
 | At a cut-off broker, a batch that waited behind two questions at the gate then waited out the limit again, 2 s in all. | `simulate`, seed 39594 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
 | When a connection to a sound leader broke, calls waited for a look-up that was stuck at a dead replica, though the leader had been dialled again at once. | `simulate`, seed 56577 | `BrokenConnectionTest` |
-| Not the broker's: chaos demanded that a topic never gain a record after its audit. But when cut-off clients were reconnected, the network delivered eight produces that they had given up as unknown, 1.3 s after the last record, as P3 allows. | `chaos`, seed 11; the kept disks were read | `ArchiveTest` |
+| Not the broker's: chaos demanded that a topic never gain a record after its audit. But when cut-off clients were reconnected, the network delivered eight produces that they had given up as unknown, 1.3 s after the last record, as P3 allows. | `chaos`, seed 11; the kept disks were read | `EarlierRoundsTest` |
 | With permits, a deletion right behind a group's last leave escaped the revocation, and an old stream went on being served. | Review | `PermitTest.norDoesOneWhoseDeletionCameOnTheHeelsOfTheLastLeave` |
 | With permits, a coordinator had one chance to notice a split. | Review | `PermitTest.aSplitIsNoticedThoughTheFirstWordOfItComesToNothing` |
-| With permits, members took up to 2 s to notice that their coordinator had handed over. | The test | `StampedeTest` |
+| With permits, members took up to 2 s to notice that their coordinator had handed over. | The test | `MassGroupFailoverTest` |
 | A broken invariant while a Raft entry was being stored was caught by MicroRaft, which ended that one replica and left the process running. | Removing a rule on purpose | none |
 | A member's fetch of keys that were merged into a range with another member's hung for 8 s past its wait, and then blamed a broker that was answering. | `CursorPropertiesTest`, on one random history | `GroupsTest.aFetchOfKeysThatAreMergedWithAnothersEndsEmptyAfterItsOwnWait` |
 | With permits, a coordinator that was cut off during a revocation kept its callers for 4 s. | `simulate`, seed 10636 | `PermitTest.aCoordinatorThatIsCutOffWhileItRevokesSendsItsCallersOn` |
-| A broker whose tasks were slow took 6 s to find that it was in a minority, since it measured its grace in rounds. | `simulate`, seed 53552 | `HeadcountTest.aSlowBrokerKnowsItInTimeToo` |
+| A broker whose tasks were slow took 6 s to find that it was in a minority, since it measured its grace in rounds. | `simulate`, seed 53552 | `MinorityDetectorTest.aSlowBrokerKnowsItInTimeToo` |
 | A producer whose timeout was shorter than a look-up gave each look-up up with its records, and never learnt the way. | Histories of `chaos` on a loaded machine | `ProducerTest.aProducerWhoseTimeoutIsShorterThanALookUpStillLearnsTheWay` |
 | A client's lanes tried an overloaded broker in rotation, so one could miss each bit of room while younger records got in. | `simulate`, seed 1008627 again, at 96a38b0 | `FailedSeedsTest` |
-| A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `HealingTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
+| A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `VnodeRepairTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
 | A leader whose Raft link had given a dead writer up waited out the same silence again on its link to that data plane, after the client had too. | `simulate`, seed 33315 | `SilentWriterTest` |
 | Most likely not the broker's: a story waited for ever for its members to bill certain records, though a probe's commit can cover one for a member that then leaves. This was inferred by reading; the run kept no history. | `CrashIT`, once | none |
-| Each change of coordinator gave a dead member its whole timeout again, so its keys could wait 20 s and more. | Reading the paused leader's long waits against its churn windows | `SilentMemberTest`, `PausedCoordinatorTest` |
+| Each change of coordinator gave a dead member its whole timeout again, so its keys could wait 20 s and more. | Reading the paused leader's long waits against its churn windows | `SessionTimeoutTest`, `PausedCoordinatorTest` |
 | Each client found out for itself that a broker had frozen, when it next needed it, so one record could wait out several silences in a row. | `PausedCoordinatorTest` | `MissingBrokerTest` |
 | When all brokers were overloaded at once, the first to limp was believed, and its vnodes left and came back in the midst of it. | Counting frames in `OverloadTest`'s story | `OverloadTest` |
-| A journal file that had been cut short or removed was kept as an annex, so the copy lost records that were still in memory. | Review | `AnnexTest.aFileThatIsSeenToHaveLostThemIsNotKeptForMemoryStillHasThem` |
-| When an annex could not be opened, its sorted file stayed open, so a broker that was short of file descriptors lost one more at each read. | Review | `OpenFileTest` |
+| A journal file that had been cut short or removed was kept as a retained journal file, so the copy lost records that were still in memory. | Review | `RetainedJournalFileTest.aFileThatIsSeenToHaveLostThemIsNotKeptForMemoryStillHasThem` |
+| When a retained journal file could not be opened, its sorted file stayed open, so a broker that was short of file descriptors lost one more at each read. | Review | `SortedFileReaderTest` |
 | A member that had come to a new term by its route went back to the old one, when a `Sync` that the old coordinator had answered arrived late. | Review | `LateAssignmentTest` |
-| After a silence of 3 s, a member's leave overtook the commit that it had sent just before, which was then refused. | Review | `SilentMemberTest.aLeaveDoesNotOvertakeACommitThatEndsASilence` |
+| After a silence of 3 s, a member's leave overtook the commit that it had sent just before, which was then refused. | Review | `SessionTimeoutTest.aLeaveDoesNotOvertakeACommitThatEndsASilence` |
 | A look-up was given a hint for each time that it named a vnode, so one frame could have a broker build an answer many times its size. | Review | `BadInputTest.aLookUpThatNamesOneVnodeOverAndOverIsToldOfItOnce` |
 | A broker's heap grew at each marking, whatever was live: to 720 MiB resident in ten minutes. | `soak` | none but `soak` |
-| The scrub went through an annex of small batches once for each segment, so it was up to 32 times slower there than its rate says. | Review | `AnnexTest.theScrubKeepsItsPaceThoughEachSegmentIsSpreadOverTheWholeFile` |
-| Readers starved on a broker that producers saturated. | `bench`, with a firehose | `FirehoseTest` |
-| The chaos run could harm a second disk before damage to an annex had been found. | Review | none |
-| A broker with nothing to write stayed strained for good, if its last flush had taken between 30 and 100 ms. So it waited 30 s for its vnodes, not 3. | `HandingOverTest`, when a change of timing reshuffled it | `HandingOverTest.aBrokerWithASlowDiskLosesItsWorkUntilItIsWell`, by chance only |
+| The scrub went through a retained journal file of small batches once for each segment, so it was up to 32 times slower there than its rate says. | Review | `RetainedJournalFileTest.theScrubKeepsItsPaceThoughEachSegmentIsSpreadOverTheWholeFile` |
+| Readers starved on a broker that producers saturated. | `bench`, with a firehose | `SaturatingProducersTest` |
+| The chaos run could harm a second disk before damage to a retained journal file had been found. | Review | none |
+| A broker with nothing to write stayed strained for good, if its last flush had taken between 30 and 100 ms. So it waited 30 s for its vnodes, not 3. | `GracefulHandoverTest`, when a change of timing reshuffled it | `GracefulHandoverTest.aBrokerWithASlowDiskLosesItsWorkUntilItIsWell`, by chance only |
 | A broker that shared nothing with a frozen one began its 0.6 s only at a client's complaint, so a pause stalled some records for 1.3 s. | Counting calls in each 100 ms of the paused leader | `MissingBrokerTest.brokersThatHadNoBusinessWithItDoNotWaitItOutAnew` |
 | Where a broker is overloaded by each batch, each segment ends after one, and a roll takes 0.4 s, a producer can lose the race for five segments in a row: it waited 2.1 s. With that seed's scenario held fixed, 50 runs of 1,000 miss the 2 s, and 43 did at 6587f31. Ending the backoff at `OVERLOADED` (50), sending the longest waiting first (45) and both (52) did not help, so none was kept. It came once more in 12,000 seeds while followers' replacement was built, though none was replaced in that run: two of three brokers limped, the third was cut off, and a produce ended 2.1 s after that. Both seeds then passed, but only because they got other runs: [their scenarios still failed](overload.md#the-race-for-room). Seed 40086244 showed it at 2b750d3. | `simulate`, seeds 517103, 6806 and 40086244 | `OverloadedStoreTest`, since the mend in the last section |
 | A lookout vouched for a broker that had lost power and was back within 0.2 s, while the client's connection to its old process was half open. A member waited 9.6 s. | `simulate`, seed 11084 | `LookoutTest.aConnectionThatAPowerCutLeftHalfOpenIsNotVouchedFor` |
-| In `chaos`, members still polled during the audit. Eight produces of unknown outcome, from a marooned client, were first delivered 13 s after their sending and 65 ms after the audit, which is legal. `check` took them for lost. The run had judged its history just before, and passed; so does `check` without the two reads that ended after the audit. Nothing shows whether those eight then stayed. The history is now concluded when the audit has read all, and the audit then reads on to each topic's end. | Checking a round's history again after its clients had closed: seed 9234001 on 7 brokers, at 102665e | `RecorderTest.noCallEndsAfterTheConclusion` |
-| A writer dismissed one follower while the other was down, if that one lacked nothing. It could then commit nothing until it had its substitute, and did not give the segment up. | Review | `DismissalTest.recordsDoNotWaitForASubstituteWhileTheOtherFollowerIsDown` |
-| The sorter rested for three times as long as its last step, with no limit. So after a stall of the disk, deleted records kept their room for three times that long. | Review | `SortingTest.aStallOfTheDiskDoesNotPutTidyingOffOnceItIsOver` |
+| In `chaos`, members still polled during the audit. Eight produces of unknown outcome, from a marooned client, were first delivered 13 s after their sending and 65 ms after the audit, which is legal. `check` took them for lost. The run had judged its history just before, and passed; so does `check` without the two reads that ended after the audit. Nothing shows whether those eight then stayed. The history is now concluded when the audit has read all, and the audit then reads on to each topic's end. | Checking a round's history again after its clients had closed: seed 9234001 on 7 brokers, at 102665e | `HistoryRecorderTest.noCallEndsAfterTheConclusion` |
+| A writer dismissed one follower while the other was down, if that one lacked nothing. It could then commit nothing until it had its substitute, and did not give the segment up. | Review | `DroppedFollowerTest.recordsDoNotWaitForASubstituteWhileTheOtherFollowerIsDown` |
+| The sorter rested for three times as long as its last step, with no limit. So after a stall of the disk, deleted records kept their room for three times that long. | Review | `SortAndCompactionTest.aStallOfTheDiskDoesNotPutTidyingOffOnceItIsOver` |
 | After a power cut and a quick restart, a client that had just heard from the broker could have its voucher renewed before it pinged, and so kept the half-open connection: at 3 of 20 moments between two pulses. | Review | `LookoutTest.norIsOneThatBroughtARecordJustBefore` |
-| Word that a broker was missed made a link give it up even while a large frame was arriving from it. | Review | `SlowLineTest.aClientKeepsToABrokerThatOthersHaveMissedWhileItIsHearingFromIt` |
+| Word that a broker was missed made a link give it up even while a large frame was arriving from it. | Review | `SlowConnectionTest.aClientKeepsToABrokerThatOthersHaveMissedWhileItIsHearingFromIt` |
 | Only the last broker that was missed was remembered, so with several gone, word of each was spread and cried again. | Review | `MissingBrokerTest.wordOfSeveralThatFreezeTogetherIsNotRepeatedOverAndOver` |
-| A checkpoint that was cut short four bytes into its body passed its checksum, since four zeros are a sound empty chunk. The scrub let it be, and every start then crashed instead of disowning the disk. | `simulate`, seed 44240 | `JournalTest.soDoesOneThatIsCutShortAtAnyByte` |
+| A checkpoint that was cut short four bytes into its body passed its checksum, since four zeros are a sound empty chunk. The scrub let it be, and every start then crashed instead of quarantining the disk. | `simulate`, seed 44240 | `JournalTest.soDoesOneThatIsCutShortAtAnyByte` |
 | [Mended later](session-timeouts.md). A coordinator that is paused and takes its vnode back just before a dead member's time runs out restarts the count at 7 s, the longest silence on record. On the simulator, with a pause of 7 s that began 2.9 s into the silence, the member went after 16.6 s, here and at 19a36c9. That may be the handover of 15.3 s in one run of the paused leader, whose crashed members leave after 15 s. | `bench`, then a sweep of the pause's start and length | none |
-| A broker that kept stalling took records 5.7 s after it was cut off with one other of 24. A count that could decide had to wait for one that could not. That made it [shorter, but gave it no bound](counting-the-reachable.md). | `simulate`, seed 516608 | `HeadcountTest.soDoesOneThatKeepsStalling` |
+| A broker that kept stalling took records 5.7 s after it was cut off with one other of 24. A count that could decide had to wait for one that could not. That made it [shorter, but gave it no bound](counting-the-reachable.md). | `simulate`, seed 516608 | `MinorityDetectorTest.soDoesOneThatKeepsStalling` |
 | Once the audit concluded the history, a rehearsal's closing reads came after it and were not checked. Two reviews by reading missed it. | `bin/test` | `ExactResumeIT`, `WokenCoordinatorIT` |
 
 ## Found from outside, at e470320
@@ -122,24 +122,24 @@
 |---|---|---|---|
 | A producer whose acknowledgment was lost resent the record by its topic's name. If the topic had been deleted and made again meanwhile, the record was stored in both, under two ids, so it could be billed twice. | No random run used a deleted name again. Once they did, 4 of seeds 0 to 1,499 showed it. | A record remembers the topic in which it may be stored, and fails as an unknown `CONFLICT` instead of going to another. The first mend said `NO_SUCH_TOPIC`, which the checker rightly called a wrong answer. | `ProducerTest.aRecordThatMayBeInADeletedTopicIsNotSentAgainToItsNamesake` |
 | The lab's fixed ports could lie in the system's ephemeral range, so a dial took the port of a broker that was down. | Linux's default range lies above them. | One `PortBlock` for fleets and tests reads the range, and keeps out of it. | `PortBlockTest` |
-| Four safety rules could be removed with no test failing: a regained key resumes from the committed cursor; a repeated commit has its quorum round; a commit without a round waits for the revocation; one topic's revocation does not answer for another's. | Each needs one kind of message held at one moment, and no test had been run against their removal. | Only tests were missing. Each story fails without its rule. | `ConsumerTest.keysThatWentAndCameBackBetweenTwoSyncsResumeFromTheCommittedCursor`, `GroupsTest.norDoesOneWhoseClockStoodStillAcceptARepeatedCommit`, `PermitTest.aCommitThatNeedsNoRoundStillWaitsForTheRevocation`, `PermitTest.aQuickTopicDoesNotAnswerForASlowOneOfTheSameVnode` |
-| An overloaded store refused appends, so its room went to whichever retry came first. A producer that had backed off waited 2.4 s with one broker paused. | `simulate` found it, but the failing seed was left out of `FailedSeedsTest`, and no story had several producers compete for room. | [One queue, admitted whole](overload.md#the-race-for-room) | `OverloadedStoreTest`, `AdmissionTest`, seed 40086244 |
-| A broker that stuttered or was paused in a minority took records and made assignments after the promised 5 s. | The checker gave a paused broker 5 s from its waking, the documents excused a stuttering one, and `HeadcountTest`'s stutter was too regular to fail. | [A proof of majority that expires by the clock](counting-the-reachable.md) | `MajoritySamplerTest`, `MinorityTest.aWriterThatWakesInAMinorityRefusesAtOnce`, `MinorityPromisesTest.aBrokerThatStallsIsGivenNoLonger` |
+| Four safety rules could be removed with no test failing: a regained key resumes from the committed cursor; a repeated commit has its ReadIndex round; a commit without a round waits for the revocation; one topic's revocation does not answer for another's. | Each needs one kind of message held at one moment, and no test had been run against their removal. | Only tests were missing. Each story fails without its rule. | `ConsumerTest.keysThatWentAndCameBackBetweenTwoSyncsResumeFromTheCommittedCursor`, `GroupsTest.norDoesOneWhoseClockStoodStillAcceptARepeatedCommit`, `PermitTest.aCommitThatNeedsNoRoundStillWaitsForTheRevocation`, `PermitTest.aQuickTopicDoesNotAnswerForASlowOneOfTheSameVnode` |
+| An overloaded store refused appends, so its room went to whichever retry came first. A producer that had backed off waited 2.4 s with one broker paused. | `simulate` found it, but the failing seed was left out of `FailedSeedsTest`, and no story had several producers compete for room. | [One queue, admitted whole](overload.md#the-race-for-room) | `OverloadedStoreTest`, `AppendAdmissionTest`, seed 40086244 |
+| A broker that stuttered or was paused in a minority took records and made assignments after the promised 5 s. | The checker gave a paused broker 5 s from its waking, the documents excused a stuttering one, and `MinorityDetectorTest`'s stutter was too regular to fail. | [A proof of majority that expires by the clock](counting-the-reachable.md) | `MajoritySamplerTest`, `MinorityTest.aWriterThatWakesInAMinorityRefusesAtOnce`, `MinorityPromisesTest.aBrokerThatStallsIsGivenNoLonger` |
 | The README gave only the best case against Kafka, and a comparison of capacities was called met on runs that did not show it. | The runs' output was not kept, so nobody could hold the prose against it. | Ranges, what is unequal, and [raw results](results/README.md) or a mark that there is none | none |
 | A commit of a cursor for keys that its member had released, or from before it joined again, was ok and left those keys alone. Two members billed one record. | The traffic's members always released with their last cursor, and dropped it when they joined again. The checker ignored an ok commit of another member's cursor unless a key moved, and `GroupsTest` asserted the ok. | Such a commit, or a fetch from such a cursor, [fails with `NOT_OWNER`](what-a-commit-covers.md). The traffic does all three, and the checker bills whatever lies behind an ok commit's cursor. | `HttpCommitTest`, `CommitCoverageTest`, `BillingPromisesTest` |
 | The resend of a commit that had taken effect was refused once its member had expired, so its caller would skip the bill. | The checker judged each attempt alone, and an attempt that changes nothing may be refused. | It is unknown, unless the group knows that no copy took effect. The checker holds a refusal against the earlier copies. | `CommitCoverageTest`, `BillingPromisesTest` |
 | A cursor forged to lie in the future could be committed, or start a group, which then skipped records for good. | Histories use only cursors that Keel gave, and the forged ones of `HugeCursorTest` were judged only by their size. | Positions that the client has not handed out are checked against the acknowledged ones. | `CommitCoverageTest.aCursorFromTheFutureMovesNoGroup` |
-| `Start.from(null)` threw on the client's thread, and so aborted a client that others shared. | The test of nulls tried each argument, but not the parts of one, and NullAway checks only Keel's own callers. | `Start`, `Cursor`, `Seat`, `MemberId` and `Token` check their parts when they are made, and `Admin` its other arguments. | `ClientTest.aNullIsThrownBackAtItsCallerAndHarmsNobodyElse` |
+| `Start.from(null)` threw on the client's thread, and so aborted a client that others shared. | The test of nulls tried each argument, but not the parts of one, and NullAway checks only Keel's own callers. | `Start`, `Cursor`, `MemberRef`, `MemberId` and `FencingToken` check their parts when they are made, and `Admin` its other arguments. | `ClientTest.aNullIsThrownBackAtItsCallerAndHarmsNobodyElse` |
 | Doubling a group of 256 expelled 62 members that had answered at once. Each release was a generation, and made the others stale. | No story rebalanced a large group under load. `simulate` has a handful of members in a group, and its checker allows any member that was asked to release to be expelled. Both are still so. | [Many changes share a generation](batched-rebalances.md), and the deadline for a release stands still during a revocation. | `LargeRebalanceTest`, `ReleaseTest` |
-| A silent member kept its keys for up to 16.6 s if its coordinator was paused and then took its vnode back. | It was seen, and the test and documents were loosened to match. The checker gave a member a new timeout at the start and end of each fault. | [The silence is recorded against a replicated count of ticks](session-timeouts.md). The checker holds it to 12 s through one broker's loss and return. | `SilentMemberTest`, `StalledConsumerTest`, `MemberPromisesTest` |
+| A silent member kept its keys for up to 16.6 s if its coordinator was paused and then took its vnode back. | It was seen, and the test and documents were loosened to match. The checker gave a member a new timeout at the start and end of each fault. | [The silence is recorded against a replicated count of ticks](session-timeouts.md). The checker holds it to 12 s through one broker's loss and return. | `SessionTimeoutTest`, `StalledConsumerTest`, `MemberPromisesTest` |
 | `PausedCoordinatorTest` allowed waits of 2 s, and not 1,100 ms, from 120e83d on. | The limit was raised with no note, and not lowered again when failover became quicker. | The limit is restored. At 4d7dfc3 the longest wait in seeds 1 to 12 is 806 ms, so the system needed no change. | `PausedCoordinatorTest` |
-| With 80 brokers a lost disk was never rebuilt. `Lender` queued 256 requests, which took longer than a call's 10 s, so every chunk went to a caller that had given up. | The simulator has at most 30 brokers and little data, and the stories of pacing had two callers and large batches. | The queue is bounded by time: a request that has waited 4 s is refused. | `LenderQueueTest`, with the requests of 80, 400 and 4,000 brokers |
-| Once Raft logs outgrew the headroom, a full broker rewrote them all at once, ran out of room, and took no commit or deletion again. A large checkpoint had no room kept for it either. | The simulator filled one disk at a time and gave the room back within 10 s, and no story had more metadata than headroom. | `MetadataRoom` is kept free and held in the reserve. Ledgers are rewritten a file at a time, and long logs as snapshots. | `LargeMetadataTest`, `FullDiskDrillTest`; `simulate` runs that drill for one seed in fifty |
+| With 80 brokers a lost disk was never rebuilt. `RepairReadQueue` queued 256 requests, which took longer than a call's 10 s, so every chunk went to a caller that had given up. | The simulator has at most 30 brokers and little data, and the stories of pacing had two callers and large batches. | The queue is bounded by time: a request that has waited 4 s is refused. | `RepairSourceQueueTest`, with the requests of 80, 400 and 4,000 brokers |
+| Once Raft logs outgrew the headroom, a full broker rewrote them all at once, ran out of room, and took no commit or deletion again. A large checkpoint had no room kept for it either. | The simulator filled one disk at a time and gave the room back within 10 s, and no story had more metadata than headroom. | `MetadataHeadroom` is kept free and held in the reserve. Raft logs are rewritten a file at a time, and long logs as snapshots. | `LargeMetadataTest`, `FullClusterCheckTest`; `simulate` runs that drill for one seed in fifty |
 | A group's `coordinator`, and likewise a range's writer and followers and a vnode's replicas, could be a disk's id. The client looked the disk up in its cached roster, and `nameOf` fell back on the id. | The history recorded the coordinator's disk, not the name that the caller was given. | The coordinator names itself. `nameOf` has no fallback: a topic's description gets a newer roster, and leaves out a disk that has left it. | `BrokerNamesTest`; the checker demands that a coordinator be a serving broker (`CoordinatorPromisesTest`) |
 | One range with two lost replicas stopped, for good, every group that had ever read its topic. Neither the topic nor the group could be deleted, and the range could not be brought back. | It was written down as the price of permits, and never tried. The simulator lost one disk at a time, and demanded progress only once every fault had ended. It now ends by losing two replicas of a range (`MajorityLoss`). | [A permit covers only what both followers have](offline-ranges.md), so one fence revokes it. `topic revive`, or a deletion, ends the segment from its surviving copy. | `OfflineRangeTest`, `PermitTest.aWriterThatKeepsOneFollower…` |
 | Such a range also held up its topic's other keys: a client's one look-up waited on it, a merge stopped its buddy, and a group's lag could not be measured. | The same. | Look-ups and lag leave an offline range out, and its merge is cancelled. | `OfflineRangeTest` |
 | A truncated journal passed for a torn one. With the record's other copy away, the damaged broker helped to seal an acknowledged record out. | `simulate` and `chaos` damaged a journal only after quiet seconds with every peer up, so a peer's mark always caught it. | A [flush watermark](flush-watermark.md) outside the journal. `simulate` damages journals at any moment, and with the peers away. | `FlushWatermarkTest`, `LostJournalTailTest` |
-| After a rollback that was caught late, acknowledged records beyond a sealed end were never reported, and were deleted if the segment had been sealed empty. | The test of a late witness checked only that the disk was disowned, and `simulate` rolls a disk back only while its witnesses are up. | The vnode keeps and reports [orphaned tails](orphaned-tails.md), and `keel orphans` exports or discards them. | `OrphanedTailTest`, `OrphanCommandsIT` |
+| After a rollback that was caught late, acknowledged records beyond a sealed end were never reported, and were deleted if the segment had been sealed empty. | The test of a late witness checked only that the disk was quarantined, and `simulate` rolls a disk back only while its witnesses are up. | The vnode keeps and reports [orphaned tails](orphaned-tails.md), and `keel orphans` exports or discards them. | `OrphanedTailTest`, `OrphanCommandsIT` |
 | One wrong clock, a leader's or a writer's, deleted records that were seconds old. | The checker excused any early deletion during any clock fault. | [A majority of the vnode's clocks](clocks-and-the-floor.md) dates a segment and finds it old. The checker excuses only two brokers' clocks wrong at once. | `WrongClockTest`, `RetentionPromisesTest` |
 | A timestamp from the future was inherited for good, which ended retention and spoilt starting from a time. A seal by such a clock also stopped producers from aging. | Nothing checked timestamps, or that anything is ever deleted. | Writers correct their clocks by their followers', and inherit no timestamp far ahead. `simulate` checks each key's last timestamp. | `WrongClockTest`, `ProducerTableTest` |
 | A committed cursor was called expired though it had missed nothing: the floor rose over keys with no record in the deleted segment. | The checker accepted `CURSOR_EXPIRED` if any record of the topic was gone. | The floor lies after each slice's last deleted record. The checker wants a deleted record that the cursor had not passed. | `CursorExpiryTest`, `RetentionPromisesTest` |

@@ -1,7 +1,7 @@
 # Cheap commits
 
 **Problem.** `coordinator-stampede` makes 30,000 commits a second over 64 vnodes. That is too few for any vnode to batch by itself, so each
-commit had a confirming round, an entry, three flushes and eight Raft messages nearly to itself. Every replica then built a new `Group`, which
+commit had a ReadIndex round, an entry, three flushes and eight Raft messages nearly to itself. Every replica then built a new `Group`, which
 lived for two seconds: just long enough for the collector to copy it. In a profile, G1's threads took as much CPU as the control loops.
 
 **What was done**, with the Raft messages for about 1,000 commits on one vnode, in `CommitCostTest`. The root's heartbeats are included.
@@ -9,9 +9,9 @@ lived for two seconds: just long enough for the collector to copy it. In a profi
 | Step | Commit | Messages |
 |---|---|---|
 | Before | b00e7f9 | 8,190 |
-| No append that only carries a commit index (`Reminders`); commits wait for company, for up to 17 ms, on each vnode | 3a544a6 | not counted |
-| They wait for up to 34 ms, for the whole broker (`Pacer`) | d9c54e7 | 557 |
-| No round if a commit proposed in the last 250 ms has reached a majority (`Commits`) | 1c6aa47 | 320 |
+| No append that only carries a commit index (`EmptyAppendFilter`); commits wait for company, for up to 17 ms, on each vnode | 3a544a6 | not counted |
+| They wait for up to 34 ms, for the whole broker (`CommitLinger`) | d9c54e7 | 557 |
+| No round if a commit proposed in the last 250 ms has reached a majority (`CommitProposer`) | 1c6aa47 | 320 |
 
 3a544a6 also raises committed positions in place, notes a sign of life with no new object, and keeps an entry's commands in one array.
 

@@ -25,5 +25,5 @@ before and after.
 | a delivery of 256 bytes | 405 → 175 | 263 → 162 | 440 → 336, 392 → 160 |
 
 **What it costs.** One more library, of 120 kB. With no archive of classes, the first use of those three frames rose from 126 to 180 ms of
-CPU; the launcher's archive holds ASM's classes. The generated classes live in their records' packages, so `Input`, `Output` and
-`Component` had to become public.
+CPU; the launcher's archive holds ASM's classes. The generated classes live in their records' packages, so `WireInput`, `WireOutput` and
+`RecordField` had to become public.

@@ -21,12 +21,12 @@ each of two-way cuts and of the two one-way cuts. No broker of the larger side e
 
 That was a draft of 4683f0f, which doubted only when fewer than half were rumored alive. Near an even split that means finding every last broker
 of the other side by probing at random, hence the two slow rows. So now any fall near half is cause for a count. The table has not been
-taken again since; `HeadcountTest` holds twelve brokers to 5 s.
+taken again since; `MinorityDetectorTest` holds twelve brokers to 5 s.
 
 **On a slow broker.** Seed 53552 had a broker whose rounds took 0.65 s, not 0.2 s. It doubted after 2.4 s, and its four rounds of grace
 stretched over three counts, so it knew after 6.2 s. Now a small cluster counts at the first failed probe, and the grace is a second by the
 clock, of which one round may use up only half, so that a pause cannot spend it. Only a count that begins after the grace decides.
-`HeadcountTest`'s slow broker missed the 5 s in 486 of 500 seeds before, and in none of 200 after; in neither did a slow broker of the larger
+`MinorityDetectorTest`'s slow broker missed the 5 s in 486 of 500 seeds before, and in none of 200 after; in neither did a slow broker of the larger
 side take itself for a minority. A broker that is slower still will know later: no detector has a bound on a loop that hardly runs.
 
 **On a broker that keeps stalling.** In seed 516608 one ran for a moment about every half second, and took records after 5.7 s. A count that had begun

@@ -28,7 +28,7 @@ of its own, `TIMED_DURING_LOSS`, so that a run which tests no deadline shows it.
 
 **A hasty producer is owed something after all.** In chaos the same symptom was a real bug, mended in `1bd9d86`: a producer with a
 timeout of 50 ms had 0 of 160 records stored in one topic, while its neighbour's took a median of 27 to 44 ms. So the neighbours are
-now witnesses (`Haste`). Two rules were tried on the kept histories of the two runs that found the bug:
+now witnesses (`ShortTimeouts`). Two rules were tried on the kept histories of the two runs that found the bug:
 
 | The wait is for an ok | and counts if the witnesses | Sees the bug in |
 |---|---|---|

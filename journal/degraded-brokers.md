@@ -7,8 +7,8 @@ Their writers and leaders would keep clients waiting for good. A broker that is 
 
 ## What was built
 
-One mechanism for all four. A broker gossips its own `Condition`. Each vnode's leader ranks the brokers by it (`Standing`), places new segments
-on the best, and rolls those that could be better placed (`Mover`). A Raft leader that is not fit hands over. Because the rank is relative, nothing
+One mechanism for all four. A broker gossips its own `BrokerCondition`. Each vnode's leader ranks the brokers by it (`BrokerFitness`), places new segments
+on the best, and rolls those that could be better placed (`WriterBalancer`). A Raft leader that is not fit hands over. Because the rank is relative, nothing
 moves when there is nowhere better, as when every disk is full.
 
 A broker diagnoses itself, on a loop that has nothing else to do. A late tick there is a stalled process, and not a busy one. Lost time runs up
@@ -17,7 +17,7 @@ a debt that good time pays off at a quarter of the rate, and one stall counts fo
 ## Wrong guesses
 
 The danger is overload: take all the work from the first broker to slow down, and the rest follow. The first rule was to disbelieve limping when
-over a third of the brokers claim it. `HandingOverTest` slowed every disk alike, and one broker of four still lost all its segments. Waiting a round for the
+over a third of the brokers claim it. `GracefulHandoverTest` slowed every disk alike, and one broker of four still lost all its segments. Waiting a round for the
 others to speak up changed nothing. The flush times hovered about the threshold, so one broker limped, another joined it seconds later, and two did
 not. Any single threshold has such a band. Now a broker also says when it is *strained*, at under a third of the threshold, and a limp is believed
 only while at most a third are strained. So a limping broker is one that is clearly worse than most.

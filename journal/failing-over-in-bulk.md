@@ -13,7 +13,7 @@ The compilers took 2 of the 8 cores. So each turn of every loop lasted 50 to 100
 
 - **The compilers run at nice 10** (ed6c2c8), in brokers and generators. This was the largest gain.
 - **A dead writer's segments are sealed together** (481165a), and their successors opened, once two witnesses agree. One link alone would move every segment at each of its hiccups.
-  Nothing is sent down a link that is down, which saves two turns. The chores wait for 2 to 10 s, and a new leader begins its revocations unasked.
+  Nothing is sent down a link that is down, which saves two turns. The replica tasks wait for 2 to 10 s, and a new leader begins its revocations unasked.
 - **Members follow a new term without a question.** Their streams are opened again as soon as the route changes, a commit is worded when it is sent, and a heartbeat waits for
   its route. A gate asks again while the group changes hands, and does not end the stream.
 - **Look-ups wait for a broker's elections**, for half a second at most. See below.

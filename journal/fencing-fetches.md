@@ -7,7 +7,7 @@ reach a member. And when a broker is lost, 15,000 groups must find their new coo
 
 ## What was built
 
-Records are pushed within a window. Each batch is fixed, then confirmed by the coordinator after a quorum round, then sent. All
+Records are pushed within a window. Each batch is fixed, then confirmed by the coordinator after a ReadIndex round, then sent. All
 the batches that one turn has ready for one vnode share a message and a round. This way is called *ask*; its rival, *permit*, was
 built on top of it and now serves readers at the tail: see [permits.md](permits.md).
 

@@ -15,12 +15,12 @@ The generators take twice the CPU that the brokers do, so the machine is nearly 
 ## What was kept
 
 A value is encoded in one pass (c821b46). A cached batch has fewer objects, and a tail is searched from its end (e806329). A loop that
-takes over 5,000 frames a second rests until its turn has lasted 1 ms (9abf7d7). Clients' sockets are read and written by *porters*, loops of
+takes over 5,000 frames a second rests until its turn has lasted 1 ms (9abf7d7). Clients' sockets are read and written by *I/O threads*, loops of
 their own (5cab6fe). The heap is 1 to 4 GiB, with a young generation of 256 MiB (313b493).
 
-Only the porters were measured by themselves. The slice with its phases cut to 0.35, seeds 3, 4 and 5, the three in turn; all were correct:
+Only the I/O threads were measured by themselves. The slice with its phases cut to 0.35, seeds 3, 4 and 5, the three in turn; all were correct:
 
-| | Baseline, 4871260 | 313b493 | 313b493 without porters |
+| | Baseline, 4871260 | 313b493 | 313b493 without I/O threads |
 |---|---|---|---|
 | `steady_p99_ms` | 1,334, 319, 214 | 132, 46, 53 | 71, 68, 70 |
 | `steady_p50_ms` | 256, 168, 109 | 24, 13, 14 | 32, 28, 31 |
@@ -30,9 +30,9 @@ Only the porters were measured by themselves. The slice with its phases cut to 0
 | Largest broker, MiB | 2,291 to 2,726 | 1,025 to 1,037 | 1,009 to 1,043 |
 
 The host withheld 64 to 77 CPU-seconds during the baseline's first two runs, and 75 during the other two runs of seed 3. The first two
-runs of seed 3 were limited by the generator. The last column is the same code with `Session` dialling `Plane.DATA`.
+runs of seed 3 were limited by the generator. The last column is the same code with `ClientSession` dialling `Plane.DATA`.
 
-**Porters are a real trade, and a close one.** They halve the median and cut the p99 by about a quarter on a quiet host, for 29% more CPU; and
+**I/O threads are a real trade, and a close one.** They halve the median and cut the p99 by about a quarter on a quiet host, for 29% more CPU; and
 on a machine that is short of CPU they did worse. They stay because latency ranks above cost. Fewer system calls would be better than either.
 
 ## Wrong guesses
@@ -44,6 +44,6 @@ on a machine that is short of CPU they did worse. They stay because latency rank
   runs on busy hosts, so they show nothing; it did take 3.5 GiB.
 - *Keel wrote seven times the bytes that Kafka did.* Mostly it did not. Linux caches a file in pieces as large as its first writes, and charges a
   whole piece to each small write: 234 kB for 4 kB, in a trial. Journal files are now filled 16 kB at a time.
-- *A connection's backlog changes only on its own loop.* With porters it does not, and a sort by it stopped three brokers in the first run.
+- *A connection's backlog changes only on its own loop.* With I/O threads it does not, and a sort by it stopped three brokers in the first run.
 
 What came next is in [the second tuning](second-tuning.md).

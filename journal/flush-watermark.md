@@ -28,7 +28,7 @@ watermark replaces the empty unit that used to follow a second after the last wr
 ## What it cannot catch
 
 - **A power cut together with damage to only the last writes before it**: those since the watermark's last fsync, which is 50 ms and two
-  fsyncs on a healthy disk, and up to 1 s and two fsyncs after a slow one. To close this, call `flush` in `FlushWatermark.advanceTo`, at the price of the table's third row.
+  fsyncs on a healthy disk, and up to 1 s and two fsyncs after a slow one. To close this, call `flush` in `FlushWatermarkFile.advanceTo`, at the price of the table's third row.
 - **Damage to the watermark as well**, or a restored copy of both. A watermark with a wrong checksum may be a torn write, so it accuses nothing.
 
 Both are left to the [peers' marks](rollback-detection.md).

@@ -32,4 +32,4 @@ Fewer loops, one run each at 8485e09: four took 30 s against 34 with six. On a p
 ## What is left
 
 A third or more of a loop's time is in the kernel, for a `recv` or a `send` with nearly every frame, and about a tenth in Netty's way from a socket to `RealConnection`.
-Nothing else is above 3%. So the rest of the half lies in fewer frames, or in reading past Netty as `Outlet` writes past it.
+Nothing else is above 3%. So the rest of the half lies in fewer frames, or in reading past Netty as `SocketWriter` writes past it.

@@ -30,13 +30,13 @@ by their last records, and without that no segment could be sealed and no topic 
 
 ## Room for metadata
 
-At e470320 the headroom took no account of metadata, and a full broker rewrote all its ledgers at once. Once they outgrew the headroom, the
-journal waited for ever. Now the room that is kept, and the reserve, grow with the ledgers and the checkpoint (`MetadataRoom`). Ledgers are
+At e470320 the headroom took no account of metadata, and a full broker rewrote all its Raft logs at once. Once they outgrew the headroom, the
+journal waited for ever. Now the room that is kept, and the reserve, grow with the Raft logs and the checkpoint (`MetadataHeadroom`). Raft logs are
 rewritten oldest first, a file's worth at a time, and each file is freed before long, so a restart loses one step and not the whole pass.
 A log that is half as long as its snapshot is rewritten as a snapshot.
 
-Keeping twice the ledgers was the first try. With `FullDiskDrill` after every run, 5 of seeds 1 to 60 still stuck. The four that were looked at
-had one vnode, whose snapshot was over half as large again as the log that made it. So the largest ledger counts twice more.
+Keeping twice the Raft logs was the first try. With `FullClusterCheck` after every run, 5 of seeds 1 to 60 still stuck. The four that were looked at
+had one vnode, whose snapshot was over half as large again as the log that made it. So the largest Raft log counts twice more.
 Snapshots in files of their own would need less room, and were not built.
 
 ## Wrong guesses

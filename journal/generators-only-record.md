@@ -16,7 +16,7 @@ A member is a virtual thread that polls and commits as an application would, on 
 hand-over between threads for each delivery. Since [the second tuning](second-tuning.md), Keel's members chain their polls on the client's own thread.
 
 A crashed or frozen member must fall silent while the others of its client go on. A switch for that in the client would ship to users,
-and a client for each such member would be thousands more connections. So `Wiretap` sits between a client and its sockets, holds back that
+and a client for each such member would be thousands more connections. So `InterceptingNetwork` sits between a client and its sockets, holds back that
 member's frames, and counts look-ups without trusting the client to.
 
 ## A wrong guess

@@ -6,7 +6,7 @@ them), and become exactly one cluster when an operator asks, all before there is
 ## Founding
 
 "The lowest disk id decides" is not enough: while brokers are still meeting, two may each be the lowest that they know. Each
-row was run as a variant of d97f0e5, over 25 seeds of each story in `FoundingTest`.
+row was run as a variant of d97f0e5, over 25 seeds of each story in `ClusterInitializerTest`.
 
 | Rule | Racing inits | Founder cut off just after it saves the map |
 |---|---|---|

@@ -1,11 +1,11 @@
 # Hosting MicroRaft on one loop
 
 **Problem.** MicroRaft expects a thread, a blocking disk and a real clock for each group. Keel has one loop for all groups,
-which may never block, and every delivery waits on a confirming round. The design is in 9b2dbd1. Durations below are
+which may never block, and every delivery waits on a ReadIndex round. The design is in 9b2dbd1. Durations below are
 simulated, with 1 ms between brokers, 65 groups and 30 seeds, unless they say otherwise.
 
 **Flushes do not block.** A blocking flush allowed about 4,000 writes a second in the trial of libraries. So the store
-returns at once, and `Mailroom` holds outgoing messages until the group's writes are durable, and a follower's
+returns at once, and `FlushBarrier` holds outgoing messages until the group's writes are durable, and a follower's
 acknowledgement until the leader's copy is. Removing either hold fails a story. Held acknowledgements would also hold every
 read behind a flush, so the part that says only "I know of no later term" goes ahead as a receipt. That has a price: a leader
 with a stuck disk would look healthy for ever. It steps down once its followers have been ahead of it for half a second.
@@ -21,7 +21,7 @@ idle groups a host has one timer, sends 2,660 messages a second, and used 4 to 5
 machine, with the simulator's work in place of the sockets').
 
 **Ties are broken, not randomized.** A closed connection reaches both survivors together, and the shared tick blunts the
-library's random timeouts. `Precedence` lets the longer log go first, and then the earlier replica.
+library's random timeouts. `ElectionPriority` lets the longer log go first, and then the earlier replica.
 
 | Until all groups are led again | Without it | With it |
 |---|---|---|
@@ -32,8 +32,8 @@ It only drops pre-votes, and only once for each rival, since a favourite that ca
 everyone waiting. It also gives the preferred replica a second's head start after a boot. So a group whose preferred replica
 is down takes a second longer to start.
 
-**Snapshots replace the ledger whole**, in the turn that took or installed them, so recovery never meets half of one. When
-the journal wants a ledger replaced, the same rewrite is made from memory with no new snapshot. A snapshot is taken every
+**Snapshots replace the Raft log whole**, in the turn that took or installed them, so recovery never meets half of one. When
+the journal wants a Raft log replaced, the same rewrite is made from memory with no new snapshot. A snapshot is taken every
 2,000 entries, or when the commands since the last outweigh both it and 1 MiB.
 
 **Handing back.** After the preferred replica has kept up for 3 s, proposals are held, the log drains, and it takes over.

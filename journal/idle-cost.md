@@ -6,19 +6,19 @@
 Single runs, with the brokers and their generators on one virtual machine of eight AMD EPYC cores. There a loopback write costs about 24 µs, and by arithmetic the waking of an idle
 loop about twice that. The total is of the scored minute, and includes the JIT. The parts are from six seconds of it.
 
-| | Commit | Cores | Porters | Data loops | Control loops |
+| | Commit | Cores | I/O threads | Data loops | Control loops |
 |---|---|---|---|---|---|
 | A quarter of the counts, before, with a profiler | 19a36c9 | 1.27 | 0.48 | 0.25 | 0.40 |
 | The same, with lookouts | e2764e1 | 1.07 | 0.14 | 0.27 | 0.37 |
 | `idle.json`, with lookouts, while the host withheld CPU | e2764e1 | 1.25 | 0.29 | 0.34 | 0.35 |
-| `idle.json`, with seldom signs and chores in step | a5d300b | **0.95** | 0.23 | 0.23 | 0.30 |
+| `idle.json`, with seldom signs and periodic tasks aligned | a5d300b | **0.95** | 0.23 | 0.23 | 0.30 |
 
 The whole file was not run before; from parts of it, it was put at 2.4 cores.
 
 ## The problem
 
 **The cost was for each pair of a client and a broker**, of which the file has 19,000. A client that waits must notice a frozen broker within 0.9 s. Pings for that
-had already become signs of life that are sent unasked (`Vigils`), but those were 43,000 writes a second. Heartbeats were 9,600 calls a second, and each woke a porter,
+had already become signs of life that are sent unasked (`Vigils`), but those were 43,000 writes a second. Heartbeats were 9,600 calls a second, and each woke an I/O thread,
 the data loop and the control loop.
 
 ## The lookout
@@ -46,5 +46,5 @@ A wrong guess: that a ping every 10 s on each vouched link would cost nothing. I
 
 ## What is left
 
-Mostly wakings, some 5,000 a second, that have nothing to do with topics or groups: Raft's heartbeats and its clock, and the pings between brokers. Light chores now
-fall on the same ticks (`Loop.inStep`). To slow the rest would slow a failover. The lookouts' own signs are 4,000 writes a second.
+Mostly wakings, some 5,000 a second, that have nothing to do with topics or groups: Raft's heartbeats and its clock, and the pings between brokers. Light periodic tasks now
+fall on the same ticks (`Loop.everyAligned`). To slow the rest would slow a failover. The lookouts' own signs are 4,000 writes a second.

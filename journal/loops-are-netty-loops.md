@@ -10,7 +10,7 @@ the way is a queue and a wake-up.
 - *Netty's loop as it comes, with its end-of-iteration hook.* It runs tasks for as long as they keep coming, up to a time
   limit. With a long limit, busy tasks starve the sockets and the deferred work; with a short one, deferred work runs
   before tasks that were already waiting.
-- *Netty's loop with one method overridden* (`TurnTaker`). A turn is the ready sockets, the tasks then waiting, the due
+- *Netty's loop with one method overridden* (`TurnBasedEventLoop`). A turn is the ready sockets, the tasks then waiting, the due
   timers, the deferred tasks and the writes. This rests on a protected method of Netty's; `RealLoopTest` checks the order.
 
 **Planes share a port.** A listener on a loop of its own reads a preamble of six bytes and moves the socket to that plane's

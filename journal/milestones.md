@@ -2,7 +2,7 @@
 
 | Commit | What it was the first to do |
 |---|---|
-| 2a7156b | The main job from start to finish: publish, acknowledge, deliver, commit, on a simulated cluster (`MainJobTest`). |
+| 2a7156b | The main job from start to finish: publish, acknowledge, deliver, commit, on a simulated cluster (`PublishToCommitTest`). |
 | 5d0bde4 | The same on real processes, from `bin/keel dev`. |
 | 719a81c | Split, merge and expire with no operator. |
 | 4871260 | The **baseline**: the load generator and the Kafka driver as [first run](the-baseline.md), before any tuning of Keel. |

@@ -8,7 +8,7 @@ The design is in 49419f2. The other options were dropped on paper, and none of t
 
 | Option | Why not |
 |---|---|
-| Each leader steers toward the lineup in its own map | A later leader with an older map steers back, toward a replica that has deleted its ledger. |
+| Each leader steers toward the replica set in its own map | A later leader with an older map steers back, toward a replica that has deleted its Raft log. |
 | The root names a wanted set, and changes it at will | Of four brokers, one is lost, its stand-in dies, and the first returns. The wanted set must name it again, and the root cannot know whether it has been removed yet. |
 | **The root orders one move, the group logs it, and the group says how it ended** | Built. The root may call a move off, but whether that came in time is the group's to say. |
 
@@ -41,8 +41,8 @@ before few partners, so partners grow with churn. Each turn here loses one broke
 Without the preference for partners, one loss among 12 leaves a mean of 6.7 in place of 5.5.
 
 700 seeds of the host's random test with moves passed, and 1,500 of `simulate` at f7ddada, with 269 wiped disks, 171 lost
-brokers and 289 new ones. Each of these removals fails a story in `MovingTest`: catching up before voting, the tenure on a message,
-ignoring a tenure that is over, ignoring an old order, reporting only a committed end, the move in a snapshot, deleting a ledger at
+brokers and 289 new ones. Each of these removals fails a story in `ReconfigurationTest`: catching up before voting, the replica incarnation on a message,
+ignoring a replica incarnation that is over, ignoring an old order, reporting only a committed end, the move in a snapshot, deleting a Raft log at
 a start, and the fresh round of a roll call. Four of them survived the first stories.
 
 **A wrong guess.** An unfit replica first waited a second before it stood for election. Removing that failed nothing: a fit rival

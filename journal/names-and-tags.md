@@ -18,7 +18,7 @@ gave 0ff3dff2a1d22644 before and after 55d8b01, as that commit's message records
 
 ## Earlier words
 
-Class and test names in this journal are the present ones, where the class still exists. Older commits, and some older entries' prose, use the words on the left.
+Class and test names in this journal are the present ones. Older commits, and some older entries' prose, use the words on the left.
 
 | Earlier | Now |
 |---|---|

@@ -25,7 +25,7 @@ If any one survivor's fence is to end a permit, every follower must have a part 
 ## The safety argument
 
 A record goes out by permit only if each follower answered, while it was not fenced, that it had flushed it (`Subscription.isCoveredByPermit`).
-A revocation ends for a segment when the writer has dropped its permits, or the segment is sealed, or one replica has flushed a fence (`Revoker`).
+A revocation ends for a segment when the writer has dropped its permits, or the segment is sealed, or one replica has flushed a fence (`PermitRevoker`).
 
 - If that replica is the writer, it has abandoned the segment and ended its streams.
 - If it is a follower, every record that it ever confirms was produced before its fence, and so before anyone saw the new token. Any later record
@@ -45,7 +45,7 @@ that a failed broker followed, until it returns or is replaced. In a cluster of 
 
 ## Reviving
 
-`Reviver` records the operator's permission, and the seal that was being retried then falls back on the longest copy that is not lost. If a majority
+`OfflineRangeRevival` records the operator's permission, and the seal that was being retried then falls back on the longest copy that is not lost. If a majority
 answers after all, that is used. A deletion does the same without being asked, since its records are given up anyway.
 
 - **Positions.** Readers may have saved or committed cursors beyond the surviving copy, and nobody knows how far. So a segment may hold at most 2^40 records, and

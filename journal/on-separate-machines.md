@@ -33,7 +33,7 @@ was destroyed at 122 s, not 90 s as planned, so its repair ran under load but it
 the audit. For most of the first partition the status said "2 of 5 brokers up" beside "64 of 64 vnodes led", though three were
 serving.
 
-**Again, at b430737**, with direct I/O and batches on a tape. One run of 210 s on five machines of 8 cores: the power of all cut twice, two
+**Again, at b430737**, with direct I/O and batches on a write buffer. One run of 210 s on five machines of 8 cores: the power of all cut twice, two
 cut from three for 18 s, a machine destroyed and replaced by an empty one, and the power cut once more. Of 640,062 calls, 125,905 were acknowledged
 records that the audit found; of the unknown, 52 were stored and 358 dropped. There was no violation. Nothing was under-replicated 34 s after the machine was destroyed.
 

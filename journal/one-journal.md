@@ -27,8 +27,8 @@ memory until it is in a sorted file (see `sorted-files.md`).
   run starts empty, which keeps start-up quick. Each file has a random salt, which begins both the
   header and the body of each unit. The body needs it too: otherwise a new header could be followed
   by an old body of the same length, whose checksum is good.
-- **Trimming.** A file goes once a checkpoint covers its changes and no ledger begins in it. Owners
-  are asked to replace ledgers that begin more than eight files (256 MiB) back. A broker that is
+- **Trimming.** A file goes once a checkpoint covers its changes and no Raft log begins in it. Owners
+  are asked to replace Raft logs that begin more than eight files (256 MiB) back. A broker that is
   idle after a deletion moves to a new, empty file, and lets all the others go.
 
 No rival was built. Truncating the tail in place was set aside because it needs a write during
@@ -40,7 +40,7 @@ One run each, at commit f6f3a3e with one reordering of callbacks, on a 32-core m
 work was sharing. The disk wrote 850 to 950 MB/s in flushed pieces of 8 to 32 MiB, and 234 MB/s in
 one trial with pieces of 2 MiB. Sorting and merging ran throughout, except at the lowest rate. Times are from
 append to `afterFlush`, after two seconds of warming up. The restart is `Storage.open` in a new JVM,
-with the files in the page cache and no ledgers.
+with the files in the page cache and no Raft logs.
 
 | Load | Rate | Median | p99 | Worst | Restart |
 |---|---|---|---|---|---|

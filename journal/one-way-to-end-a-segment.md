@@ -7,9 +7,9 @@ a crash, and each can meet any of the others half way. Five procedures would mea
 
 ## What was built
 
-There is one, `Sealer`. It takes a `Plan`: some keys, and the ranges that follow them, which are one, two or none. The plan is
+There is one, `SegmentSealer`. It takes a `SealPlan`: some keys, and the ranges that follow them, which are one, two or none. The plan is
 replicated before anything is fenced, and a range has at most one. Whatever arrives second waits, and looks again. Ends and
-successors are committed in one entry. `CutShortTest` crashes the writer or the leader after every single task of a split and of
+successors are committed in one entry. `InterruptedSplitMergeTest` crashes the writer or the leader after every single task of a split and of
 a merge, by kill and by power cut.
 
 Four things differ from the starting design. None weakens a rule.
@@ -45,8 +45,8 @@ better third exists.
 ## What was nearly missed
 
 A writer that has been fenced out may never hear of it, if it is idle. Its readers would wait at its tail for ever while
-records went to the successor. So a follower that is fenced tells the writer, and the vnode keeps a *chore* on record for every
-replica until it has answered. Chores then turned out to be all that filling in and deleting needed, too.
+records went to the successor. So a follower that is fenced tells the writer, and the vnode keeps a *replica task* on record for every
+replica until it has answered. Replica tasks then turned out to be all that filling in and deleting needed, too.
 
 Deleting a topic first looked like one entry. But its writers would go on acknowledging, and a producer's record could land in
 the old topic after a new one of that name existed. So deletion is a seal with no successors.

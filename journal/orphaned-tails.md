@@ -8,11 +8,11 @@ returns with such a tail, which nobody acknowledged and which must raise no alar
 No rival was built. These were reasoned through:
 
 - **Report every tail.** Every failover under load would raise the alarm.
-- **Have the disowned broker tell the vnodes.** It is disowned only after the holder has returned, and by then the holder may have deleted the
+- **Have the quarantined broker tell the vnodes.** It is quarantined only after the holder has returned, and by then the holder may have deleted the
   tail. It may also never run again.
-- **Keep every tail until it is shown to be harmless.** This was built. A replica's answer to `Settle` says where its copy ends, and the vnode records
+- **Keep every tail until it is shown to be harmless.** This was built. A replica's answer to `CompleteCopy` says where its copy ends, and the vnode records
   any excess. `OrphanAudit` then holds each of the segment's other replicas against the holder's [marks](rollback-detection.md) of it. If all match, the
-  tail is dropped, within about a second. If one is a lost disk, as a disowned one is, the tail is reported. The cost is two Raft entries at most for
+  tail is dropped, within about a second. If one is a lost disk, as a quarantined one is, the tail is reported. The cost is two Raft entries at most for
   each tail, and four calls for each set of replicas, and nothing while there is no tail.
 
 ## What it gets wrong

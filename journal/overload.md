@@ -19,7 +19,7 @@ load had gone.
 
 ## What was built (c1ae8f3, 6ffe18b)
 
-**A turnstile above the sockets.** Ceasing to read a busy socket was considered first. But a client's pings, heartbeats and commits share that socket,
+**A fair queue above the sockets.** Ceasing to read a busy socket was considered first. But a client's pings, heartbeats and commits share that socket,
 and would have waited behind its records. Reading is cheap, so everything is read, and only batches wait. The allowance is counted in bytes and
 not in time, so the simulator runs the same code.
 
@@ -67,7 +67,7 @@ None of those was kept, and seed 40086244 went on failing. Its frames show the c
 retries, while a producer that had just arrived got in twice. A split then moved its records to another writer, where one batch took 0.85 s to commit.
 Room went to whichever retry came first, so backing off was punished.
 
-**`Admission` now queues appends**, producers' and replicas' alike, and admits the whole queue when the store has room. That last part is what the drafts
+**`AppendAdmission` now queues appends**, producers' and replicas' alike, and admits the whole queue when the store has room. That last part is what the drafts
 above lacked: a sort costs several fsyncs however little it holds, so admitting one batch for each sort makes the wait grow with the queue. Each scenario held fixed, seeds 1 to 600:
 
 | Runs that missed the 2 s | 40086244 | 517103 | 6806 |

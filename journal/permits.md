@@ -2,14 +2,14 @@
 
 ## The problem
 
-[Asking](fencing-fetches.md) puts a message to the coordinator, and a quorum round, on every delivery. For small streams that is
+[Asking](fencing-fetches.md) puts a message to the coordinator, and a ReadIndex round, on every delivery. For small streams that is
 one question for each record and group.
 
 ## What was built
 
-A stream's first batch is asked for. At a live writer the answer is also a *permit* (`Permits`, `Escort`), and later batches go at once.
+A stream's first batch is asked for. At a live writer the answer is also a *permit* (`Permits`, `StreamPermit`), and later batches go at once.
 Before a coordinator shows a new token or acts under it, it has the vnode of each of the group's topics reach every writer, or seal
-its segment (`Revocations`, `Revoker`). It grants nothing meanwhile. So a record that is produced after anyone has seen the new token
+its segment (`PermitRevocations`, `PermitRevoker`). It grants nothing meanwhile. So a record that is produced after anyone has seen the new token
 meets a writer that must ask again, or one that cannot commit it.
 
 It is simpler than it was first designed to be:
@@ -32,12 +32,12 @@ commits and heartbeats for all the others too, and its members may time out mean
 - **A split could go unnoticed.** A coordinator hears of one from claims for a range that it does not know. With a permit there was one
   such claim, and if the look-up that it caused failed, or one with an older answer was under way, an idle member stayed idle until the
   group lagged or the segment rolled. Now such a claim is allowed but earns no permit.
-- **A handover went unnoticed for up to 2 s**, until a member's next commit or heartbeat, and `StampedeTest` missed its 5 s after a
+- **A handover went unnoticed for up to 2 s**, until a member's next commit or heartbeat, and `MassGroupFailoverTest` missed its 5 s after a
   broker's return. Now a coordinator that steps down nudges its members.
 
 ## Removing each rule
 
-The old probes closed a stream at its first delivery, so they could see none of this. A `Lingerer` stays for up to 15 s, and all that it
+The old probes closed a stream at its first delivery, so they could see none of this. A `StaleTokenStream` stays for up to 15 s, and all that it
 is given is judged. In seeds 1 to 300, 4,333 such streams had been served and were still open when their token went stale
 (`permit_overtaken`), and in one short `chaos` run 173. None was given a late record.
 

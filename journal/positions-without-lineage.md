@@ -14,11 +14,11 @@ A segment that ended empty is dropped at once.
 
 Two ways to find that segment were weighed on paper. A scan back from the newest costs as much as the history behind the cursor,
 so reading 10,000 segments from the start would be quadratic. A list of segments for each stretch of keys copies a wide segment
-into every stretch. `History` instead hangs segments on a binary tree of key ranges, each node knowing the highest end below it.
+into every stretch. `SealedSegmentIndex` instead hangs segments on a binary tree of key ranges, each node knowing the highest end below it.
 
 One trap: after a merge, the next segment for the left half may be the merged one while the right half, at the same position,
 still has records in its own. So the answer is worked out by key, not by segment. On the client the halves then arrive at the
-merged segment one after the other, and `Feed` joins their streams. Left apart, they would keep a step in the cursor for ever.
+merged segment one after the other, and `TopicFetcher` joins their streams. Left apart, they would keep a step in the cursor for ever.
 
 ## Numbers
 

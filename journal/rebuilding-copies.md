@@ -7,8 +7,8 @@ A sealed segment named its three disks for life. So a cluster survived one lost 
 ## What was built
 
 A sealed segment has a list of replicas, and **the list only grows**. When fewer than three of them have a whole copy or a prospect of one,
-`Rebuilder` adds a disk, which puts on record the same `Settle` chore that fills in any lagging copy. Nothing else is new: the
-`Housekeeper` already saw chores done across changes of leader. An active segment is not rebuilt. It is rolled, and is then a sealed one.
+`SegmentRereplicator` adds a disk, which puts on record the same `CompleteCopy` replica task that fills in any lagging copy. Nothing else is new: the
+`ReplicaTaskRunner` already saw replica tasks done across changes of leader. An active segment is not rebuilt. It is rolled, and is then a sealed one.
 
 The lost disk stays on the list. If it comes back, the segment has four copies until it is deleted.
 
@@ -33,5 +33,5 @@ others. A sealed segment is no longer replicated in batches, so any disk will do
 
 ## What it costs
 
-A vnode keeps the chores of a disk that has left the roster for one to two days, so that a broker which returns deletes what expired meanwhile.
+A vnode keeps the replica tasks of a disk that has left the roster for one to two days, so that a broker which returns deletes what expired meanwhile.
 After that it forgets the disk. One that returns later still is right in all that it says, but keeps files that nothing names; start it empty.

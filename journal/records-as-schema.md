@@ -13,7 +13,7 @@ records with their own types (`Term`, `DiskId`) and sealed interfaces to `switch
 - *A codec derived from the records, in the Protocol Buffers wire format* (de7e223). One decoder to harden and fuzz. A
   record's constructor checks all that arrives. Old readers skip new fields by that format's usual rules.
 
-**What it costs.** Reordering a record's components, or renaming a variant, silently changes the format. `Codec.schema()`
+**What it costs.** Reordering a record's components silently changes the format. So did renaming a variant, until [tags were made explicit](names-and-tags.md). `Codec.schema()`
 prints the layout so that a test can pin it. Primitives were boxed on their way through method handles, until
 [the codec was compiled](compiled-codec.md), which also replaced the two walks below.
 
@@ -27,6 +27,6 @@ prints the layout so that a test can pin it. Primitives were boxed on their way 
   `Bytes`, the lengths of nested messages and the one kind of exception had to be written anyway. The library is kept
   for the tests, which check both directions against it.
 
-**Measured**, on a shared machine, with a throwaway loop on JDK 25: a `Presence` is 28 bytes, and encoding and decoding it
+**Measured**, on a shared machine, with a throwaway loop on JDK 25: a `BrokerLiveness` is 28 bytes, and encoding and decoding it
 took 427 to 860 ns over three runs of two million. The first use in a fresh JVM took 64 to 102 ms, which is why a record
 is examined only when it is first sent or received.

@@ -16,29 +16,29 @@ Only the last was built, so there are no numbers to compare.
 
 - **Patch the file.** Write it again, with the missing blocks fetched from other replicas. It copies
   the least. But when the index is what is damaged, nothing says which positions the file held, and
-  one file holds thousands of segments, whose chores would all wait for each other.
+  one file holds thousands of segments, whose replica tasks would all wait for each other.
 - **Drop the copy, and fill it.** See above.
-- **Editions.** Records are filed under a segment and an edition. Damage makes the current edition the
+- **Copy versions.** Records are filed under a segment and a copy version. Damage makes the current copy version the
   copy's *remains*, and begins an empty one. From there on it is a copy that lags, and what fills those
-  fills it, chunk by chunk, asking its own remains first. The remains die when the new edition
+  fills it, chunk by chunk, asking its own remains first. The remains die when the new copy version
   reaches their end, or the agreed one. The damaged file is rewritten when nothing live can be in its
   holes. It costs the writing of a whole segment, 128 MiB by default, for one bad block.
 
 ## What follows from it
 
 - **No length, but no deadlock.** A damaged copy refuses a fence's question. If the third replica is
-  down, the seal could then never finish, and no chore would ever come. But the copy knows where it
+  down, the seal could then never finish, and no replica task would ever come. But the copy knows where it
   ended, and a fence names the replicas, so it mends itself up to there and answers the next time.
-- **The index says who is hurt.** A bad block names one edition, and a bad page a run of them. A bad
+- **The index says who is hurt.** A bad block names one copy version, and a bad page a run of them. A bad
   header or root, or a truncation, which takes the root with it, condemns every copy that was written
   to in that file's time. Their segments all roll if they are active.
 - **Every vnode is told,** every two seconds until the copy is whole, because the store knows no
-  topic's name. Repeating covers restarts, new leaders, and a chore that is struck off just as the
+  topic's name. Repeating covers restarts, new leaders, and a replica task that is struck off just as the
   damage is found. A copy that no vnode claims is given up.
 - **The scrub keeps no place.** Each pass begins at a random file, which reaches them all however
   often the broker restarts, at no write. The journal and the checkpoint have a pass of their own,
   about once a minute. Mending the journal needed nothing new: an idle broker already moved to a
-  fresh file and had its ledgers replaced.
+  fresh file and had its Raft logs replaced.
 
 On three real brokers with `--scrub-rate 256`, on a shared machine, a byte changed in a sorted file
 of an 80 MB topic was found within a second, and the file was gone after ten.

@@ -4,31 +4,31 @@
 
 In [the stampede](the-three-stories.md) `settle_s` was 35 to 40, because the seconds after the dead broker was taken for lost were bad ones. At a fifth of
 its counts and rate, on 8 cores, they were nearly as bad as the kill: a p99 of 105, 717, 884, 497 and 265 ms (19a36c9). With four brokers, half of all
-segments have any one as a follower, and each of those was rolled. A roll is two entries, a stop, an open, four chores with an entry each, a look-up by every
+segments have any one as a follower, and each of those was rolled. A roll is two entries, a stop, an open, four replica tasks with an entry each, a look-up by every
 producer and reader, and a new stream and permit for every reader. Nothing about it was urgent, and none of it concerned a client.
 
 ## The options
 
 - *Roll more slowly.* The same work, and every client still meets a closed door once.
-- *The ending writer names its successor.* That saves the look-ups, but not the seal, the streams, the permits or the chores.
-- *Change the follower, and end nothing.* Chosen, in 233b75c. `Substitutes` tells the steps. It takes two requests, one entry and the copy itself.
+- *The ending writer names its successor.* That saves the look-ups, but not the seal, the streams, the permits or the replica tasks.
+- *Change the follower, and end nothing.* Chosen, in 233b75c. `FollowerReplacement` tells the steps. It takes two requests, one entry and the copy itself.
 
 The first two were not built. Three details of the third were first designed otherwise:
 
 - **The writer asks, and goes on asking.** If the leader drove it and died half way, and the old follower came back, the writer would be left with
   one follower and nobody would know.
-- **The newcomer gets nothing until it is on record**, rather than learning first. Otherwise an attempt that was cut short would leave a copy that no chore deletes.
+- **The newcomer gets nothing until it is on record**, rather than learning first. Otherwise an attempt that was cut short would leave a copy that no replica task deletes.
   The price is that a seal may have to wait for its copy, so a segment of over 32 MiB is rolled after all.
 - **A dismissed disk stays among the segment's replicas, and never follows it again.** Telling it to delete its copy would be tidier, but that order could arrive
   late, after the disk had been given the segment anew. It also makes every request harmless to repeat, with no counter.
 
-`Sealer` used to note a range's replicas before its first entry was applied. It must now look again afterwards, or it could fence two of the old three
-while the writer went on with the new one. `SubstituteTest` begins a split at every step, but still passed with that second look removed.
-So did the simulator's seeds 0 to 13,499. A story in `DismissalTest` holds the two entries apart with slow flushes, and without the look it loses an acknowledged record.
+`SegmentSealer` used to note a range's replicas before its first entry was applied. It must now look again afterwards, or it could fence two of the old three
+while the writer went on with the new one. `FollowerReplacementTest` begins a split at every step, but still passed with that second look removed.
+So did the simulator's seeds 0 to 13,499. A story in `DroppedFollowerTest` holds the two entries apart with slow flushes, and without the look it loses an acknowledged record.
 
 ## Pacing
 
-Copying was held to 64 MiB a second, which is no limit on segments of a few kilobytes, each with scattered reads, a flush and an entry. So `Pace` charges
+Copying was held to 64 MiB a second, which is no limit on segments of a few kilobytes, each with scattered reads, a flush and an entry. So `RepairRateLimiter` charges
 every copy as at least 512 KiB, and every batch 1 KiB more. Dismissals have a pace of their own at each writer. A broker therefore takes on at most 128 small segments
 a second, and the repair of very many takes longer than it did. A vnode's newcomer is given a fresh snapshot, not up to a megabyte of commits to apply, and
 leaderships are evened out one at a time.

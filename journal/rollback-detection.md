@@ -2,7 +2,7 @@
 
 **Problem.** A restored copy, [flush watermark](flush-watermark.md) and all, looks sound to itself. If it votes or reports a length under its old
 identity, an acknowledged record can be sealed away. Only a peer can know better. No rival was built; what follows was reasoned, and
-then held to the stories in `OldDiskTest` and `StartingTest`.
+then held to the stories in `RolledBackDiskTest` and `BrokerStartupTest`.
 
 - **A count of units is not enough.** A copy that nobody catches at once writes on until it has passed the mark. So a mark names its boot,
   the identity file notes where each run ended before the next writes anything, and a witness keeps the last three boots of each disk.
@@ -17,7 +17,7 @@ then held to the stories in `OldDiskTest` and `StartingTest`.
 
 ## Several at once
 
-Two replicas that are disowned together cost their vnode its majority. Waiting instead would not save it, since neither may vote, and
+Two replicas that are quarantined together cost their vnode its majority. Waiting instead would not save it, since neither may vote, and
 nothing is deleted either way. So the effort went into making it rare: an unknown version or a failed read stops the start, damaged marks are
 passed over, and a rotten identity file is written again within 10 s, before a power cut can meet two of them. The simulator fails any run
 in which a disk that it did not harm is set aside; without that check a false accusation would heal unseen.

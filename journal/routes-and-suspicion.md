@@ -7,7 +7,7 @@ coordinators and topics' vnodes, so it lives in `runtime.rpc` and serves both.
 
 ## What was built
 
-A `Link` is one connection to one broker, named by its disk, so that a wiped broker at the same address cannot answer. Calls wait
+A `PeerConnection` is one connection to one broker, named by its disk, so that a wiped broker at the same address cannot answer. Calls wait
 until the greeting is answered, which costs a round trip once and makes a failure to connect a certain refusal. A link that is down
 refuses at once and redials by itself, so ten thousand calls to a dead broker cost one timeout.
 
@@ -18,7 +18,7 @@ from clients, which are many. These figures are first guesses, not tuned.
 Part of a frame is a sign of life too. A caller's own ping is stuck behind a large frame that it is sending, so the receiver says
 `Hearing` unasked. While either goes on, calls are given three minutes and not ten seconds: sending one again would only put it further back.
 
-A `Route` is one vnode's leader. In doubt, calls queue on it and a single `FindLeader` goes round the replicas. A replica holds that
+A `VnodeRoute` is one vnode's leader. In doubt, calls queue on it and a single `FindLeader` goes round the replicas. A replica holds that
 question for up to 250 ms, until it knows of a later term. So the number of look-ups follows the number of vnodes, not of groups.
 
 ## Known costs

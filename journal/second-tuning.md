@@ -15,7 +15,7 @@ Others of its decisions have files of their own: [batches as bytes](batches-as-b
 |---|---|---|
 | The generator wakes no thread for an event or a delivery, and has touched huge pages | fb1eaba, eea023c | its CPU on the slice fell from about 1,450 s to 750, with all else below |
 | The writer hands what it commits to readers that keep up | 56ffe89 | reading had been 6% of the brokers' CPU |
-| Small frames go straight to the kernel, past Netty's queue | eea023c | the porters' own code around `send` fell from 15% of their time to 6% |
+| Small frames go straight to the kernel, past Netty's queue | eea023c | the I/O threads' own code around `send` fell from 15% of their time to 6% |
 | Long timers share pages | b28148c | the timers' heap had been 5% of a client's loop; not timed alone |
 | The compiler keeps branches that have not run yet | 9191c8f | a kill at the peak: 638 ms against 787, and the worst second of the return 63 ms against 232 |
 | A loop rests longer, up to 4 ms, when it wakes late | f33df28 | twelve brokers at full counts: a p99 of 36 ms against 216 |
@@ -43,24 +43,24 @@ The p99 is of the 14 s before the kill, and the stall is the kill's. All twelve 
 
 Earlier, at 0eee4ec on AMD EPYC, one run each of 14 s at the peak. The first and last columns also paid for fresh page cache, about a core:
 
-| | Turns of 1 ms, two porters | No rest | 2 ms | One porter | No porter | Shenandoah |
+| | Turns of 1 ms, two I/O threads | No rest | 2 ms | One I/O thread | No I/O thread | Shenandoah |
 |---|---|---|---|---|---|---|
 | p50, p99 in ms | 7.7, 18.1 | 3.5, 22.9 | 11.6, 18.5 | 8.6, 15.7 | 11.3, 26.1 | 8.3, 17.8 |
 | `events_per_core_s` | 14,571 | 11,693 | 18,782 | 18,780 | 20,540 | 13,628 |
 
-So there is a porter for each thousand connections. The slice then has one, which is 65 to 75% busy at the peak and probably sets its p99; two deserve another trial.
+So there is an I/O thread for each thousand connections. The slice then has one, which is 65 to 75% busy at the peak and probably sets its p99; two deserve another trial.
 
 ## Wrong guesses
 
 - *A collector without pauses would be needed.* Once batches were bytes, G1 paused for 3 to 4 ms on the slice, and generational Shenandoah took twice the memory for the same p99.
   At full counts G1 still pauses for 10 to 17 ms, and up to 100 in a failover.
-- *Four thousand connections for a porter* (b28148c). Members connect first, so one porter had nearly all the deliveries.
+- *Four thousand connections for an I/O thread* (b28148c). Members connect first, so one I/O thread had nearly all the deliveries.
 - *Clients' redials cost nothing.* Six thousand clients dialled a dead broker 20,000 times in the first second, about a sixth of their loops' time.
 - *Resting for up to 10 ms would help the stampede too.* It did not: those loops are full of work, not of waking.
 
 ## What limits it now
 
-At the slice's peak the brokers take 5.5 cores: 2.8 in the porters, three quarters of that in the kernel; 1.5 on the data loops; 0.5 for the journals; 0.3 each for
+At the slice's peak the brokers take 5.5 cores: 2.8 in the I/O threads, three quarters of that in the kernel; 1.5 on the data loops; 0.5 for the journals; 0.3 each for
 sorting and control. A connection gets a frame every 5 ms, so by arithmetic even holding frames for 4 ms would save only a fifth of the calls. The generators take 8 cores.
 
 ## Where it ended

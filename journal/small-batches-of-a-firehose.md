@@ -23,11 +23,11 @@ The rival (54aef56) keeps only three batches under 16 KiB in flight on a lane, w
 already gathers records, and so does the limit of eight once a broker is slow.
 
 Five feeds at 300,000 a second load a lane as sixteen do at a million. There a usual second's p99 was 7 to 8 ms at once, 8 to 9 with three small batches, and 10 to 11 with two.
-Holding a busy lane's records until there were 6 KiB, with the bar for an annex at 4 KiB, did write them once, but made it 10 to 16. Neither of the last two was committed.
+Holding a busy lane's records until there were 6 KiB, with the bar for a retained journal file at 4 KiB, did write them once, but made it 10 to 16. Neither of the last two was committed.
 
 ## Storage asks how dense a segment is (449204b)
 
-The bar was there because each batch in an annex is a read of its own. But if a segment has a twelfth of the file, one read of 256 KiB brings 21 KiB of it, however small
+The bar was there because each batch in a retained journal file is a read of its own. But if a segment has a twelfth of the file, one read of 256 KiB brings 21 KiB of it, however small
 its batches are. So a batch now stays if it is large, or if its segment has at least 1/32 of the file. Batches under 512 bytes do not count towards keeping a file.
 
 | | Twice | Dense segments once |
@@ -47,7 +47,7 @@ At a million it had 20 to 57 ms for eight seconds, and then fell seconds behind,
 ## What it costs
 
 - A reader of one segment's history passes over the others' batches: twelve times the bytes on a firehose, and 32 at worst. They share the page cache. This was not timed from a cold cache.
-- At first the scrub and a rewrite did the same for each segment in turn. Now the scrub goes in the file's order, and a rewrite holds the whole annex in the heap.
+- At first the scrub and a rewrite did the same for each segment in turn. Now the scrub goes in the file's order, and a rewrite holds the whole retained journal file in the heap.
 - The index has an entry for each batch, up to a tenth of its size.
 
 ## What limits it now

@@ -1,6 +1,6 @@
 # The stampede
 
-`StampedeTest` kills one broker of four in the simulator, and counts every look-up, redirect and refusal on the wire.
+`MassGroupFailoverTest` kills one broker of four in the simulator, and counts every look-up, redirect and refusal on the wire.
 
 With 60,000 groups and 64 vnodes, 14,815 moved. Within 5 s all had an ok from their new coordinator, at a median cost of 5 and a highest of 7.
 With 12,000 groups the return cost a median of 5 as well, and was over in 5 s.

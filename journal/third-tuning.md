@@ -23,11 +23,11 @@ long. In the sixth, when the sixteen were deleted from a disk that trims, one to
   runs are merged (e5afc0b); the bar was 128 KiB. Such a run then writes about 3,600 MiB where it wrote 5,300. With 2,000 topics and a third of the groups joining late, they
   caught up in 1.47 s against 1.30 with the old bar. The price is more files, and a quiet segment's history that takes more searching.
 
-**A porter did not batch.** Its own comment said that a busy one writes more with each call. But since small frames had begun to go straight to the kernel, each turn of the
-data loop made calls of its own, however many turns were waiting. Now a socket is written once in a porter's turn, and only after what was read has been passed on (1d3e012).
+**An I/O thread did not batch.** Its own comment said that a busy one writes more with each call. But since small frames had begun to go straight to the kernel, each turn of the
+data loop made calls of its own, however many turns were waiting. Now a socket is written once in an I/O thread's turn, and only after what was read has been passed on (1d3e012).
 
 **Loops rested too long on a machine with cores to spare.** A thread wakes 140 µs late here even then, which made turns of 1.4 ms, and a record waits for about nine.
-With turns held to 1 ms the median was 9.8 ms against 14.0. But at full counts that gave a p99 of 127 ms against 17, with 35,000 wakings of porters a second. What differs is how much
+With turns held to 1 ms the median was 9.8 ms against 14.0. But at full counts that gave a p99 of 127 ms against 17, with 35,000 wakings of I/O threads a second. What differs is how much
 a turn holds. So only a turn of little work is lengthened (e13fcbe).
 
 **A stream that opened after a split waited behind readers of history**, for up to a whole rotation of their reads. Every other turn now goes to streams that open near their end (ae173be).
@@ -35,25 +35,25 @@ In the story that tests it, 206 pages of history used to go first, and now under
 
 ## Wrong guesses
 
-- *A second porter would be nearly free.* Four for each broker took the p99 from 13.0 to 11.7 ms, for 0.6 core more: about 60 µs for each extra waking. A porter for each thousand connections stays.
+- *A second I/O thread would be nearly free.* Four for each broker took the p99 from 13.0 to 11.7 ms, for 0.6 core more: about 60 µs for each extra waking. An I/O thread for each thousand connections stays.
 - *Keeping the compiler's unused branches must cost a good deal.* It does make each capturing lambda a call into the JVM, 5% of a data loop. But without those flags
-  the data loops took 0.52 of what the porters did, against 0.54 with them.
+  the data loops took 0.52 of what the I/O threads did, against 0.54 with them.
 - *Guesses at types make a failover slow.* Without them a short stampede stalled for 2,032 ms, and with them for 1,803.
 - *Shortened runs would do for Kafka.* With a warm-up of 8 s, where it needs 35, it fell 27 and 59 s behind. Its 21,500 and 17,300 events for each core then count work done after the CPU was read, and are not used.
-- Twenty minutes of trials were spoiled because they ran at the lowest priority by mistake. None is quoted here but the one of four porters and one of paced merges.
+- Twenty minutes of trials were spoiled because they ran at the lowest priority by mistake. None is quoted here but the one of four I/O threads and one of paced merges.
 
 ## Why the slice misses three times Kafka's events for each core
 
-At the slice's peak the four brokers take 5.1 cores on a good minute: 2.5 in the porters, 1.4 on the data loops, 0.5 for the journals, 0.3 for sorting and 0.25 for control.
+At the slice's peak the four brokers take 5.1 cores on a good minute: 2.5 in the I/O threads, 1.4 on the data loops, 0.5 for the journals, 0.3 for sorting and 0.25 for control.
 
-- **Four fifths of a porter is the kernel**, and most of that is `send`, which over loopback also does the receiver's half of TCP. Each event makes three deliveries and an acknowledgment, each to a different
+- **Four fifths of an I/O thread is the kernel**, and most of that is `send`, which over loopback also does the receiver's half of TCP. Each event makes three deliveries and an acknowledgment, each to a different
   socket, and a socket has a frame only every 6 to 8 ms. So no wait that fits within 25 ms can save even half of the calls. Turns of 3 ms with acknowledgments held for 15 gave 14% more
-  events for each core than turns of 1 ms, and a p99 of 25.3 against 21.9. On the whole slice, on AMD EPYC, turns of 3 ms for porters and 2.5 for data loops gave 20,847 events for each core
+  events for each core than turns of 1 ms, and a p99 of 25.3 against 21.9. On the whole slice, on AMD EPYC, turns of 3 ms for I/O threads and 2.5 for data loops gave 20,847 events for each core
   and a p99 of 23.5, where the chosen ones gave 18,767 and 11.5. Three times Kafka's is 23,000, so even spending all the latency misses it. The p99 ranks higher, and was kept.
 - **The data loop's profile is flat**: no method has 5%, and the largest are first touches of a segment's or a stream's objects, which miss the cache.
 - Not built: sending all of a client's deliveries through one broker. By arithmetic that halves the calls with four brokers, saves next to nothing with twelve at full counts, and doubles them with 400.
 
-The same costs set the slice's capacity, since a broker has one data loop, and here one porter. On EPYC, with phases halved, one run at each rate:
+The same costs set the slice's capacity, since a broker has one data loop, and here one I/O thread. On EPYC, with phases halved, one run at each rate:
 
 | Times the file's rate | 1.61 | 2.05 | 2.31 | 2.46 | 2.63 | 3, while the host withheld CPU |
 |---|---|---|---|---|---|---|
@@ -70,7 +70,7 @@ loop was over half busy and a record waits for three of its turns. Kafka's was 5
 ## Why the full counts miss
 
 [Their runs](the-three-stories.md) have 20 cores busy before anything fails, and nothing batches: a connection has some ten frames a second. In the stampede the four brokers take 4.5 cores in
-porters, 2.1 on data loops and 1 for control, and the generators 10. A usual second's p99 is already 25 to 50 ms, and one in ten is near 100, with or without a fault. So `settle_s`, which runs to the last second over 100 ms,
+I/O threads, 2.1 on data loops and 1 for control, and the generators 10. A usual second's p99 is already 25 to 50 ms, and one in ten is near 100, with or without a fault. So `settle_s`, which runs to the last second over 100 ms,
 reads 25 to 40 though the kill itself was over in 3 to 4 s. Its 200 MiB of old objects also keep G1 marking, with pauses of 10 ms, and up to 70.
 On `tidewater-one-machine` the kill is over in 2 s, and what failed `settle_s` in seed 5 was two seconds of 105 and 129 ms when the broker was declared lost.
 The split storm adds a hundred new members a second, which takes the control loops from 1.3 cores to 2.2 even before its spike.

@@ -1,6 +1,6 @@
 # Tuning Kafka
 
-A comparison is worth nothing if the other side was set up to lose. `Tuning` holds every setting, and each result
+A comparison is worth nothing if the other side was set up to lose. `KafkaTuning` holds every setting, and each result
 repeats them. This says which were tried, and which were only reasoned.
 
 ## First trials
@@ -14,7 +14,7 @@ nothing of what Kafka achieves. All were correct, and all were marked as limited
 | `linger.ms` 5, heartbeats every 1 s | 4 to 7 | 20.9 s | 29.3 s | 22.4 s |
 | `linger.ms` 10, heartbeats every 3 s | 4 to 6 | 27.0 s | 34.9 s | 22.3 s |
 | Indexes of 128 KiB, heartbeats every 1.5 s | 0 | 1.0 s | 15.8 s | 6.1 s |
-| Members rest while their records come late (`Pace`) | 2 to 3 | 1.3 s | 5.6 s | 12.5 ms |
+| Members rest while their records come late (`FetchPacer`) | 2 to 3 | 1.3 s | 5.6 s | 12.5 ms |
 
 - **Joining.** When 3,977 members joined at once, some were put out of their groups before setup was over. They now join
   a few at a time.
@@ -61,13 +61,13 @@ The last row's settings were kept, in a3b2c4d. None of them has been tried on th
 - No broker session shorter than 1 s was tried.
 - `reconnect.backoff.max.ms` of 100. A client asks for new leaders when it fails to reach a dead one, and by default those
   attempts spread out to a second apart.
-- Members rest only while the machine is over 75% busy (`Crowding`). Records that are late because of flushes, or of a
+- Members rest only while the machine is over 75% busy (`CpuPressure`). Records that are late because of flushes, or of a
   failover, come no sooner for a rest, and it was adding up to 400 ms to their wait.
 - The thread counts, and above all those for flushing every append.
 
 ## Silence
 
-A consumer sends heartbeats from a thread of its own, and has no switch to stop it. `Gag` holds that thread where it
+A consumer sends heartbeats from a thread of its own, and has no switch to stop it. `HeartbeatBlocker` holds that thread where it
 records a metric. Closing such a consumer hung at first, because closing waits for the thread and for the lock that it
 holds. `KafkaMemberIT` will fail if a release of Kafka lets the thread escape.
 
@@ -75,4 +75,4 @@ holds. `KafkaMemberIT` will fail if a release of Kafka lets the thread escape.
 
 It had not been tried on `firehose`. There a fetch holds more records than one poll returns, so its last poll is short, and once a
 member was 50 ms behind it rested after every fetch and never caught up. All six of Kafka's baseline runs of that file left 13 million
-records undelivered. A member now rests only after a fetch that was small as a whole. `PaceTest` holds it to that.
+records undelivered. A member now rests only after a fetch that was small as a whole. `FetchPacerTest` holds it to that.

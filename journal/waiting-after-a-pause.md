@@ -8,12 +8,12 @@ simulator: pauses of 8 s, commits twice a second, splits, and members that leave
 ## A dead member's timeout began again
 
 A new coordinator started everyone's 10 s afresh. A member that died 9 s before a pause kept its keys through the failover, and nearly until the vnode
-was handed back, which began the count once more. Now a silence is replicated when it reaches 3, 5 and 7 s (`Silences`), and the next coordinator goes on
+was handed back, which began the count once more. Now a silence is replicated when it reaches 3, 5 and 7 s (`ReplicatedSessionTimeouts`), and the next coordinator goes on
 from there. It stops at 7 s, so that a member that is back in time can still find the new leader. Members that keep their heartbeats cost nothing.
 Without the record, the story has a wait of 11 s. (Those steps forgot too much, and have [since been replaced](session-timeouts.md).)
 
 An answer promises a member 10 s more. So one whose silence is on record is answered only once that has been struck off. Without
-that rule `SilentMemberTest` fails.
+that rule `SessionTimeoutTest` fails.
 
 A time of day in the record would have needed one entry and not three, but then a clock that jumps would expel members.
 

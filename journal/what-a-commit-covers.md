@@ -9,7 +9,7 @@ The opposite mistake is as bad: a caller that is refused does not bill, so the r
 - *Refuse any cursor that names a lost key.* That refuses the resend of every commit that released.
 - *Compare with the committed cursor.* Once the successor has committed, an uncovered cursor looks covered.
 - *Keep each member's last commit for ever.* A group's state would grow with its age.
-- *Keep where the committed cursor stood at the last few handovers* (`Handovers`). A key has one holder in a generation, so the
+- *Keep where the committed cursor stood at the last few handovers* (`HandoverHistory`). A key has one holder in a generation, so the
   first handover after a cursor's generation tells exactly what that member had committed. Forgetting makes an answer unknown, never wrong.
 
 A fetch is judged like a commit, since the next cursor stands for the earlier records and no longer names their keys. The cursor of
@@ -22,7 +22,7 @@ fetch from the committed cursor. The library avoids that by committing such stre
 ## Cursors from the future
 
 - *The coordinator asks the topic at each commit.* Nearly every commit is beyond what it last heard, so each of 60,000 groups would
-  add a quorum round and a call to a writer, and no commit would finish while a writer fails over.
+  add a ReadIndex round and a call to a writer, and no commit would finish while a writer fails over.
 - *Signed cursors.* They need a secret in every client, and say nothing of a reader's cursor that starts a group.
 - *Whoever hands out a cursor checks it.* This was built. A `GroupConsumer` knows how far it has read, and asks nobody. A gateway
   caches the positions that it has handed out (`AcknowledgedPositions`). For any others that are beyond the committed cursor it asks the

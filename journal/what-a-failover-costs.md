@@ -18,7 +18,7 @@ In [the stampede](the-three-stories.md) one kill cost 740,000 extra requests and
 The 1,996 look-ups that remain are one for each producer and reader of the dead writer. Having members [find their new coordinator sooner](waiting-after-a-pause.md)
 has since brought back about 280 `Sync`s and 250 `FindLeader`s.
 
-`StampedeTest` now passes at full size. The median cost of each of its 14,815 moved groups fell from 5 to 1, and is 1 at the return too.
+`MassGroupFailoverTest` now passes at full size. The median cost of each of its 14,815 moved groups fell from 5 to 1, and is 1 at the return too.
 
 ## What was changed
 
@@ -32,13 +32,13 @@ has since brought back about 280 `Sync`s and 250 `FindLeader`s.
 - **One look-up mends all the routes to a broker**, and a coordinator that steps down names its successor.
 - **A follower that is only down causes no roll.** Those rolls were nearly half of the total, and lasted for seconds. The price is that such a segment has two
   copies until the broker is back or lost, as its vnodes do. Having writers name their successors was considered: it would save the look-ups of a roll, but
-  not its seal, its streams or its chores.
+  not its seal, its streams or its replica tasks.
 - **Moving a replica leaves the leader alone.** A newcomer used to take the first place of the replica that it replaced, and so led at once. In the 12 s after
   a lost broker's return that nudged 2,756 members, and now none: it leads only once it has all its replicas.
 
 ## Not done
 
 In a new cluster all the vnodes of a dead broker fall to one neighbour, which then leads twice its share until the dead one is lost.
-Seals and chores still go one request for each segment and replica, though a dead writer's segments are [now sealed together](failing-over-in-bulk.md).
+Seals and replica tasks still go one request for each segment and replica, though a dead writer's segments are [now sealed together](failing-over-in-bulk.md).
 Handovers to a broker that has returned start with one and then gather pace. Spreading them over more than 2 s would break the promise that a return
 is over in 5 s.

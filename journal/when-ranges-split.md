@@ -7,7 +7,7 @@ always quiet.
 
 ## What was built
 
-`ShapePolicy` is a pure function. `Trend` gives it what a leader has lately heard, none of which is replicated. Writers report once a
+`SplitMergePolicy` is a pure function. `LoadHistory` gives it what a leader has lately heard, none of which is replicated. Writers report once a
 second, and only the segments above a tenth of a full load, so silence means quiet.
 
 - **A full load is 2,000 records or 2 MiB a second.** The first guess was 10,000 and 8 MiB, from what a writer can carry. But then a

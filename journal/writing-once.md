@@ -8,9 +8,9 @@ A record was written to the journal and then to a sorted file, which halves what
 
 - **Twice** is f944bfe, the parent of the other.
 - **Once** is b1e5eef. When three quarters of a finished journal file are live batches of 16 KiB or more, the sorter leaves those where they
-  are. It writes a sorted file as ever, with the small batches and the index, and the index points into the journal's file, its *annex*.
+  are. It writes a sorted file as ever, with the small batches and the index, and the index points into the journal's file, which is *retained*.
 
-An annex belongs to one sorted file, and goes with it, so merging, freeing space, the scrub and mending need no rules of their own. The index
+A retained journal file belongs to one sorted file, and goes with it, so merging, freeing space, the scrub and mending need no rules of their own. The index
 holds each such batch's checksum, taken from memory, so the journal's format is the same. While files are being kept, the next is not filled
 with zeros, which would be the second write again.
 
@@ -39,13 +39,13 @@ With small batches both take the same path: 3.53 and 3.59 bytes for each one sto
   251 and 810, since each is a read of its own. Batches grow when a broker is pressed, which is when it matters. [Those of a few busy segments](small-batches-of-a-firehose.md) are now written once too.
 - A file that the ten-second sort cuts in two is copied, and so is one that is over a quarter small batches and Raft entries.
 - These files grow as they are flushed. This ext4 had no journal of its own; where there is one, such a flush costs more.
-- Damage to an annex is mended from other replicas, like that to any sorted file, and no longer from memory.
+- Damage to a retained journal file is mended from other replicas, like that to any sorted file, and no longer from memory.
 
 ## A test that passed by luck
 
 `OverloadTest` demanded that nothing be refused when large batches meet slow disks, and that held for only 17 of 32 seeds. The first guess, a
 writer's disk trailing its followers', was wrong: at each overload, 6 MiB or more of the 8 were flushed and waiting for the sorter. The test had
-shrunk the journal's files to 1 MiB and nothing else about files. So annexes counted as small and were merged, and each cost the sorter
+shrunk the journal's files to 1 MiB and nothing else about files. So retained journal files counted as small and were merged, and each cost the sorter
 four flushes for about one of the journal's, on a simulated disk that charges only for flushes. Writing twice stored more there than writing once.
 
 Letting a checkpoint wait behind queued sorts made it worse (0 of 32), and was dropped. The test now has a quarter of every usual size. None of
