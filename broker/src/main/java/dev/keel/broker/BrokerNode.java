@@ -20,8 +20,8 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.storage.Storage;
 import dev.keel.storage.format.DamageException;
+import dev.keel.storage.space.DiskFullRetries;
 import dev.keel.storage.space.ReservedDisk;
-import java.time.Duration;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires one broker together and starts it, on a real host or a simulated one. */
 public final class BrokerNode {
-  public static final Duration DISK_FULL_RETRY_DELAY = Duration.ofSeconds(1);
 
   /** A value confined to one loop, and created on that loop at first use. */
   private static final class LoopLocal<T> {
@@ -122,7 +121,7 @@ public final class BrokerNode {
    * @throws DiskQuarantinedException if the disk is damaged; end the host, and start again on
    *     another
    * @throws DiskFullException if there is no free space to start; do the same after {@link
-   *     #DISK_FULL_RETRY_DELAY}
+   *     DiskFullRetries#STARTUP}
    */
   public static BrokerNode start(
       Host host, Disk disk, BrokerSettings settings, ProcessSupervisor supervisor) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.group.CommitLinger;
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.root.RootReplica;
@@ -52,7 +53,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlPlane implements RpcHandler {
   private static final int MAX_REQUESTS_PER_TURN = 256;
-  private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(2);
 
   private final Loop loop;
   private final Membership membership;
@@ -107,8 +107,8 @@ final class ControlPlane implements RpcHandler {
             raft,
             membership,
             root);
-    this.topicRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, MAX_QUEUE_TIME);
-    this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, MAX_QUEUE_TIME);
+    this.topicRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
+    this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.server = new RpcServer(loop, self, watermarks, this);
     membership.onChange(this::update);
     peers.listen(

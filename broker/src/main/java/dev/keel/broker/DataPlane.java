@@ -2,6 +2,7 @@ package dev.keel.broker;
 
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.identity.DiskIdentity;
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.segment.DamageReporter;
@@ -45,7 +46,6 @@ import dev.keel.runtime.rpc.ServerConnection;
 import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.runtime.rpc.WatermarkExchange;
 import dev.keel.storage.SegmentStore;
-import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,6 @@ final class DataPlane implements RpcHandler {
   private static final int TURN_BYTES = 4 << 20;
 
   private static final int BATCH_OVERHEAD_BYTES = 4 << 10;
-  private static final Duration MAX_QUEUE_TIME = Duration.ofMillis(500);
 
   private final Loop loop;
   private final MajorityProof proof;
@@ -104,7 +103,7 @@ final class DataPlane implements RpcHandler {
     this.replicaHandler = new ReplicaRequestHandler(context, writers);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
-    this.produces = new FairQueue(loop, TURN_BYTES, MAX_QUEUE_TIME);
+    this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
     this.server = new RpcServer(loop, identity.disk(), watermarks, this);
     this.crier = new Crier(loop, peers, server);
     this.lookout = new Lookout(loop, peers, disk -> addressOf(disk).isPresent());

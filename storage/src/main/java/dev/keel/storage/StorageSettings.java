@@ -34,30 +34,50 @@ public record StorageSettings(
 
   public static final StorageSettings DEFAULT =
       new StorageSettings(
-          new JournalSettings(32 * MIB, 8, 2 * MIB),
+          new JournalSettings(
+              /* fileBytes= */ 32 * MIB, /* filesKept= */ 8, /* bufferBytes= */ 2 * MIB),
           new SortedFileSettings(
-              32 * KIB, 128, 2 * MIB, 16, 16 * KIB, 8 * MIB, 2048L * MIB, 512, 16 * KIB, 32),
-          32 * MIB,
-          Duration.ofSeconds(10),
-          48 * MIB,
-          128 * MIB,
-          128 * MIB,
-          8 * MIB,
-          2);
+              /* blockBytes= */ 32 * KIB,
+              /* blocksPerPage= */ 128,
+              /* stepBytes= */ 2 * MIB,
+              /* compactionWidth= */ 16,
+              /* longRunBytes= */ 16 * KIB,
+              /* smallFileBytes= */ 8 * MIB,
+              /* largestFileBytes= */ 2048L * MIB,
+              /* smallBatchBytes= */ 512,
+              /* largeBatchBytes= */ 16 * KIB,
+              /* openFiles= */ 32),
+          /* sortBytes= */ 32 * MIB,
+          /* sortPeriod= */ Duration.ofSeconds(10),
+          /* cacheBytes= */ 48 * MIB,
+          /* overloadBytes= */ 128 * MIB,
+          /* headroomBytes= */ 128 * MIB,
+          /* scrubBytesPerSecond= */ 8 * MIB,
+          /* readers= */ 2);
 
   /** For tests: a few hundred kB go through rolling, sorting, merging and eviction. */
   public static final StorageSettings TINY =
       new StorageSettings(
-          new JournalSettings(16 * KIB, 3, 4 * KIB),
+          new JournalSettings(
+              /* fileBytes= */ 16 * KIB, /* filesKept= */ 3, /* bufferBytes= */ 4 * KIB),
           new SortedFileSettings(
-              512, 4, 4 * KIB, 3, 4 * KIB, 4 * KIB, 128 * KIB, 1_500, 2 * KIB, 3),
-          16 * KIB,
-          Duration.ofSeconds(1),
-          24 * KIB,
-          256 * KIB,
-          512 * KIB,
-          256 * KIB,
-          2);
+              /* blockBytes= */ 512,
+              /* blocksPerPage= */ 4,
+              /* stepBytes= */ 4 * KIB,
+              /* compactionWidth= */ 3,
+              /* longRunBytes= */ 4 * KIB,
+              /* smallFileBytes= */ 4 * KIB,
+              /* largestFileBytes= */ 128 * KIB,
+              /* smallBatchBytes= */ 1_500,
+              /* largeBatchBytes= */ 2 * KIB,
+              /* openFiles= */ 3),
+          /* sortBytes= */ 16 * KIB,
+          /* sortPeriod= */ Duration.ofSeconds(1),
+          /* cacheBytes= */ 24 * KIB,
+          /* overloadBytes= */ 256 * KIB,
+          /* headroomBytes= */ 512 * KIB,
+          /* scrubBytesPerSecond= */ 256 * KIB,
+          /* readers= */ 2);
 
   public StorageSettings {
     check(

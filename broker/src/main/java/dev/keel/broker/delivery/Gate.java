@@ -2,6 +2,7 @@ package dev.keel.broker.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.limits.GateTimings;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.FetchClaim;
@@ -12,7 +13,6 @@ import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.VnodeRouter;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,16 +29,12 @@ import java.util.SequencedSet;
  * a token that was already stale.
  */
 final class Gate {
-  /** Long enough for an election. After it, the member had better try another broker. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   /**
    * A request takes no more claims once their keys have this many steps, so that it fits in a
    * frame.
    */
   private static final int MAX_STEPS_PER_REQUEST = 3000;
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(25);
 
   /** For each vnode. So a slow coordinator gets larger requests, and not more of them. */
   private static final int MAX_IN_FLIGHT = 2;
@@ -79,7 +75,7 @@ final class Gate {
     retries.add(again);
     if (retries.size() == 1) {
       loop.schedule(
-          RETRY_DELAY,
+          GateTimings.RETRY_DELAY,
           () -> {
             List<Runnable> ready = List.copyOf(retries);
             retries.clear();
@@ -114,7 +110,7 @@ final class Gate {
     claimQueue.inFlight++;
     router.call(
         new ConfirmFetches(vnode, claims),
-        REQUEST_TIMEOUT,
+        GateTimings.REQUEST_TIMEOUT,
         result -> {
           claimQueue.inFlight--;
           for (int i = 0; i < pending.size(); i++) {
@@ -134,7 +130,7 @@ final class Gate {
    * timeout.
    */
   private void failOldClaims(ClaimQueue claimQueue, Result<Boolean> refusal) {
-    long longAgo = loop.nanoTime() - REQUEST_TIMEOUT.toNanos() / 2;
+    long longAgo = loop.nanoTime() - GateTimings.REQUEST_TIMEOUT.toNanos() / 2;
     while (!claimQueue.waiting.isEmpty()
         && claimQueue.waiting.element().sinceNanos() - longAgo < 0) {
       claimQueue.waiting.remove().done().complete(refusal);

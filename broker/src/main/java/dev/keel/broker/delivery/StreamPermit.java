@@ -1,5 +1,6 @@
 package dev.keel.broker.delivery;
 
+import dev.keel.broker.limits.GateTimings;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.group.FetchClaim;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Authorizes the batches of one member's stream, by its permit or else through the {@link Gate}.
  */
 final class StreamPermit {
-  /** At least a second of retries. After that the member is refused, and retries by itself. */
-  private static final int MAX_ATTEMPTS = 40;
 
   private final Gate gate;
   private final Permits.Permit permit;
@@ -50,7 +49,7 @@ final class StreamPermit {
   void confirm(@Nullable KeyRange active, Callback<Done> done) {
     confirm(
         new FetchClaim(memberToken.memberRef(), memberToken.token(), topic, keys, active),
-        MAX_ATTEMPTS,
+        GateTimings.MAX_ATTEMPTS,
         done);
   }
 

@@ -1,5 +1,6 @@
 package dev.keel.broker.delivery;
 
+import dev.keel.broker.limits.MessageSizes;
 import dev.keel.broker.segment.SegmentTail;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * a time; so the busier the segment, the larger its batches.
  */
 final class Subscription implements SegmentTail.Listener {
-  /** A read takes several turns of a busy loop. Reads of 2 MiB raised the p99 of delivery. */
-  private static final int MAX_READ_BYTES = 1000 << 10;
 
   private static final int NEAR_RECORDS = 1000;
 
@@ -107,7 +106,7 @@ final class Subscription implements SegmentTail.Listener {
     }
     return !batches.isEmpty()
         && batches.getFirst().position() == next
-        && bytes < Math.min(credit, MAX_READ_BYTES);
+        && bytes < Math.min(credit, MessageSizes.DELIVERY_READ_BYTES);
   }
 
   void proceed() {
@@ -117,7 +116,7 @@ final class Subscription implements SegmentTail.Listener {
     if (next < limit()) {
       keepingUp = keepingUp && credit > 0 && connection.hasTailCapacity();
       if (keepingUp) {
-        read(MAX_READ_BYTES);
+        read(MessageSizes.DELIVERY_READ_BYTES);
       } else if (credit > 0 && next == request.from().lowest() && limit() - next <= NEAR_RECORDS) {
         connection.queuePriorityRead(this);
       } else if (credit > 0) {
@@ -138,7 +137,7 @@ final class Subscription implements SegmentTail.Listener {
   /** Reads for a lagging stream, now that the budget allows it. */
   void catchUpRead(int availableBytes) {
     if (!busy && !ended && next < limit() && credit > 0) {
-      read(Math.min(availableBytes, MAX_READ_BYTES));
+      read(Math.min(availableBytes, MessageSizes.DELIVERY_READ_BYTES));
     }
   }
 

@@ -3,13 +3,13 @@ package dev.keel.broker.group;
 import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.limits.RaftTimings;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.runtime.Loop;
-import java.time.Duration;
 
 /**
  * Proposes members' cursor commits to the Raft log.
@@ -21,8 +21,6 @@ import java.time.Duration;
  * backs always has its round.
  */
 final class CommitProposer {
-  /** Less than the leader timeout, after which followers would start an election. */
-  private static final long RECENT_QUORUM_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Loop loop;
   private final Term term;
@@ -47,13 +45,13 @@ final class CommitProposer {
     this.proposer = proposer;
     this.revocations = revocations;
     this.rebalances = rebalances;
-    this.lastQuorumNanos = loop.nanoTime() - RECENT_QUORUM_NANOS;
+    this.lastQuorumNanos = loop.nanoTime() - RaftTimings.RECENT_QUORUM_NANOS;
   }
 
   /** Proposes the commit at once if it needs no ReadIndex round, and returns whether it did. */
   boolean tryProposeWithoutReadIndex(Commit request, Callback<Done> done) {
     GroupCommand.CommitCursor command = commandOf(request);
-    if (loop.nanoTime() - lastQuorumNanos < RECENT_QUORUM_NANOS
+    if (loop.nanoTime() - lastQuorumNanos < RaftTimings.RECENT_QUORUM_NANOS
         && groups.find(request.group()) instanceof Result.Ok<Group>(var group)
         && revocations.hasNoStalePermits(group)
         && groups.isChangedBy(command, term) instanceof Result.Ok<Boolean>(var changes)

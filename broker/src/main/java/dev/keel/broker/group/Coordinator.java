@@ -5,6 +5,7 @@ import dev.keel.broker.group.state.GroupChange;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.broker.limits.LoadReportTimings;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -41,7 +42,6 @@ import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.VnodeRouter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +56,6 @@ import org.jspecify.annotations.Nullable;
  * commits and leaves, and checks the fetch claims that brokers send from their gates.
  */
 public final class Coordinator {
-  private static final Duration USE_REPORT_PERIOD = Duration.ofSeconds(10);
 
   private final LeaderHint self;
   private final BrokerId brokerName;
@@ -111,7 +110,7 @@ public final class Coordinator {
                     rebalances.resume();
                   }
                 }),
-            loop.every(USE_REPORT_PERIOD, layoutTracker::reportUse));
+            loop.every(LoadReportTimings.GROUP_SIZE_PERIOD, layoutTracker::reportUse));
   }
 
   /** Shortens the grace period: the previous leader handed over, and has redirected the members. */

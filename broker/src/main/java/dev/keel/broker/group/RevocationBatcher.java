@@ -1,6 +1,7 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.GroupName;
@@ -9,7 +10,6 @@ import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.TurnBatcher;
 import dev.keel.runtime.rpc.VnodeRouter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +17,6 @@ import java.util.Set;
 
 /** Batches a turn's permit revocations into one request for each topic's vnode. */
 final class RevocationBatcher {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
   private static final int MAX_BATCH_SIZE = 1_000;
 
   private record PendingRevocation(RevokePermits.GroupTopic readers, Callback<Done> done) {}
@@ -41,7 +40,7 @@ final class RevocationBatcher {
   private void send(VnodeId vnode, List<PendingRevocation> asked) {
     router.call(
         new RevokePermits(vnode, asked.stream().map(PendingRevocation::readers).toList()),
-        REQUEST_TIMEOUT,
+        RequestWaits.PERMIT_REVOCATION,
         Callback.of(
             answer -> {
               Set<Integer> ended = new HashSet<>(answer.indexes());

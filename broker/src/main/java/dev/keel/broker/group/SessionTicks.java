@@ -1,5 +1,7 @@
 package dev.keel.broker.group;
 
+import static dev.keel.protocol.Invariant.check;
+
 import dev.keel.protocol.group.Member;
 import java.time.Duration;
 
@@ -34,6 +36,16 @@ final class SessionTicks {
 
   /** The grace period after a leadership transfer, at which members are redirected. */
   static final long GRACE_AFTER_HANDOVER = of(Duration.ofMillis(250));
+
+  static {
+    check(MISSED_HEARTBEAT < TIMEOUT, "one missed heartbeat expires no member");
+    check(
+        ASSUMED_HEARTBEAT_AGE >= 0 && ASSUMED_HEARTBEAT_AGE < of(Member.HEARTBEAT_PERIOD),
+        "a new leader assumes that a member's last heartbeat is less than a period old");
+    check(
+        Math.max(MAX_UNREPLICATED, GRACE_AFTER_FAILURE) <= of(Duration.ofSeconds(1)),
+        "a failover adds at most a second, beyond the election, to a session timeout");
+  }
 
   private SessionTicks() {}
 

@@ -4,6 +4,7 @@ import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupChange;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
@@ -24,14 +25,12 @@ import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
 import dev.keel.protocol.wire.TopicRequest.GetLayout;
 import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.runtime.rpc.VnodeRouter;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** Keeps groups' topic layouts current, and resolves their starts, by asking the topics' vnodes. */
 final class TopicLayoutTracker {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
 
   private record LayoutQuery(GroupName group, TopicName topic) {}
 
@@ -90,14 +89,14 @@ final class TopicLayoutTracker {
         && group.subscribedTopic(topic).isPresent()) {
       router.call(
           new GetLayout(topic, group.subscribersOf(topic) + 1, false),
-          REQUEST_TIMEOUT,
+          RequestWaits.TOPIC_LAYOUT,
           done.delegateFailure(
               layout -> done.ok(new GroupChange.Admit.Subscription(layout, null))));
     } else if (join.start() instanceof StartPosition.From(DecodedCursor cursor)) {
       // The cursor is decoded here, or every topic would be sent the positions of all the others.
       router.call(
           new GetLayout(topic, 1, false),
-          REQUEST_TIMEOUT,
+          RequestWaits.TOPIC_LAYOUT,
           done.delegateFailure(
               layout ->
                   done.<StepFunction>delegateFailure(
@@ -106,7 +105,7 @@ final class TopicLayoutTracker {
     } else {
       router.call(
           new Resolve(topic, join.start()),
-          REQUEST_TIMEOUT,
+          RequestWaits.TOPIC_LAYOUT,
           done.delegateFailure(
               resolvedStart ->
                   done.complete(startAt(resolvedStart.layout(), resolvedStart.positions()))));
@@ -117,7 +116,7 @@ final class TopicLayoutTracker {
       TopicLayout layout, StepFunction positions, Callback<GroupChange.Admit.Subscription> done) {
     router.call(
         new CheckAcknowledged(layout.topic(), layout.id(), positions),
-        REQUEST_TIMEOUT,
+        RequestWaits.TOPIC_LAYOUT,
         done.delegateFailure(checked -> done.complete(startAt(layout, positions))));
   }
 
@@ -134,7 +133,7 @@ final class TopicLayoutTracker {
     long known = group.subscribedTopic(topic).orElseThrow().layout().version();
     router.call(
         new GetLayout(topic, group.subscribersOf(topic), lagging),
-        REQUEST_TIMEOUT,
+        RequestWaits.TOPIC_LAYOUT,
         done.delegateFailure(
             layout -> {
               if (layout.version() > known) {

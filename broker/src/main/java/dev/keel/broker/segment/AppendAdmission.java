@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -30,7 +31,6 @@ final class AppendAdmission {
   static final long MAX_QUEUED_BYTES_FOR_LARGE = 1 << 20;
 
   static final int LARGE_APPEND_BYTES = 32 << 10;
-  static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(1);
 
   /** So that the limits in bytes also bound the number of appends. */
   private static final int APPEND_OVERHEAD_BYTES = 1 << 10;
@@ -83,7 +83,8 @@ final class AppendAdmission {
       }
     }
     long now = loop.nanoTime();
-    while (!queue.isEmpty() && now - queue.element().sinceNanos() > MAX_QUEUE_TIME.toNanos()) {
+    while (!queue.isEmpty()
+        && now - queue.element().sinceNanos() > RequestWaits.APPEND_QUEUE.toNanos()) {
       removeOldest().done().fail(OVERLOADED);
     }
     checkSoon();

@@ -1,5 +1,7 @@
 package dev.keel.broker.segment;
 
+import dev.keel.broker.limits.MessageSizes;
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -7,7 +9,6 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.SegmentStore;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,10 +23,6 @@ import java.util.List;
  * requesters every read would be. The wait also keeps refused requesters from retrying often.
  */
 final class RepairReadQueue {
-  private static final int MAX_READ_BYTES = 1 << 20;
-
-  /** Well within the request's timeout of 10 s. */
-  private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(4);
 
   /** This only bounds memory: each broker has a few requests out, so 4,000 brokers fit. */
   private static final int MAX_WAITING = 32_768;
@@ -75,7 +72,7 @@ final class RepairReadQueue {
 
   private void serveNext() {
     queue.remove();
-    long oldestNanos = loop.nanoTime() - MAX_QUEUE_TIME.toNanos();
+    long oldestNanos = loop.nanoTime() - RequestWaits.REPAIR_READ_QUEUE.toNanos();
     while (!queue.isEmpty() && queue.element().askedNanos() < oldestNanos) {
       queue.remove().done().fail(OVERLOADED);
     }
@@ -89,7 +86,7 @@ final class RepairReadQueue {
         request.segment(),
         request.from(),
         request.until(),
-        Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES),
+        Math.clamp(request.maxBytes(), 1, MessageSizes.REPAIR_READ_BYTES),
         result -> done.complete(result.map(ReadCopy.Batches::new)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.broker.limits.MessageSizes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
@@ -8,6 +9,7 @@ import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.runtime.Deferred;
+import dev.keel.storage.space.DiskFullRetries;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -20,7 +22,6 @@ import java.util.SequencedSet;
  * later.
  */
 final class Replicator {
-  private static final int MESSAGE_BYTES = 512 << 10;
   private static final int BATCH_OVERHEAD_BYTES = 64;
   private static final long LIVE_WINDOW_BYTES = 32 << 20;
 
@@ -28,8 +29,6 @@ final class Replicator {
   private static final long CATCH_UP_WINDOW_BYTES = 2 << 20;
 
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(50);
-
-  private static final Duration DISK_FULL_PROBE_PERIOD = Duration.ofMillis(500);
 
   private final DataContext context;
   private final DiskId disk;
@@ -98,7 +97,7 @@ final class Replicator {
     for (Batch batch : batches) {
       unsentBytes += BATCH_OVERHEAD_BYTES + batch.records().length();
     }
-    if (unsentBytes >= MESSAGE_BYTES) {
+    if (unsentBytes >= MessageSizes.FULL_REPLICATE_BYTES) {
       send();
     } else {
       sending.request();
@@ -192,7 +191,7 @@ final class Replicator {
     context
         .loop()
         .schedule(
-            DISK_FULL_PROBE_PERIOD,
+            DiskFullRetries.FOLLOWER_PROBE,
             () -> context.peers().call(disk, new Replicate(List.of()), answered));
   }
 
@@ -233,7 +232,7 @@ final class Replicator {
             writer.segment().id(),
             from,
             writer.end(),
-            MESSAGE_BYTES,
+            MessageSizes.FULL_REPLICATE_BYTES,
             result -> {
               reading = false;
               switch (result) {

@@ -1,5 +1,6 @@
 package dev.keel.broker.vnode;
 
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.protocol.cluster.DiskId;
@@ -11,7 +12,6 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Waiters;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * delays look-ups briefly, which keeps clients from bouncing between brokers.
  */
 final class LocalLeaderTable {
-  private static final Duration MAX_LEADER_WAIT = Duration.ofMillis(250);
 
   private final Map<VnodeId, LeaderHint> known = new HashMap<>();
   private final Waiters<VnodeId> waiters;
@@ -55,7 +54,7 @@ final class LocalLeaderTable {
 
   /** Runs {@code then} when a leader is learned or starts serving, or after a short timeout. */
   void awaitLeader(VnodeId vnode, Runnable then) {
-    waiters.await(vnode, MAX_LEADER_WAIT, result -> then.run());
+    waiters.await(vnode, RequestWaits.LEADER, result -> then.run());
   }
 
   void find(FindLeader request, Callback<LeaderHint> done) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.group.Renewal;
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
@@ -39,8 +40,6 @@ import org.jspecify.annotations.Nullable;
  * Starts and stops this broker's Raft replicas, and dispatches each request to its vnode's leader.
  */
 public final class VnodeHost {
-  /** How many times a request waits for a leader before it is refused. */
-  private static final int MAX_LEADER_WAITS = 3;
 
   private static final Duration PREDECESSOR_WATCH_TIME = Duration.ofSeconds(1);
 
@@ -103,13 +102,18 @@ public final class VnodeHost {
   }
 
   public void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
-    handle(request.vnodeIn(context.router().ring()), request, reply, MAX_LEADER_WAITS, done);
+    handle(
+        request.vnodeIn(context.router().ring()),
+        request,
+        reply,
+        RequestWaits.MAX_LEADER_WAITS,
+        done);
   }
 
   /** Members learn of a new leader a moment before it serves, so their heartbeats wait for it. */
   public void onHeartbeat(
       Heartbeat heartbeat, Consumer<Notice> reply, Callback<Heartbeat.Behind> done) {
-    onHeartbeat(heartbeat, reply, MAX_LEADER_WAITS, done);
+    onHeartbeat(heartbeat, reply, RequestWaits.MAX_LEADER_WAITS, done);
   }
 
   private void onHeartbeat(

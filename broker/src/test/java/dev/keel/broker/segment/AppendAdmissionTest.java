@@ -2,6 +2,7 @@ package dev.keel.broker.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.common.Done;
 import dev.keel.protocol.result.Callback;
 import dev.keel.runtime.Loop;
@@ -43,7 +44,7 @@ class AppendAdmissionTest {
     world.runFor(A_MOMENT);
     assertThat(refused).isEmpty();
 
-    world.runFor(AppendAdmission.MAX_QUEUE_TIME);
+    world.runFor(RequestWaits.APPEND_QUEUE);
 
     assertThat(refused).containsExactly("queued");
     assertThat(admitted).isEmpty();

@@ -11,6 +11,7 @@ import dev.keel.common.Done;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
+import dev.keel.storage.space.DiskFullRetries;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -56,7 +57,7 @@ final class LocalBroker implements ProcessSupervisor {
         if (!warned) {
           LOG.warn("The broker will start once there is room in {}.", data);
         }
-        LockSupport.parkNanos(BrokerNode.DISK_FULL_RETRY_DELAY.toNanos());
+        LockSupport.parkNanos(DiskFullRetries.STARTUP.toNanos());
       }
     }
   }

@@ -7,8 +7,8 @@ import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.FileKind;
+import dev.keel.storage.space.DiskFullRetries;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A group that finds no room waits, and is written again in the same place with the same bytes.
  */
 public final class Journal {
-  private static final Duration DISK_FULL_BACKOFF = Duration.ofMillis(250);
 
   /** Watches what is flushed, on the journal's loop. */
   public interface Observer {
@@ -151,7 +150,7 @@ public final class Journal {
 
   private void awaitFreeSpace() {
     awaitingFreeSpace = true;
-    loop.schedule(DISK_FULL_BACKOFF, this::commit);
+    loop.schedule(DiskFullRetries.WRITE, this::commit);
   }
 
   /** Until the spare is ready, the full file grows, unless it is awaited. */

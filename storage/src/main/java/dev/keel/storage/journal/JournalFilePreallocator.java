@@ -5,8 +5,8 @@ import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.format.FileKind;
+import dev.keel.storage.space.DiskFullRetries;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableSet;
@@ -25,7 +25,6 @@ public final class JournalFilePreallocator {
   private static final int FILES_LOOKED_BACK = 4;
 
   private static final int FILL_STEP_BYTES = 512 << 10;
-  private static final Duration DISK_FULL_BACKOFF = Duration.ofSeconds(1);
 
   private final Disk disk;
   private final Loop loop;
@@ -94,7 +93,7 @@ public final class JournalFilePreallocator {
       ready.accept(JournalFile.create(disk, temporary, number, salt));
     } catch (DiskFullException e) {
       disk.delete(temporary);
-      loop.schedule(DISK_FULL_BACKOFF, () -> prepare(number, salt, ready));
+      loop.schedule(DiskFullRetries.PREALLOCATION, () -> prepare(number, salt, ready));
     }
   }
 

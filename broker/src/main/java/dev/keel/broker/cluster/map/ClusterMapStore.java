@@ -6,6 +6,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
+import dev.keel.storage.space.DiskFullRetries;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterMapStore {
   private static final Duration SCRUB_PERIOD = Duration.ofSeconds(10);
-  private static final Duration DISK_FULL_BACKOFF = Duration.ofMillis(250);
 
   private final Disk disk;
   private final Loop loop;
@@ -100,7 +100,7 @@ public final class ClusterMapStore {
       identity.saveTo(disk);
     } catch (DiskFullException full) {
       awaitingFreeSpace = true;
-      diskLoop.schedule(DISK_FULL_BACKOFF, this::save);
+      diskLoop.schedule(DiskFullRetries.WRITE, this::save);
       return;
     }
     awaitingFreeSpace = false;

@@ -1,5 +1,6 @@
 package dev.keel.broker.raft.context;
 
+import dev.keel.broker.limits.RaftTimings;
 import dev.keel.runtime.Loop;
 import java.time.Clock;
 import java.time.Duration;

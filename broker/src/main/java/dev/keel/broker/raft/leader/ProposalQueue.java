@@ -1,5 +1,6 @@
 package dev.keel.broker.raft.leader;
 
+import dev.keel.broker.limits.MessageSizes;
 import dev.keel.broker.raft.log.PackedCommands;
 import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
 import dev.keel.broker.raft.node.MicroRaftNode;
@@ -24,8 +25,6 @@ final class ProposalQueue<R> {
   /** Few, so that the next leader's first entry always fits, and load makes entries fuller. */
   private static final int MAX_UNCOMMITTED_ENTRIES = 8;
 
-  private static final int FULL_ENTRY_BYTES = 256 << 10;
-  private static final int MAX_COMMAND_BYTES = 4 << 20;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int MAX_QUEUED_COMMANDS = 32_768;
 
@@ -47,7 +46,7 @@ final class ProposalQueue<R> {
 
   /** Queues a command, or says why not. */
   @Nullable Failure offer(Bytes command, Callback<R> done) {
-    if (command.length() > MAX_COMMAND_BYTES) {
+    if (command.length() > MessageSizes.MAX_COMMAND_BYTES) {
       return Failure.refused(ErrorCode.TOO_LARGE, "The change is too large to replicate.");
     }
     if (queue.size() == MAX_QUEUED_COMMANDS || queuedBytes + command.length() > MAX_QUEUED_BYTES) {
@@ -63,7 +62,7 @@ final class ProposalQueue<R> {
       List<Bytes> commands = new ArrayList<>();
       List<Callback<R>> waiting = new ArrayList<>();
       int bytes = 0;
-      while (!queue.isEmpty() && bytes < FULL_ENTRY_BYTES) {
+      while (!queue.isEmpty() && bytes < MessageSizes.FULL_RAFT_ENTRY_BYTES) {
         Queued<R> next = queue.remove();
         commands.add(next.command());
         waiting.add(next.done());

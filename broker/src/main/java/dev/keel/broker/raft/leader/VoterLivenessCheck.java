@@ -1,7 +1,7 @@
 package dev.keel.broker.raft.leader;
 
+import dev.keel.broker.limits.RaftTimings;
 import dev.keel.broker.raft.context.PauseExcludingClock;
-import dev.keel.broker.raft.context.RaftTimings;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
 import dev.keel.broker.raft.node.MicroRaftNode;
 import dev.keel.protocol.cluster.ReplicaIncarnation;

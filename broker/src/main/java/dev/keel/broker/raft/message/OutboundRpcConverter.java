@@ -2,6 +2,7 @@ package dev.keel.broker.raft.message;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.broker.limits.MessageSizes;
 import dev.keel.broker.raft.log.RaftConfiguration;
 import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
@@ -23,8 +24,6 @@ import java.util.List;
 
 /** Turns what MicroRaft sends into a {@link RaftRpc}. */
 public final class OutboundRpcConverter {
-  /** No entry is added to a message that has this much. The follower's answer fetches the rest. */
-  private static final int FULL_MESSAGE_BYTES = 1 << 20;
 
   private OutboundRpcConverter() {}
 
@@ -89,7 +88,7 @@ public final class OutboundRpcConverter {
   private static List<Entry> prefixThatFits(List<LogEntry> entries) {
     List<Entry> prefix = new ArrayList<>(entries.size());
     long bytes = 0;
-    while (prefix.size() < entries.size() && bytes < FULL_MESSAGE_BYTES) {
+    while (prefix.size() < entries.size() && bytes < MessageSizes.FULL_RAFT_MESSAGE_BYTES) {
       Entry entry = Entry.of(entries.get(prefix.size()));
       bytes += entry.payload().bytes();
       prefix.add(entry);

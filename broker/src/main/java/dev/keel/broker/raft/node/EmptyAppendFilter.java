@@ -1,7 +1,7 @@
 package dev.keel.broker.raft.node;
 
+import dev.keel.broker.limits.RaftTimings;
 import dev.keel.broker.raft.context.PauseExcludingClock;
-import dev.keel.broker.raft.context.RaftTimings;
 import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaIncarnation;

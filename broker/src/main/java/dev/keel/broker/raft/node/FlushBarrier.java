@@ -1,7 +1,7 @@
 package dev.keel.broker.raft.node;
 
+import dev.keel.broker.limits.RaftTimings;
 import dev.keel.broker.raft.context.RaftContext;
-import dev.keel.broker.raft.context.RaftTimings;
 import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.log.UnflushedWrites;
 import dev.keel.broker.raft.message.RaftEnvelope;

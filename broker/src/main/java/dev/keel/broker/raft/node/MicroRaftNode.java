@@ -2,8 +2,8 @@ package dev.keel.broker.raft.node;
 
 import static dev.keel.protocol.Invariant.check;
 
+import dev.keel.broker.limits.RaftTimings;
 import dev.keel.broker.raft.context.RaftContext;
-import dev.keel.broker.raft.context.RaftTimings;
 import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.log.MicroRaftModels;
 import dev.keel.broker.raft.log.MicroRaftStore;

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.seal;
 
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.state.ActiveRange;
@@ -19,7 +20,6 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest.Stop;
 import dev.keel.runtime.Waiters;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,8 +48,6 @@ import java.util.stream.Stream;
  * lets it end.
  */
 public final class SegmentSealer {
-  /** How long a request waits for a seal, before it is told to ask again. */
-  private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
   private final TopicContext context;
   private final SegmentPlacer placer;
@@ -101,7 +99,7 @@ public final class SegmentSealer {
     SealJob sealJob = new SealJob(topic, plan);
     Optional<ActiveRange> conflicting = sealJob.ranges.stream().filter(this::isSealing).findFirst();
     if (conflicting.isPresent()) {
-      waiters.await(conflicting.get().id(), MAX_WAIT, changed);
+      waiters.await(conflicting.get().id(), RequestWaits.SEAL, changed);
     } else {
       begin(sealJob, changed);
     }
@@ -136,7 +134,7 @@ public final class SegmentSealer {
               sealJob.ids().forEach(beginning::remove);
               switch (result) {
                 case Result.Ok<Done> begun -> {
-                  waiters.await(sealJob.ids().getFirst(), MAX_WAIT, changed);
+                  waiters.await(sealJob.ids().getFirst(), RequestWaits.SEAL, changed);
                   // The followers are fixed only once BeginSeal has committed.
                   findEnds(new SealJob(sealJob.topic, sealJob.plan), 0);
                 }

@@ -2,6 +2,7 @@ package dev.keel.broker.topic.shape;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.limits.LoadReportTimings;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.topic.SegmentLoad;
 import java.util.ArrayList;
@@ -15,11 +16,6 @@ import org.jspecify.annotations.Nullable;
  * leader assumes that every range has just been busy, and so merely waits longer to merge.
  */
 public final class LoadHistory {
-  /** A load report expires after this long. */
-  private static final int LOAD_TTL_SECONDS = 2;
-
-  /** Coordinators report group sizes every ten seconds. */
-  private static final int GROUP_SIZE_TTL_SECONDS = 30;
 
   private static final int LAG_TTL_SECONDS = 10;
   private static final int SUSTAINED_LAG_SECONDS = 3;
@@ -38,7 +34,7 @@ public final class LoadHistory {
     }
 
     @Nullable SegmentLoad loadAt(long now) {
-      return now - lastReport <= LOAD_TTL_SECONDS ? load : null;
+      return now - lastReport <= LoadReportTimings.LOAD_TTL_SECONDS ? load : null;
     }
   }
 
@@ -67,7 +63,7 @@ public final class LoadHistory {
   }
 
   public void noteGroup(int size, boolean lagging, long now) {
-    if (size >= members || now - membersReported > GROUP_SIZE_TTL_SECONDS / 2) {
+    if (size >= members || now - membersReported > LoadReportTimings.GROUP_SIZE_TTL_SECONDS / 2) {
       members = size;
       membersReported = now;
     }
@@ -82,7 +78,7 @@ public final class LoadHistory {
 
   /** Whether every report has expired. */
   public boolean isStale(long now) {
-    return now - lastUpdate > GROUP_SIZE_TTL_SECONDS;
+    return now - lastUpdate > LoadReportTimings.GROUP_SIZE_TTL_SECONDS;
   }
 
   public List<SplitMergePolicy.RangeStats> observe(List<KeyRange> current, long now) {
@@ -113,7 +109,7 @@ public final class LoadHistory {
         lagReported - laggingSince >= SUSTAINED_LAG_SECONDS && now - lagReported <= 1;
     return new SplitMergePolicy.Demand(
         minRanges,
-        now - membersReported <= GROUP_SIZE_TTL_SECONDS ? members : 0,
+        now - membersReported <= LoadReportTimings.GROUP_SIZE_TTL_SECONDS ? members : 0,
         sustained ? laggingMembers : 0,
         brokers);
   }

@@ -11,6 +11,7 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.RequestTimeouts;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
@@ -34,7 +35,7 @@ import java.util.function.Supplier;
  */
 public final class ClientSession {
   /** How long one request may take, retries included. */
-  public static final Duration REQUEST_LIMIT = Duration.ofSeconds(9);
+  public static final Duration REQUEST_LIMIT = RequestTimeouts.CLIENT_REQUEST;
 
   public static final Failure CLOSED = Failure.refused(ErrorCode.CLOSED, "It has been closed.");
 

@@ -10,6 +10,7 @@ import dev.keel.runtime.DiskFullException;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
+import dev.keel.storage.space.DiskFullRetries;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,7 @@ public final class SimBroker {
     } catch (DiskFullException full) {
       node = null;
       machine.kill();
-      machine.start().newLoop("waiting").schedule(BrokerNode.DISK_FULL_RETRY_DELAY, life::restart);
+      machine.start().newLoop("waiting").schedule(DiskFullRetries.STARTUP, life::restart);
     }
   }
 
