@@ -61,13 +61,13 @@ public final class BrokerNode {
     this.supervisor = supervisor;
     controlLoop = host.newLoop("control");
     dataLoop = host.newLoop("data");
-    Loop diskLoop = host.newLoop("identity");
+    Loop diskLoop = host.newLoop("metadata-files");
     directory = DataDirectory.claim(disk, settings.id(), controlLoop.random());
     Storage storage = recover(host, disk, settings, diskLoop.random());
     disk.reserveFor(storage.metadataHeadroom());
     DiskIdentity identity = directory.identity();
     healthMonitor =
-        new HealthMonitor(host.newLoop("vitals"), identity.disk(), this::announceCondition);
+        new HealthMonitor(host.newLoop("health"), identity.disk(), this::announceCondition);
     var watermarkTracker =
         new WatermarkTracker(
             identity,
@@ -126,7 +126,7 @@ public final class BrokerNode {
   public static BrokerNode start(
       Host host, Disk disk, BrokerSettings settings, ProcessSupervisor supervisor) {
     ReservedDisk reserved =
-        new ReservedDisk(disk, host.newLoop("reserve"), settings.storage().headroomBytes());
+        new ReservedDisk(disk, host.newLoop("disk-reserve"), settings.storage().headroomBytes());
     BrokerNode node = new BrokerNode(host, reserved, settings, supervisor);
     var control =
         new Network.Acceptor(node.controlLoop, connection -> node.control.get().accept(connection));

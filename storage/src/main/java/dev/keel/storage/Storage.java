@@ -40,7 +40,7 @@ public record Storage(
     JournalFileStart keepFrom = checkpoint.keepFrom();
 
     Loop journalLoop = host.newLoop("journal");
-    Loop sorterLoop = host.newLoop("sorter");
+    Loop sorterLoop = host.newLoop("compaction");
     DamageNotifier damageNotifier = new DamageNotifier();
     ReadThreadPool readThreadPool = new ReadThreadPool(host, disk, data, settings, damageNotifier);
     WriteBuffer writeBuffer = settings.newWriteBuffer();

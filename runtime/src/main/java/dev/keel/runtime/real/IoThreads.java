@@ -53,7 +53,7 @@ final class IoThreads {
   }
 
   private IoThread startThread() {
-    ioThreads.add(new IoThread(host.newIoThread("porter-" + ioThreads.size())));
+    ioThreads.add(new IoThread(host.newIoThread("io-" + ioThreads.size())));
     return ioThreads.getLast();
   }
 }
