@@ -37,7 +37,7 @@ public final class BenchmarkRun {
   private static final double LEAST_SHARE_OF_SPLITS = 0.95;
 
   /** What was seen while the run went on, as opposed to what the traces hold. */
-  private record Performance(
+  private record RunOutcome(
       double setupS,
       double clientCpuS,
       ServerFleet.@Nullable Usage servers,
@@ -77,7 +77,7 @@ public final class BenchmarkRun {
           "Faults can be applied only to brokers that the run starts itself: use a workload without any.");
     }
     MachineLimits machine = MachineLimits.measure(deployment.data());
-    Performance performance = perform();
+    RunOutcome performance = perform();
     progress.accept("Judging.");
     try {
       return score(
@@ -95,14 +95,14 @@ public final class BenchmarkRun {
     }
   }
 
-  private Performance perform() throws IOException, InterruptedException {
+  private RunOutcome perform() throws IOException, InterruptedException {
     long began = System.nanoTime();
     try (ServerFleet fleet =
             deployment.brokers().isEmpty()
                 ? ServerFleet.start(systemUnderTest, workload, deployment.data().resolve("brokers"))
                 : null;
         GeneratorPool generatorPool =
-            new GeneratorPool(deployment.crewFor(systemUnderTest, population))) {
+            new GeneratorPool(deployment.generatorSourceFor(systemUnderTest, population))) {
       List<String> brokers = fleet == null ? deployment.brokers() : fleet.addresses();
       try (SystemOperator operator = systemUnderTest.operate(brokers)) {
         setUp(operator, generatorPool, brokers);
@@ -131,7 +131,7 @@ public final class BenchmarkRun {
           progress.accept("Auditing.");
           errors.addAll(generatorPool.audit().problems());
           errors.addAll(fleet == null ? List.of() : fleet.unexpectedExits());
-          return new Performance(
+          return new RunOutcome(
               (zero - began) / 1e9,
               (after.cpuNanos() - before.cpuNanos()) / 1e9,
               used,
@@ -186,7 +186,7 @@ public final class BenchmarkRun {
         needsRepair ? applied.repairSeconds().orElse(Double.POSITIVE_INFINITY) : null);
   }
 
-  private RunResult score(Performance seen, Scores scores, MachineLimits machine) {
+  private RunResult score(RunOutcome seen, Scores scores, MachineLimits machine) {
     RunResult.Splits splits = seen.splits();
     if (!scores.correct()) {
       errors.add(

@@ -31,7 +31,7 @@ public record Deployment(
   private static final int MEMBERS_A_MIB = 8;
   private static final int EVENTS_A_MIB = 50;
 
-  GeneratorPool.Source crewFor(SystemUnderTest systemUnderTest, Population population) {
+  GeneratorPool.Source generatorSourceFor(SystemUnderTest systemUnderTest, Population population) {
     int cores = Runtime.getRuntime().availableProcessors();
     int count =
         generators > 0

@@ -59,7 +59,7 @@ record BillingPromises(
           committedCursorModels.put(
               key, new CommittedCursorModel(group.name(), key, start, receipts, findings));
         });
-    Function<TopicKey, CommittedCursorModel> ledgerOf =
+    Function<TopicKey, CommittedCursorModel> modelOf =
         key ->
             committedCursorModels.computeIfAbsent(
                 key, k -> new CommittedCursorModel(group.name(), key, 0, List.of(), findings));
@@ -67,7 +67,7 @@ record BillingPromises(
       ClientTrace trace = traces.of(query.call().client());
       for (TopicKey key : trace.keys()) {
         int position = Math.max(0, trace.of(key).getFirst().fate().position());
-        ledgerOf.apply(key).addQuery((ReadStart.Committed) query.beginning(), position);
+        modelOf.apply(key).addQuery((ReadStart.Committed) query.beginning(), position);
       }
     }
     if (drained) {
@@ -75,7 +75,7 @@ record BillingPromises(
           .flatMap(topic -> logs.ofTopic(topic).stream())
           .forEach(
               log ->
-                  ledgerOf
+                  modelOf
                       .apply(log.key())
                       .checkBilledUpTo(log.acknowledgedBefore(RecordOutcome.NEVER)));
     }

@@ -20,15 +20,15 @@ import java.util.stream.Collectors;
 /** All that coordinators say of one term, or of one generation, agrees. */
 final class CoordinatorPromises {
   /** A term or a generation of a group. */
-  private record Era(String group, long number) {}
+  private record GroupEpoch(String group, long number) {}
 
   private final History history;
   private final VerdictBuilder findings;
   private final Set<String> brokers = new HashSet<>();
-  private final Map<Era, String> coordinators = new HashMap<>();
+  private final Map<GroupEpoch, String> coordinators = new HashMap<>();
   private final Map<String, String> lastCoordinators = new HashMap<>();
-  private final Map<Era, Set<MemberId>> rosters = new HashMap<>();
-  private final Map<Era, Map<MemberId, Member>> members = new HashMap<>();
+  private final Map<GroupEpoch, Set<MemberId>> rosters = new HashMap<>();
+  private final Map<GroupEpoch, Map<MemberId, Member>> members = new HashMap<>();
 
   CoordinatorPromises(History history, VerdictBuilder findings) {
     this.history = history;
@@ -45,8 +45,9 @@ final class CoordinatorPromises {
   }
 
   private void check(Ask ask, Standing answer) {
-    Era generation = new Era(ask.group(), answer.token().generation().value());
-    Map<MemberId, Member> known = members.computeIfAbsent(generation, era -> new LinkedHashMap<>());
+    GroupEpoch generation = new GroupEpoch(ask.group(), answer.token().generation().value());
+    Map<MemberId, Member> known =
+        members.computeIfAbsent(generation, groupEpoch -> new LinkedHashMap<>());
     for (Member member : answer.members()) {
       known.merge(member.id(), member, (old, told) -> old.ownedKeys().isEmpty() ? told : old);
       known.values().stream()
@@ -55,9 +56,10 @@ final class CoordinatorPromises {
     }
     String coordinator = answer.coordinator();
     if (coordinator != null) {
-      checkCoordinator(ask, new Era(ask.group(), answer.token().term().value()), coordinator);
+      checkCoordinator(
+          ask, new GroupEpoch(ask.group(), answer.token().term().value()), coordinator);
       Set<MemberId> listed = answer.members().stream().map(Member::id).collect(Collectors.toSet());
-      if (!rosters.computeIfAbsent(generation, era -> listed).equals(listed)) {
+      if (!rosters.computeIfAbsent(generation, groupEpoch -> listed).equals(listed)) {
         breach(ask, known.keySet());
       }
     }
@@ -66,7 +68,7 @@ final class CoordinatorPromises {
     }
   }
 
-  private void checkCoordinator(Ask ask, Era term, String coordinator) {
+  private void checkCoordinator(Ask ask, GroupEpoch term, String coordinator) {
     String broker = coordinator.replaceFirst("@[^@]*$", "");
     if (!brokers.isEmpty() && !brokers.contains(broker)) {
       findings.breach(Promise.ONE_COORDINATOR, "%s names no broker of %s", ask, brokers);

@@ -21,8 +21,8 @@ final class FaultTimeline {
   private final Set<String> brokers = new HashSet<>();
   private final Set<String> pinned = new HashSet<>();
   private final List<Fault> faults;
-  private final Map<String, List<CallRecord>> troublesOfHosts = new HashMap<>();
-  private final NavigableSet<Long> diskHarms = new TreeSet<>();
+  private final Map<String, List<CallRecord>> faultsByHost = new HashMap<>();
+  private final NavigableSet<Long> diskFaults = new TreeSet<>();
   private final NavigableSet<Long> powerCuts = new TreeSet<>();
   private final LivenessWindows livenessWindows;
 
@@ -57,8 +57,8 @@ final class FaultTimeline {
     return pinned.contains(host);
   }
 
-  NavigableSet<Long> diskHarms() {
-    return diskHarms;
+  NavigableSet<Long> diskFaults() {
+    return diskFaults;
   }
 
   /** The times at which the last of the brokers lost its power. */
@@ -105,22 +105,22 @@ final class FaultTimeline {
   /**
    * Whether a host's clients are owed progress: they may go to any broker, and nothing ails them.
    */
-  boolean isOwed(String host, long from, long to) {
-    return !isPinned(host) && !isAiling(host, from - deadlines.recovery().toNanos(), to);
+  boolean isProgressOwed(String host, long from, long to) {
+    return !isPinned(host) && !isImpaired(host, from - deadlines.recovery().toNanos(), to);
   }
 
-  boolean isAiling(String host, long from, long to) {
-    return troublesOfHosts.getOrDefault(host, List.of()).stream()
+  boolean isImpaired(String host, long from, long to) {
+    return faultsByHost.getOrDefault(host, List.of()).stream()
         .anyMatch(trouble -> trouble.overlaps(from, to));
   }
 
   private void note(Fault fault) {
     long began = fault.call().invoked();
     for (String victim : fault.victims()) {
-      troublesOfHosts.computeIfAbsent(victim, unused -> new ArrayList<>()).add(fault.call());
+      faultsByHost.computeIfAbsent(victim, unused -> new ArrayList<>()).add(fault.call());
     }
     if (fault.harm() == FaultEffect.DISK) {
-      diskHarms.add(began);
+      diskFaults.add(began);
     } else if (fault.harm() == FaultEffect.UNPLUGGED
         && faults(began, began)
             .filter(

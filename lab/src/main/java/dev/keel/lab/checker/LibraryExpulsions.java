@@ -43,7 +43,7 @@ record LibraryExpulsions(FaultTimeline faultTimeline, VerdictBuilder findings) {
   private void checkDenial(List<InGroup> untilDenial, long from) {
     CallRecord denial = untilDenial.getLast().call();
     if (faultTimeline.livenessWindows().promisesProgressThroughout(from, denial.returned())
-        && faultTimeline.isOwed(denial.host(), from, denial.returned())
+        && faultTimeline.isProgressOwed(denial.host(), from, denial.returned())
         && committedPromptly(untilDenial, from)) {
       findings.breach(
           Promise.PROGRESS, "%s, though it had committed in time", untilDenial.getLast());

@@ -28,16 +28,16 @@ final class LivenessWindows {
    * @param graceUntil nothing is due before this, because of what came earlier
    * @param recovered when the recovery from the last worse trouble was due
    */
-  private record Spell(long from, long to, long graceUntil, long recovered, boolean brokerLost) {
+  private record Window(long from, long to, long graceUntil, long recovered, boolean brokerLost) {
     long due(long since, Duration allowed) {
       return Math.max(Math.max(since, from) + allowed.toNanos(), graceUntil);
     }
   }
 
   /** What cannot be counted as some brokers' being gone. */
-  private static final int STORM = Integer.MAX_VALUE;
+  private static final int BEYOND_PROMISE = Integer.MAX_VALUE;
 
-  private final NavigableMap<Long, Spell> spells = new TreeMap<>();
+  private final NavigableMap<Long, Window> windows = new TreeMap<>();
   private final Set<String> brokers;
 
   LivenessWindows(
@@ -60,8 +60,9 @@ final class LivenessWindows {
         grace = Math.max(grace, from + deadlines.settling().toNanos());
       }
       if (lost <= 1) {
-        spells.put(
-            from, new Spell(from, requireNonNull(edges.higher(from)), grace, recovered, lost == 1));
+        windows.put(
+            from,
+            new Window(from, requireNonNull(edges.higher(from)), grace, recovered, lost == 1));
       }
       lastEdge = from;
       before = lost;
@@ -77,8 +78,8 @@ final class LivenessWindows {
     return since + allowed.toNanos() < until
         && during(since, until)
             .anyMatch(
-                spell ->
-                    spell.due(since, allowed) + timeout.toNanos() < Math.min(until, spell.to()));
+                window ->
+                    window.due(since, allowed) + timeout.toNanos() < Math.min(until, window.to()));
   }
 
   /**
@@ -90,10 +91,11 @@ final class LivenessWindows {
       return false;
     }
     long losses = 0;
-    for (Spell spell : during(silent, until).toList()) {
-      losses += spell.brokerLost() ? 1 : 0;
-      long counted = Math.max(silent + Math.max(1, losses) * failover.toNanos(), spell.recovered());
-      if (Math.max(counted + timeout.toNanos(), spell.from()) < Math.min(until, spell.to())) {
+    for (Window window : during(silent, until).toList()) {
+      losses += window.brokerLost() ? 1 : 0;
+      long counted =
+          Math.max(silent + Math.max(1, losses) * failover.toNanos(), window.recovered());
+      if (Math.max(counted + timeout.toNanos(), window.from()) < Math.min(until, window.to())) {
         return true;
       }
     }
@@ -103,32 +105,32 @@ final class LivenessWindows {
   /** Whether at most one broker was gone between two times, and no worse trouble was recent. */
   boolean promisesProgressThroughout(long from, long to) {
     long reached = from;
-    for (Spell spell : during(from, to).toList()) {
-      if (spell.from() > reached || spell.recovered() > from) {
+    for (Window window : during(from, to).toList()) {
+      if (window.from() > reached || window.recovered() > from) {
         return false;
       }
-      reached = Math.max(reached, spell.to());
+      reached = Math.max(reached, window.to());
     }
     return reached >= to;
   }
 
   /** Whether a time lies in the grace that follows some fault. */
   boolean isInGrace(long time) {
-    Map.Entry<Long, Spell> spell = spells.floorEntry(time);
-    return spell != null && time < spell.getValue().graceUntil();
+    Map.Entry<Long, Window> window = windows.floorEntry(time);
+    return window != null && time < window.getValue().graceUntil();
   }
 
   boolean isTimedDuringLoss(long time) {
-    Map.Entry<Long, Spell> entry = spells.floorEntry(time);
+    Map.Entry<Long, Window> entry = windows.floorEntry(time);
     return entry != null
         && entry.getValue().brokerLost()
         && entry.getValue().graceUntil() <= time
         && time < entry.getValue().to();
   }
 
-  private Stream<Spell> during(long since, long until) {
-    long first = Objects.requireNonNullElse(spells.floorKey(since), since);
-    return spells.subMap(first, until).values().stream();
+  private Stream<Window> during(long since, long until) {
+    long first = Objects.requireNonNullElse(windows.floorKey(since), since);
+    return windows.subMap(first, until).values().stream();
   }
 
   private boolean strikesCluster(Fault fault) {
@@ -140,7 +142,7 @@ final class LivenessWindows {
     for (Fault fault : faults) {
       if (fault.call().invoked() <= time && time <= fault.call().returned()) {
         if (!fault.harm().isLoss() || fault.victims().isEmpty()) {
-          return STORM;
+          return BEYOND_PROMISE;
         }
         fault.victims().stream().filter(brokers::contains).forEach(lost::add);
       }

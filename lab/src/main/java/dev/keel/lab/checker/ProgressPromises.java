@@ -25,21 +25,21 @@ import java.util.Objects;
 /** Nothing sticks: whoever keeps asking is served in time, and is given what was acknowledged. */
 final class ProgressPromises {
   /** What a client asks for again and again. */
-  private record Errand(String client, String host, Class<?> kind, Object subject) {}
+  private record RepeatedCall(String client, String host, Class<?> kind, Object subject) {}
 
   /** A run of attempts, with hardly a break, that got nothing. */
   private record Wait(long since, long until) {}
 
   /** A member cannot have waited for a record since before it had its key. */
-  private record Tenure(Generation generation, long since) {}
+  private record KeyOwnership(Generation generation, long since) {}
 
   private final History history;
   private final ObservedLogs logs;
   private final FaultTimeline faultTimeline;
   private final VerdictBuilder findings;
   private final ShortTimeouts shortTimeouts;
-  private final Map<Errand, Wait> waits = new HashMap<>();
-  private final Map<String, Tenure> tenures = new HashMap<>();
+  private final Map<RepeatedCall, Wait> waits = new HashMap<>();
+  private final Map<String, KeyOwnership> ownerships = new HashMap<>();
   private final Map<List<String>, FencingToken> commitTokens = new HashMap<>();
   private final long healed;
 
@@ -86,7 +86,7 @@ final class ProgressPromises {
       breach(promise, operation, since);
     }
     if (faultTimeline.livenessWindows().isTimedDuringLoss(call.invoked())
-        && faultTimeline.isOwed(call.host(), since, call.returned())) {
+        && faultTimeline.isProgressOwed(call.host(), since, call.returned())) {
       findings.reach(CoverageCase.TIMED_DURING_LOSS);
     }
   }
@@ -119,7 +119,7 @@ final class ProgressPromises {
   private void checkPage(Receiving page) {
     CallRecord call = page.call();
     boolean idle = page.events().isEmpty() && (call.isOk() || call.isUnserved());
-    long ready = Math.max(waitingSince(page, "", idle), tenureOf(page));
+    long ready = Math.max(waitingSince(page, "", idle), ownershipOf(page));
     long since =
         page.events().stream()
             .map(logs::find)
@@ -148,7 +148,7 @@ final class ProgressPromises {
         && history
             .all(InGroup.class)
             .filter(other -> other.group().equals(fetch.group()) && !other.isDescription())
-            .anyMatch(other -> faultTimeline.isAiling(other.call().host(), lately, until));
+            .anyMatch(other -> faultTimeline.isImpaired(other.call().host(), lately, until));
   }
 
   private void checkAfterHealing(Produce produce) {
@@ -157,14 +157,14 @@ final class ProgressPromises {
         && call.isUnserved()
         && !call.failedWith(ErrorCode.CLOSED)
         && !faultTimeline.livenessWindows().isInGrace(call.invoked())
-        && faultTimeline.isOwed(call.host(), call.invoked(), call.returned())) {
+        && faultTimeline.isProgressOwed(call.host(), call.invoked(), call.returned())) {
       findings.breach(Promise.PROGRESS, "%s came after healing", produce);
     }
   }
 
   private boolean isLate(CallRecord call, long since, Duration allowed, Duration timeout) {
     return faultTimeline.livenessWindows().isOverdue(since, call.returned(), allowed, timeout)
-        && faultTimeline.isOwed(call.host(), since, call.returned());
+        && faultTimeline.isProgressOwed(call.host(), since, call.returned());
   }
 
   private void breach(Promise promise, Operation late, long since) {
@@ -182,25 +182,27 @@ final class ProgressPromises {
   /** When the client began to ask for this. If it was in vain, the wait goes on. */
   private long waitingSince(Operation operation, Object subject, boolean inVain) {
     CallRecord call = operation.call();
-    Errand errand = new Errand(call.client(), call.host(), operation.getClass(), subject);
-    Wait wait = waits.remove(errand);
+    RepeatedCall repeatedCall =
+        new RepeatedCall(call.client(), call.host(), operation.getClass(), subject);
+    Wait wait = waits.remove(repeatedCall);
     long longestBreak = faultTimeline.deadlines().failover().toNanos() / 4;
     boolean goesOn = wait != null && call.invoked() - wait.until() <= longestBreak;
     long since = goesOn ? Math.min(requireNonNull(wait).since(), call.invoked()) : call.invoked();
     if (inVain) {
-      waits.put(errand, new Wait(since, call.returned()));
+      waits.put(repeatedCall, new Wait(since, call.returned()));
     }
     return since;
   }
 
-  private long tenureOf(Receiving page) {
+  private long ownershipOf(Receiving page) {
     if (!(page instanceof Fetch fetch && fetch.call().isOk())) {
       return Long.MIN_VALUE;
     }
     CallRecord call = fetch.call();
-    Tenure now =
-        new Tenure(fetch.generation(), fetch.token() == null ? call.returned() : call.invoked());
-    return tenures
+    KeyOwnership now =
+        new KeyOwnership(
+            fetch.generation(), fetch.token() == null ? call.returned() : call.invoked());
+    return ownerships
         .merge(
             call.client(),
             now,

@@ -64,7 +64,7 @@ record RecordPromises(
     } else if (record.isStored()) {
       findings.reach(CoverageCase.ACKNOWLEDGED_PRODUCE);
       countIfSoonAfter(
-          record, faultTimeline.diskHarms(), CoverageCase.ACKNOWLEDGED_BEFORE_DISK_HARM);
+          record, faultTimeline.diskFaults(), CoverageCase.ACKNOWLEDGED_BEFORE_DISK_HARM);
       countIfSoonAfter(
           record, faultTimeline.powerCuts(), CoverageCase.ACKNOWLEDGED_BEFORE_POWER_CUT);
     }

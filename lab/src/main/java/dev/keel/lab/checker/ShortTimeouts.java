@@ -32,7 +32,10 @@ final class ShortTimeouts {
     history
         .all(Hasty.class)
         .forEach(one -> timeouts.put(one.call().client(), Duration.ofMillis(one.timeoutMillis())));
-    history.all(Produce.class).filter(produce -> !isHasty(produce)).forEach(this::addWitness);
+    history
+        .all(Produce.class)
+        .filter(produce -> !isHasty(produce))
+        .forEach(this::addPatientProducer);
   }
 
   boolean isHasty(Produce produce) {
@@ -59,7 +62,7 @@ final class ShortTimeouts {
     return often ? quick.getFirst() : end;
   }
 
-  private void addWitness(Produce produce) {
+  private void addPatientProducer(Produce produce) {
     patient
         .computeIfAbsent(new Path(produce), unused -> new TreeMap<>())
         .put(produce.call().invoked(), produce.call());

@@ -15,14 +15,14 @@ import picocli.CommandLine.Parameters;
     footer = "%nExample:%n  keel-lab generate alpha:7300")
 final class GenerateCommand implements Callable<Integer> {
   @Parameters(paramLabel = "CONDUCTOR", description = "Its HOST:PORT.")
-  String conductor;
+  String controller;
 
   @Option(names = "--scratch", paramLabel = "DIR", description = "Where to keep the trace.")
   Path scratch = Workspace.forTraces();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    GeneratorProcess.work(Address.parse(conductor), scratch, SystemsUnderTest::named);
+    GeneratorProcess.work(Address.parse(controller), scratch, SystemsUnderTest::named);
     return 0;
   }
 }

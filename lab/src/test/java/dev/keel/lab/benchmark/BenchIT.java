@@ -81,7 +81,7 @@ class BenchIT {
   @Test
   void generatorsThatDialInDriveBrokersThatAreRunningAlready() throws IOException {
     try (DevClusterFixture cluster = DevClusterFixture.start()) {
-      String conductor = sandbox.ports().address(0);
+      String controller = sandbox.ports().address(0);
       TestProcess bench =
           lab(
               "bench",
@@ -90,11 +90,11 @@ class BenchIT {
               "--server",
               cluster.servers(),
               "--listen",
-              conductor,
+              controller,
               "--generators",
               "2");
       List<TestProcess> generators =
-          List.of(lab("generate", conductor), lab("generate", conductor));
+          List.of(lab("generate", controller), lab("generate", controller));
 
       JsonNode result = correct(bench);
 

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** Holds the traces of a run against its schedule. */
 public final class RunAnalyzer {
   /** What one thread's tally may take for each second of the run. */
-  private static final int TALLY_BYTES_A_SECOND = 32 << 10;
+  private static final int ACCUMULATOR_BYTES_A_SECOND = 32 << 10;
 
   private final AnalysisContext run;
   private final Supplier<LatencyAccumulator> newAccumulator;
@@ -105,7 +105,7 @@ public final class RunAnalyzer {
   private static int threads(MeasurementWindows windows) {
     Runtime jvm = Runtime.getRuntime();
     return Math.clamp(
-        jvm.maxMemory() / 8 / TALLY_BYTES_A_SECOND / windows.seconds(),
+        jvm.maxMemory() / 8 / ACCUMULATOR_BYTES_A_SECOND / windows.seconds(),
         1,
         jvm.availableProcessors());
   }

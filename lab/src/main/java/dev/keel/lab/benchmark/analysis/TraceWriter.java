@@ -28,7 +28,8 @@ final class TraceWriter implements AutoCloseable {
   private static final int MOST_WAITING = (256 << 20) / (TRAY_NUMBERS * Long.BYTES);
 
   private final BlockingQueue<LongBuffer> full = new LinkedBlockingQueue<>(MOST_WAITING);
-  private final Tray[] trays = Stream.generate(Tray::new).limit(TRAYS).toArray(Tray[]::new);
+  private final RowBuffer[] trays =
+      Stream.generate(RowBuffer::new).limit(TRAYS).toArray(RowBuffer[]::new);
   private final TraceLayout layout;
   private final CompletableFuture<Void> written = new CompletableFuture<>();
   private volatile boolean closed;
@@ -53,7 +54,7 @@ final class TraceWriter implements AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
-      Arrays.stream(trays).forEach(Tray::flush);
+      Arrays.stream(trays).forEach(RowBuffer::flush);
       enqueue(LongBuffer.allocate(0));
     }
     written.join();
@@ -105,7 +106,7 @@ final class TraceWriter implements AutoCloseable {
   }
 
   /** Rows as they come, each led by its stream and its length. */
-  private final class Tray {
+  private final class RowBuffer {
     private LongBuffer rows = LongBuffer.allocate(0);
 
     synchronized void add(int stream, long[] row) {

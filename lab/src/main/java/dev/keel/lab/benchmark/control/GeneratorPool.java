@@ -37,7 +37,7 @@ public final class GeneratorPool implements AutoCloseable {
 
   private final Source source;
   private final ChildProcesses children = new ChildProcesses();
-  private final List<ControlConnection> hands = new ArrayList<>();
+  private final List<ControlConnection> connections = new ArrayList<>();
   private final List<Offset> offsets = new ArrayList<>();
   private long clockErrorNanos;
 
@@ -47,30 +47,32 @@ public final class GeneratorPool implements AutoCloseable {
 
   /** Waits for every process, and has each begin to set up its share. */
   public void setUp(RunSpec runSpec, List<String> brokers, Path logs) throws IOException {
-    try (ServerSocket door = openDoor(logs)) {
+    try (ServerSocket door = listen(logs)) {
       door.setSoTimeout((int) ARRIVAL_LIMIT.toMillis());
-      while (hands.size() < source.count()) {
-        hands.add(new ControlConnection(door.accept()));
+      while (connections.size() < source.count()) {
+        connections.add(new ControlConnection(door.accept()));
       }
     }
 
-    tell(
-        hand -> new ControlMessage.SetUp(runSpec, brokers, new GeneratorShard(hand, hands.size())));
+    broadcast(
+        hand ->
+            new ControlMessage.SetUp(
+                runSpec, brokers, new GeneratorShard(hand, connections.size())));
   }
 
   public GeneratorCounts counts() throws IOException {
-    return tell(hand -> new ControlMessage.Report());
+    return broadcast(hand -> new ControlMessage.Report());
   }
 
   /**
    * Has the first phase begin after {@code notice}, and gives that moment on this process's clock.
    */
   public long begin(Duration notice) throws IOException {
-    for (ControlConnection hand : hands) {
+    for (ControlConnection hand : connections) {
       offsets.add(offsetOf(hand));
     }
     long zero = System.nanoTime() + notice.toNanos();
-    tell(hand -> new ControlMessage.Begin(zero + offsets.get(hand).nanos()));
+    broadcast(hand -> new ControlMessage.Begin(zero + offsets.get(hand).nanos()));
     return zero;
   }
 
@@ -81,23 +83,23 @@ public final class GeneratorPool implements AutoCloseable {
 
   /** Clocks drift, so they are compared again. */
   public void endDrain() throws IOException {
-    tell(hand -> new ControlMessage.EndDrain());
-    for (int i = 0; i < hands.size(); i++) {
+    broadcast(hand -> new ControlMessage.EndDrain());
+    for (int i = 0; i < connections.size(); i++) {
       Offset first = offsets.get(i);
-      Offset last = offsetOf(hands.get(i));
+      Offset last = offsetOf(connections.get(i));
       long errorAtLast = Math.abs(last.nanos() - first.nanos()) + last.errorNanos();
       clockErrorNanos = Math.max(clockErrorNanos, 2 * Math.max(first.errorNanos(), errorAtLast));
     }
   }
 
   public GeneratorCounts audit() throws IOException {
-    return tell(hand -> new ControlMessage.Audit());
+    return broadcast(hand -> new ControlMessage.Audit());
   }
 
   public List<Path> collectTraces(Path directory) throws IOException {
-    tell(hand -> new ControlMessage.HandIn());
+    broadcast(hand -> new ControlMessage.HandIn());
     List<Path> traces = new ArrayList<>();
-    for (ControlConnection hand : hands) {
+    for (ControlConnection hand : connections) {
       traces.add(directory.resolve("trace-" + traces.size()));
       hand.receiveFile(traces.getLast());
     }
@@ -106,13 +108,13 @@ public final class GeneratorPool implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (ControlConnection hand : hands) {
+    for (ControlConnection hand : connections) {
       hand.close();
     }
     children.close();
   }
 
-  private ServerSocket openDoor(Path logs) throws IOException {
+  private ServerSocket listen(Path logs) throws IOException {
     return switch (source) {
       case Source.Remote(int count, Address listen) ->
           new ServerSocket(listen.port(), count, InetAddress.getByName(listen.host()));
@@ -131,12 +133,12 @@ public final class GeneratorPool implements AutoCloseable {
   }
 
   /** Cues all before hearing any, so that they work side by side. */
-  private GeneratorCounts tell(IntFunction<ControlMessage> controlMessage) throws IOException {
-    for (int i = 0; i < hands.size(); i++) {
-      hands.get(i).write(ControlMessage.class, controlMessage.apply(i));
+  private GeneratorCounts broadcast(IntFunction<ControlMessage> controlMessage) throws IOException {
+    for (int i = 0; i < connections.size(); i++) {
+      connections.get(i).write(ControlMessage.class, controlMessage.apply(i));
     }
     List<GeneratorCounts> all = new ArrayList<>();
-    for (ControlConnection hand : hands) {
+    for (ControlConnection hand : connections) {
       all.add(hand.read(ControlMessage.Status.class).counts());
     }
     return all.stream().reduce(GeneratorCounts::plus).orElseThrow();

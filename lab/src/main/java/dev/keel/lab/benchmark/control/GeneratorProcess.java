@@ -22,11 +22,11 @@ public final class GeneratorProcess {
 
   /** Returns when the run is over, and throws if the conductor goes away before. */
   public static void work(
-      Address conductor, Path scratch, Function<String, SystemUnderTest> systemUnderTests)
+      Address controller, Path scratch, Function<String, SystemUnderTest> systemUnderTests)
       throws IOException, InterruptedException {
     Path trace = Files.createTempFile(scratch, "keel-trace-", "");
     trace.toFile().deleteOnExit();
-    try (ControlConnection controlConnection = new ControlConnection(dial(conductor))) {
+    try (ControlConnection controlConnection = new ControlConnection(dial(controller))) {
       ControlMessage.SetUp setUp =
           (ControlMessage.SetUp) controlConnection.read(ControlMessage.class);
       Population population = Population.of(setUp.runSpec().workload());
@@ -66,11 +66,11 @@ public final class GeneratorProcess {
         new ControlMessage.Status(System.nanoTime(), generator.counts()));
   }
 
-  private static Socket dial(Address conductor) throws IOException, InterruptedException {
+  private static Socket dial(Address controller) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + DIAL_LIMIT.toNanos();
     while (true) {
       try {
-        return new Socket(conductor.host(), conductor.port());
+        return new Socket(controller.host(), controller.port());
       } catch (ConnectException notYet) {
         if (deadline - System.nanoTime() < 0) {
           throw notYet;

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Processes that end with this object or with the JVM, even one that is killed outright. */
 public final class ChildProcesses implements AutoCloseable {
   private static final List<String> DIE_WITH_PARENT = List.of("setpriv", "--pdeathsig", "KILL");
-  private static final long PATIENCE_SECONDS = 30;
+  private static final long TIMEOUT_SECONDS = 30;
 
   /** To Linux a parent is a thread, so every child is started by one that outlives it. */
   private final ExecutorService parent =
@@ -55,6 +55,6 @@ public final class ChildProcesses implements AutoCloseable {
 
   /** It waits even on an interrupted thread, which is just the kind that cleans up. */
   static void awaitExit(Process process) {
-    process.onExit().orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+    process.onExit().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
   }
 }

@@ -43,9 +43,9 @@ final class FaultExecution {
       if (!context.timeline().reach(atNanos)) {
         throw new IllegalStateException("The run ended before its time.");
       }
-      List<Integer> targets = aim(earlier);
+      List<Integer> targets = chooseTargets(earlier);
       aimed.complete(targets);
-      strike(targets);
+      inject(targets);
       applied = true;
     } catch (CompletionException e) {
       note = "Its targets could not be found out in time: " + e.getCause();
@@ -70,7 +70,7 @@ final class FaultExecution {
         (note + uncounted).strip());
   }
 
-  private List<Integer> aim(List<FaultExecution> earlier) {
+  private List<Integer> chooseTargets(List<FaultExecution> earlier) {
     Set<Integer> busy = new HashSet<>();
     for (FaultExecution other : earlier) {
       if (other.untilNanos > atNanos) {
@@ -87,12 +87,12 @@ final class FaultExecution {
     return targets;
   }
 
-  private void strike(List<Integer> targets) {
+  private void inject(List<Integer> targets) {
     RunTimeline timeline = context.timeline();
     startedNanos = timeline.now();
     recoveryObserver.watch(faultTargets.coordinators());
     FaultInjector harm = new FaultInjector(context.fleet(), timeline, targets);
-    Runnable undo = harm.inflict(fault.kind(), untilNanos);
+    Runnable undo = harm.inject(fault.kind(), untilNanos);
     note = "";
     if (fault.forS() > 0) {
       if (!timeline.reach(untilNanos)) {

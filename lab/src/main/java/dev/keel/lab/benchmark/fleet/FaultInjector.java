@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 final class FaultInjector {
   private static final long STUTTER_NANOS = TimeSpan.nanos(0.5);
   private static final long STUTTER_STOPPED_NANOS = TimeSpan.nanos(0.4);
-  private static final long GLANCE_NANOS = TimeSpan.nanos(0.005);
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final long POLL_NANOS = TimeSpan.nanos(0.005);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SILENCE = Duration.ofMillis(500);
 
   private final ServerFleet fleet;
@@ -29,8 +29,8 @@ final class FaultInjector {
   }
 
   /** Begins the harm, and returns what undoes it. That may be as late as {@code untilNanos}. */
-  Runnable inflict(FaultKind kind, long untilNanos) {
-    if (!lives().allMatch(ServerProcess::isAlive)) {
+  Runnable inject(FaultKind kind, long untilNanos) {
+    if (!processes().allMatch(ServerProcess::isAlive)) {
       throw new IllegalStateException("A target was not running.");
     }
     return switch (kind) {
@@ -45,7 +45,7 @@ final class FaultInjector {
   }
 
   private Runnable kill() {
-    lives().forEach(ServerProcess::kill);
+    processes().forEach(ServerProcess::kill);
     verify("die", serverProcess -> !serverProcess.isAlive());
     return () -> {
       machines.forEach(FleetServer::start);
@@ -60,21 +60,21 @@ final class FaultInjector {
   }
 
   private Runnable terminate(long untilNanos) {
-    lives().forEach(ServerProcess::terminate);
-    while (lives().anyMatch(ServerProcess::isAlive)
+    processes().forEach(ServerProcess::terminate);
+    while (processes().anyMatch(ServerProcess::isAlive)
         && timeline.now() < untilNanos
-        && timeline.reach(timeline.now() + 10 * GLANCE_NANOS)) {
+        && timeline.reach(timeline.now() + 10 * POLL_NANOS)) {
       // A clean shutdown can be much work, and it counts.
-      lives().forEach(ServerProcess::measure);
+      processes().forEach(ServerProcess::measure);
     }
     return kill();
   }
 
   private Runnable pause() {
-    lives().forEach(serverProcess -> serverProcess.signal("STOP"));
+    processes().forEach(serverProcess -> serverProcess.signal("STOP"));
     verify("stop", ServerProcess::isStopped);
     return () -> {
-      lives().forEach(serverProcess -> serverProcess.signal("CONT"));
+      processes().forEach(serverProcess -> serverProcess.signal("CONT"));
       verify("wake", serverProcess -> serverProcess.isAlive() && !serverProcess.isStopped());
     };
   }
@@ -90,7 +90,7 @@ final class FaultInjector {
 
   private Runnable partition() {
     Namespaces network = fleet.namespaces();
-    Runnable mend =
+    Runnable heal =
         network.drop(
             PacketFlow.between(network.hosts(targets), network.hosts(network.others(targets))));
     Parallel.forEach(
@@ -102,20 +102,20 @@ final class FaultInjector {
             throw new IllegalStateException("Traffic still passed the partition.");
           }
         });
-    return mend;
+    return heal;
   }
 
-  private Stream<ServerProcess> lives() {
+  private Stream<ServerProcess> processes() {
     return machines.stream().map(FleetServer::serverProcess);
   }
 
   private void verify(String verb, Predicate<ServerProcess> tookHold) {
-    long deadline = timeline.now() + PATIENCE.toNanos();
-    while (!lives().allMatch(tookHold)) {
+    long deadline = timeline.now() + TIMEOUT.toNanos();
+    while (!processes().allMatch(tookHold)) {
       if (timeline.now() > deadline) {
         throw new IllegalStateException("A target did not " + verb + ".");
       }
-      LockSupport.parkNanos(GLANCE_NANOS);
+      LockSupport.parkNanos(POLL_NANOS);
     }
   }
 }

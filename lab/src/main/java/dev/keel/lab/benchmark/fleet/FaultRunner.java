@@ -30,7 +30,7 @@ public final class FaultRunner implements AutoCloseable {
       OptionalDouble repairSeconds,
       String note) {}
 
-  private static final long PATIENCE_SECONDS = 30;
+  private static final long TIMEOUT_SECONDS = 30;
 
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("fault-", 0).daemon().factory());
@@ -67,7 +67,7 @@ public final class FaultRunner implements AutoCloseable {
     timeline.end();
     threads.shutdown();
     try {
-      threads.awaitTermination(PATIENCE_SECONDS, TimeUnit.SECONDS);
+      threads.awaitTermination(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

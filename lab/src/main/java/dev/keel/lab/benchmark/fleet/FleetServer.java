@@ -21,7 +21,7 @@ public final class FleetServer {
   private final FleetNetwork network;
   private final ChildProcesses children;
   private final Path log;
-  private final List<ServerProcess> lives = new CopyOnWriteArrayList<>();
+  private final List<ServerProcess> incarnations = new CopyOnWriteArrayList<>();
   private boolean retired;
 
   FleetServer(
@@ -60,17 +60,17 @@ public final class FleetServer {
   }
 
   public void start() {
-    lives.add(
+    incarnations.add(
         new ServerProcess(children.start(network.enter(site.index(), server.command()), log)));
   }
 
   /** The process that was started last. */
   public ServerProcess serverProcess() {
-    return lives.getLast();
+    return incarnations.getLast();
   }
 
-  Stream<ServerProcess> lives() {
-    return lives.stream();
+  Stream<ServerProcess> incarnations() {
+    return incarnations.stream();
   }
 
   boolean owns(int port) {
@@ -78,7 +78,7 @@ public final class FleetServer {
   }
 
   Stream<String> unexpectedExits() {
-    return lives()
+    return incarnations()
         .flatMapToInt(serverProcess -> serverProcess.unexpectedExit().stream())
         .mapToObj(
             status ->

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  */
 public final class Namespaces implements FleetNetwork {
   /** How many addresses a server has. Servers and most clients use only door 0. */
-  public static final int DOORS = 3;
+  public static final int ZONES = 3;
 
   private static final int FIRST_NET = 213;
   private static final int TIMED_OUT = 124;
@@ -51,7 +51,7 @@ public final class Namespaces implements FleetNetwork {
       for (int server = 0; server < servers; server++) {
         holders.add(hold());
         Shell.require(in(holders.get(server)) + "ip link set lo up");
-        wire(in(holders.get(server)), "server" + server, everyDoor(server + 1));
+        wire(in(holders.get(server)), "server" + server, everyZoneAddress(server + 1));
       }
     } catch (RuntimeException e) {
       close();
@@ -84,8 +84,8 @@ public final class Namespaces implements FleetNetwork {
   }
 
   /** One of the addresses of the server whose first is {@code host}. */
-  public String door(String host, int door) {
-    return address(door, Integer.parseInt(host.substring(host.lastIndexOf('.') + 1)));
+  public String zoneAddress(String host, int zone) {
+    return address(zone, Integer.parseInt(host.substring(host.lastIndexOf('.') + 1)));
   }
 
   /** Where clients call from. */
@@ -167,18 +167,18 @@ public final class Namespaces implements FleetNetwork {
                 addresses.getFirst(),
                 String.join(" ", addresses),
                 address(0, ROUTER),
-                String.join(" ", everyDoor(0)),
+                String.join(" ", everyZoneAddress(0)),
                 inside,
                 router.pid(),
                 in(router)));
   }
 
-  private List<String> everyDoor(int number) {
-    return IntStream.range(0, DOORS).mapToObj(door -> address(door, number)).toList();
+  private List<String> everyZoneAddress(int number) {
+    return IntStream.range(0, ZONES).mapToObj(zone -> address(zone, number)).toList();
   }
 
-  private String address(int door, int number) {
-    return "127.%d.%d.%d".formatted(FIRST_NET + subnet / 256 * DOORS + door, subnet % 256, number);
+  private String address(int zone, int number) {
+    return "127.%d.%d.%d".formatted(FIRST_NET + subnet / 256 * ZONES + zone, subnet % 256, number);
   }
 
   private static String in(Process holder) {

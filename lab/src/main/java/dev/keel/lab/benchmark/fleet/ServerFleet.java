@@ -69,7 +69,7 @@ public final class ServerFleet implements AutoCloseable {
 
   public Usage usage() {
     List<ServerProcess.Used> used =
-        machines.stream().flatMap(FleetServer::lives).map(ServerProcess::measure).toList();
+        machines.stream().flatMap(FleetServer::incarnations).map(ServerProcess::measure).toList();
     return new Usage(
         used.stream().mapToDouble(ServerProcess.Used::cpuSeconds).sum(),
         used.stream().mapToLong(ServerProcess.Used::peakResidentBytes).max().orElse(0),
@@ -149,7 +149,7 @@ public final class ServerFleet implements AutoCloseable {
   }
 
   private synchronized void clear() {
-    machines.stream().flatMap(FleetServer::lives).forEach(ServerProcess::kill);
+    machines.stream().flatMap(FleetServer::incarnations).forEach(ServerProcess::kill);
     children.close();
     network.close();
     ports.forEach(PortBlock::close);

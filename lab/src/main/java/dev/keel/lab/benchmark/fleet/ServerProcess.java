@@ -11,7 +11,7 @@ public final class ServerProcess {
   private final Process process;
   private final ProcFs proc;
   private Used used = new Used(0, 0, 0);
-  private volatile boolean doomed;
+  private volatile boolean exitExpected;
 
   ServerProcess(Process process) {
     this.process = process;
@@ -48,7 +48,7 @@ public final class ServerProcess {
 
   /** The exit status, if it ended without having been told to. */
   OptionalInt unexpectedExit() {
-    return isAlive() || doomed ? OptionalInt.empty() : OptionalInt.of(process.exitValue());
+    return isAlive() || exitExpected ? OptionalInt.empty() : OptionalInt.of(process.exitValue());
   }
 
   /** Linux forgets a process as it ends, so this is as of the last call that found it alive. */
@@ -66,13 +66,13 @@ public final class ServerProcess {
 
   /** Sends SIGKILL. */
   public void kill() {
-    doom();
+    expectExit();
     process.destroyForcibly();
   }
 
   /** Sends SIGTERM. */
   public void terminate() {
-    doom();
+    expectExit();
     process.destroy();
   }
 
@@ -83,10 +83,10 @@ public final class ServerProcess {
     }
   }
 
-  private void doom() {
+  private void expectExit() {
     measure();
     if (isAlive()) {
-      doomed = true;
+      exitExpected = true;
     }
   }
 }

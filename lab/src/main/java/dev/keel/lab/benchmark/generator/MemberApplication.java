@@ -12,13 +12,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One member's application, from its join to its exit or the end of the run. */
-final class MemberApplication implements GeneratorContext.Part, SystemMember.Witness {
+final class MemberApplication implements GeneratorContext.Part, SystemMember.Listener {
   private static final int BATCH = 5000;
   private static final long SETUP_POLL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_POLL_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** By then a crashed member has timed out, and what it holds in this process can be freed. */
-  private static final Duration BURIAL = Duration.ofSeconds(15);
+  private static final Duration SESSION_EXPIRY_WAIT = Duration.ofSeconds(15);
 
   private final GeneratorContext context;
   private final int index;
@@ -163,7 +163,7 @@ final class MemberApplication implements GeneratorContext.Part, SystemMember.Wit
     }
     long polledNanos = context.clock.now();
     for (Payloads.Event event : polled) {
-      long heldNanos = slow ? dawdle(event) : polledNanos;
+      long heldNanos = slow ? slowHandlingNanos(event) : polledNanos;
       context.recorder.delivered(
           event.id(),
           event.topic(),
@@ -180,7 +180,7 @@ final class MemberApplication implements GeneratorContext.Part, SystemMember.Wit
   }
 
   /** Half speed: an event intended for t is handled at 2t, or when the drain begins. */
-  private long dawdle(Payloads.Event event) {
+  private long slowHandlingNanos(Payloads.Event event) {
     context.clock.sleepUntil(
         Math.min(2 * event.intendedNanos(), context.population.workload().lastPhase().toNanos()));
     return context.clock.now();
@@ -191,7 +191,7 @@ final class MemberApplication implements GeneratorContext.Part, SystemMember.Wit
       case LEAVE -> self.commit(true);
       case CRASH -> {
         self.fallSilent();
-        context.clock.sleepUntil(how.atNanos() + BURIAL.toNanos());
+        context.clock.sleepUntil(how.atNanos() + SESSION_EXPIRY_WAIT.toNanos());
       }
       case FREEZE -> {
         self.fallSilent();

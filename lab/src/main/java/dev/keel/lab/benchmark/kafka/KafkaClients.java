@@ -61,12 +61,12 @@ final class KafkaClients implements SystemClients {
 
   @Override
   public SystemMember join(
-      int client, String group, List<String> topics, SystemMember.Witness witness) {
+      int client, String group, List<String> topics, SystemMember.Listener listener) {
     joining.acquireUninterruptibly();
     try {
       var member =
           new KafkaMember(
-              newConsumer(group), witness, new FetchPacer(cpuPressure::isFull), extraRequests);
+              newConsumer(group), listener, new FetchPacer(cpuPressure::isFull), extraRequests);
       members.add(member);
       member.join(topics);
       return member;

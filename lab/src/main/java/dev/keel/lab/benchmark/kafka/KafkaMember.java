@@ -23,7 +23,7 @@ final class KafkaMember implements SystemMember {
   private static final int JOIN_LOOKS = 400;
 
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
-  private final Witness witness;
+  private final Listener listener;
   private final HandledOffsets progress = new HandledOffsets();
   private final FetchPacer fetchPacer;
   private final RetriedCommits commits;
@@ -41,14 +41,14 @@ final class KafkaMember implements SystemMember {
 
   KafkaMember(
       KafkaConsumer<ByteBuffer, ByteBuffer> consumer,
-      Witness witness,
+      Listener listener,
       FetchPacer fetchPacer,
       ExtraRequests extraRequests) {
     this.consumer = consumer;
-    this.witness = witness;
+    this.listener = listener;
     this.fetchPacer = fetchPacer;
     this.commits = new RetriedCommits(consumer, progress, extraRequests);
-    this.rebalanceTracker = new RebalanceTracker(consumer, witness, progress, commits);
+    this.rebalanceTracker = new RebalanceTracker(consumer, listener, progress, commits);
   }
 
   /** Returns once the coordinator has let it in, or has been given fair time to. */
@@ -68,7 +68,7 @@ final class KafkaMember implements SystemMember {
         () -> {
           fetch(wait);
           if (fetched.hasNext()) {
-            witness.generation(epochOfFetched);
+            listener.generation(epochOfFetched);
           }
           for (int given = 0; given < max && fetched.hasNext(); given++) {
             var record = fetched.next();
@@ -82,7 +82,7 @@ final class KafkaMember implements SystemMember {
   public void commit(boolean await) {
     whileOpen(
         () -> {
-          commits.begin(witness.commitBegins());
+          commits.begin(listener.commitBegins());
           if (await) {
             commits.finish(RebalanceTracker.COMMIT_LIMIT);
           }

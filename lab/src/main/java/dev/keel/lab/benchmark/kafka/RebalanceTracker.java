@@ -1,6 +1,6 @@
 package dev.keel.lab.benchmark.kafka;
 
-import dev.keel.lab.benchmark.system.SystemMember.Witness;
+import dev.keel.lab.benchmark.system.SystemMember.Listener;
 import java.time.Duration;
 import java.util.Collection;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -13,16 +13,16 @@ final class RebalanceTracker implements ConsumerRebalanceListener {
   static final Duration COMMIT_LIMIT = Duration.ofSeconds(15);
 
   private final Consumer<?, ?> consumer;
-  private final Witness witness;
+  private final Listener listener;
   private final HandledOffsets progress;
   private final RetriedCommits commits;
   private boolean isAssigned;
   private boolean isDropped;
 
   RebalanceTracker(
-      Consumer<?, ?> consumer, Witness witness, HandledOffsets progress, RetriedCommits commits) {
+      Consumer<?, ?> consumer, Listener listener, HandledOffsets progress, RetriedCommits commits) {
     this.consumer = consumer;
-    this.witness = witness;
+    this.listener = listener;
     this.progress = progress;
     this.commits = commits;
   }
@@ -48,7 +48,7 @@ final class RebalanceTracker implements ConsumerRebalanceListener {
       return;
     }
     if (!progress.isCommitted()) {
-      commits.begin(witness.commitBegins());
+      commits.begin(listener.commitBegins());
     }
     commits.finish(COMMIT_LIMIT);
     boolean isCommitted = progress.isCommitted();
@@ -56,7 +56,7 @@ final class RebalanceTracker implements ConsumerRebalanceListener {
     if (!isCommitted) {
       // A later offset in a partition that it keeps would cover what it polled before.
       progress.rewind().forEach(consumer::seek);
-      witness.restarted();
+      listener.restarted();
     }
   }
 
@@ -70,6 +70,6 @@ final class RebalanceTracker implements ConsumerRebalanceListener {
     progress.forget(partitions);
     progress.rewind().forEach(consumer::seek);
     isAssigned = false;
-    witness.restarted();
+    listener.restarted();
   }
 }

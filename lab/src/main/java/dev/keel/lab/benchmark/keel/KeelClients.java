@@ -90,10 +90,10 @@ final class KeelClients implements SystemClients {
 
   @Override
   public SystemMember join(
-      int client, String group, List<String> topics, SystemMember.Witness witness) {
+      int client, String group, List<String> topics, SystemMember.Listener listener) {
     Tapped tapped = client("members " + client);
     GroupConsumer consumer = persist(() -> tapped.keel().join(group, topics, Start.EARLIEST));
-    return new KeelMember(new GroupName(group), consumer, tapped.tap(), witness);
+    return new KeelMember(new GroupName(group), consumer, tapped.tap(), listener);
   }
 
   /**

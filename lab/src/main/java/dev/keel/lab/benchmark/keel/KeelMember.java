@@ -28,7 +28,7 @@ final class KeelMember implements SystemMember {
   private final GroupName group;
   private final GroupConsumer consumer;
   private final InterceptingNetwork tap;
-  private final Witness witness;
+  private final Listener listener;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(Done.DONE);
 
   // Of the last delivery. To keep all of it would have the collector copy its records.
@@ -37,11 +37,11 @@ final class KeelMember implements SystemMember {
 
   private @Nullable MemberRef silenced;
 
-  KeelMember(GroupName group, GroupConsumer consumer, InterceptingNetwork tap, Witness witness) {
+  KeelMember(GroupName group, GroupConsumer consumer, InterceptingNetwork tap, Listener listener) {
     this.group = group;
     this.consumer = consumer;
     this.tap = tap;
-    this.witness = witness;
+    this.listener = listener;
   }
 
   @Override
@@ -84,9 +84,9 @@ final class KeelMember implements SystemMember {
     cursor = delivery.cursor();
     revoking = delivery.revoking();
     if (delivery.restarted()) {
-      witness.restarted();
+      listener.restarted();
     }
-    witness.generation(
+    listener.generation(
         requireNonNull(DecodedCursor.of(delivery.cursor()).issuer()).generation().value());
     delivery.records().forEach(record -> KeelClients.pass(record, sink));
   }
@@ -104,7 +104,7 @@ final class KeelMember implements SystemMember {
   @Override
   public void commit(boolean await) {
     if (cursor != null) {
-      Consumer<CallResult> answered = witness.commitBegins();
+      Consumer<CallResult> answered = listener.commitBegins();
       lastCommit = KeelClients.report(consumer.commit(cursor), answered);
     }
     if (await) {

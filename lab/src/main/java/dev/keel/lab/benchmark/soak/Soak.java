@@ -39,7 +39,7 @@ public final class Soak {
         watch(fleet, soakLoad, Duration.ofNanos(workload.lastPhase().toNanos()), out);
         performing.interrupt();
         performing.join();
-        long failed = soakLoad.tally().failed();
+        long failed = soakLoad.totals().failed();
         return Stream.concat(
                 fleet.unexpectedExits().stream(),
                 Stream.of(failed + " records failed.").filter(any -> failed > 0))
@@ -59,11 +59,11 @@ public final class Soak {
         "seconds  acknowledged   delivered  first's live heap, KiB  resident, MiB  on disk, MiB");
     List<FleetServer> brokers = fleet.machines();
     long zero = System.nanoTime();
-    SoakLoad.Tally before = soakLoad.tally();
+    SoakLoad.Totals before = soakLoad.totals();
     for (int sample = 1; sample <= SAMPLES && fleet.unexpectedExits().isEmpty(); sample++) {
       Duration due = length.multipliedBy(sample).dividedBy(SAMPLES);
       Thread.sleep(due.minusNanos(System.nanoTime() - zero));
-      SoakLoad.Tally now = soakLoad.tally();
+      SoakLoad.Totals now = soakLoad.totals();
       String resident = mebibytes(brokers, broker -> broker.serverProcess().residentBytes());
       out.accept(
           "%7d  %,12d  %,10d  %,22d  %13s  %s"

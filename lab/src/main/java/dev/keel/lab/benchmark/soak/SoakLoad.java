@@ -36,7 +36,7 @@ final class SoakLoad implements AutoCloseable {
   private final AtomicLong delivered = new AtomicLong();
 
   /** Records, since the start. */
-  record Tally(long acknowledged, long failed, long delivered) {}
+  record Totals(long acknowledged, long failed, long delivered) {}
 
   SoakLoad(Population population, List<String> brokers, Duration retention) {
     this.population = population;
@@ -79,8 +79,8 @@ final class SoakLoad implements AutoCloseable {
     }
   }
 
-  Tally tally() {
-    return new Tally(acknowledged.get(), failed.get(), delivered.get());
+  Totals totals() {
+    return new Totals(acknowledged.get(), failed.get(), delivered.get());
   }
 
   @Override

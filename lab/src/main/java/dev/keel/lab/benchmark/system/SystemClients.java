@@ -31,7 +31,7 @@ public interface SystemClients extends AutoCloseable {
    * Joins a group, which reads from the oldest record if it is new. It blocks, on the member's own
    * virtual thread. Members with the same client number may share connections and routes.
    */
-  SystemMember join(int client, String group, List<String> topics, SystemMember.Witness witness);
+  SystemMember join(int client, String group, List<String> topics, SystemMember.Listener listener);
 
   /**
    * Reads a topic from its start to its end, each key in order. Several threads may do so at once.

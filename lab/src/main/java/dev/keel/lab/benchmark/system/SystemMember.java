@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  */
 public interface SystemMember {
   /** Is told what a history needs to know, by whichever thread is using the member. */
-  interface Witness {
+  interface Listener {
     /** The records of the poll that is now returning were given under this generation. */
     void generation(long generation);
 

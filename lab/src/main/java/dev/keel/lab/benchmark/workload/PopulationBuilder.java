@@ -32,7 +32,7 @@ final class PopulationBuilder {
     List<Population.Group> groups = groups();
     List<Population.Topic> topics = topics(groups);
     List<Integer> clientOfFeed = dealToClients(workload.feeds());
-    List<List<Integer>> seats = seatMembers(groups);
+    List<List<Integer>> seats = placeMembers(groups);
     List<Population.Replacement> churn = churn(groups, seats);
     return new Population(
         workload, topics, clientOfFeed, groups, List.copyOf(members), churn, splits());
@@ -95,7 +95,7 @@ final class PopulationBuilder {
   }
 
   /** Gives each group its first members, and returns them by group. */
-  private List<List<Integer>> seatMembers(List<Population.Group> groups) {
+  private List<List<Integer>> placeMembers(List<Population.Group> groups) {
     List<Integer> clients = dealToClients(groups.stream().mapToInt(Population.Group::size).sum());
     List<List<Integer>> seats = emptyLists(groups.size());
     for (int group = 0; group < groups.size(); group++) {

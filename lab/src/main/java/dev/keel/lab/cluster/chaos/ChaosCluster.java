@@ -11,13 +11,13 @@ interface ChaosCluster extends AutoCloseable {
   List<Address> brokers();
 
   /** The address by which a quarter's clients reach a broker. */
-  Address door(ClientZone clientZone, Address broker);
+  Address addressFor(ClientZone clientZone, Address broker);
 
   /** Describes each broker that has exited by itself. */
   List<String> exits();
 
   /** Has faults go on for about so long, and returns once they are all undone. */
-  void suffer(Duration length, RoundContext context);
+  void injectFaults(Duration length, RoundContext context);
 
   /** How many faults of each kind have been done. */
   Map<FaultKind, Integer> faults();

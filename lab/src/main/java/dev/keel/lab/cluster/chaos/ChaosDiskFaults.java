@@ -26,11 +26,11 @@ record ChaosDiskFaults(
     ChaosProcessFaults processes,
     ClusterHealth health,
     RandomChoices random,
-    Consumer<String> narrator) {
+    Consumer<String> progress) {
   static final int SCRUB_MIB_PER_SECOND = 64;
 
   /** Peers have a broker's mark on their disks within a second. */
-  private static final Duration WITNESSED = Duration.ofSeconds(4);
+  private static final Duration WATERMARK_SPREAD_TIME = Duration.ofSeconds(4);
 
   void wipe(DiskId old, Runnable meanwhile) {
     boolean early = random.oneIn(3);
@@ -49,7 +49,7 @@ record ChaosDiskFaults(
 
   /** It is down for no longer than it must be, so that the repair begins at once. */
   void restartEmpty() {
-    narrator.accept(name() + " is wiped");
+    progress.accept(name() + " is wiped");
     FaultLog.Entry wiped = processes.log().begin(FaultEffect.DISK, List.of(name()));
     whileDead(() -> processes.processes().machine(victim).wipe());
     wiped.end();
@@ -59,7 +59,7 @@ record ChaosDiskFaults(
   void rollBack(DiskId old, Runnable meanwhile) {
     Path copy = Path.of(disk() + ".copy");
     whilePaused(() -> Folders.copy(disk(), copy));
-    waiter().pass(WITNESSED.plus(random.millis(1, 5_000)));
+    waiter().pass(WATERMARK_SPREAD_TIME.plus(random.millis(1, 5_000)));
     whileDead(
         () -> {
           Folders.delete(disk());
@@ -72,7 +72,7 @@ record ChaosDiskFaults(
   }
 
   /** Three brokers cannot make up for one, so there it returns once it has been taken for lost. */
-  void abandon(DiskId old, Runnable meanwhile) {
+  void longOutage(DiskId old, Runnable meanwhile) {
     whileDead(
         () -> {
           health.awaitLost(old);
@@ -87,7 +87,7 @@ record ChaosDiskFaults(
    * starts again, which shows up any damage to what it reads only at a start. A file of records
    * must be found out by the scrub, if nobody reads it, and be replaced.
    */
-  void rot(Predicate<DamageSite> damage) {
+  void corrupt(Predicate<DamageSite> damage) {
     List<DamageSite> damageSites = new ArrayList<>();
     List<DamageSite> damaged = new ArrayList<>();
     Runnable strike = () -> damageSites.stream().filter(damage).limit(1).forEach(damaged::add);
@@ -99,7 +99,7 @@ record ChaosDiskFaults(
             strike.run();
           }
         });
-    waiter().pass(WITNESSED.plus(random.millis(100, 10_000)));
+    waiter().pass(WATERMARK_SPREAD_TIME.plus(random.millis(100, 10_000)));
     whileDead(
         () -> {
           if (!live) {
@@ -107,7 +107,7 @@ record ChaosDiskFaults(
           }
           damaged.forEach(
               damageSite ->
-                  narrator.accept(
+                  progress.accept(
                       "It was done %s, at %s".formatted(live ? "live" : "while down", damageSite)));
           health.awaitMissing(name());
         });
@@ -122,14 +122,14 @@ record ChaosDiskFaults(
     } else if (damageSite.mayHoldRecords()) {
       Duration scrub =
           Duration.ofSeconds(DamageSite.bytesIn(data())).dividedBy(SCRUB_MIB_PER_SECOND << 20);
-      waiter().within(scrub.multipliedBy(2).plus(WITNESSED), damageSite::isGone);
+      waiter().within(scrub.multipliedBy(2).plus(WATERMARK_SPREAD_TIME), damageSite::isGone);
     }
   }
 
   /**
    * As an operator would, once the repair is complete. Otherwise a long run would fill the disk.
    */
-  void discardWhatWasSetAside() {
+  void deleteQuarantinedFiles() {
     try (Stream<Path> files = Files.list(data())) {
       files
           .filter(file -> file.getFileName().toString().startsWith("aside-"))

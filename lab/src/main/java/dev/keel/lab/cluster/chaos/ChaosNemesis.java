@@ -30,13 +30,13 @@ final class ChaosNemesis {
   private static final List<FaultKind> LOSSES =
       List.of(FaultKind.KILL, FaultKind.RESTART, FaultKind.PAUSE, FaultKind.ISOLATE);
 
-  private static final Duration LULL = Duration.ofSeconds(16);
-  private static final int LULL_ONE_IN = 8;
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(16);
+  private static final int QUIET_PERIOD_ONE_IN = 8;
 
   private final ServerFleet fleet;
   private final List<FaultKind> faultKinds;
   private final RandomChoices random;
-  private final Consumer<String> narrator;
+  private final Consumer<String> progress;
   private final Deque<FaultKind> deck = new ArrayDeque<>();
   private final Map<FaultKind, Integer> done = new EnumMap<>(FaultKind.class);
 
@@ -44,11 +44,11 @@ final class ChaosNemesis {
       ServerFleet fleet,
       List<FaultKind> faultKinds,
       RandomChoices random,
-      Consumer<String> narrator) {
+      Consumer<String> progress) {
     this.fleet = fleet;
     this.faultKinds = faultKinds;
     this.random = random;
-    this.narrator = narrator;
+    this.progress = progress;
   }
 
   Map<FaultKind, Integer> done() {
@@ -56,13 +56,13 @@ final class ChaosNemesis {
   }
 
   /** With {@code eachOnce} it goes on, if need be, until every kind has been done. */
-  void strikeFor(Duration length, boolean eachOnce, RoundContext context) {
+  void injectFor(Duration length, boolean eachOnce, RoundContext context) {
     Deadline end = Deadline.after(length);
     while (!end.hasPassed() || (eachOnce && !done.keySet().containsAll(faultKinds))) {
       List<FaultKind> losses = LOSSES.stream().filter(faultKinds::contains).toList();
-      if (random.oneIn(LULL_ONE_IN) && !losses.isEmpty() && !end.hasPassed()) {
-        context.waiter().pass(LULL);
-        strike(
+      if (random.oneIn(QUIET_PERIOD_ONE_IN) && !losses.isEmpty() && !end.hasPassed()) {
+        context.waiter().pass(QUIET_PERIOD);
+        inject(
             random.any(losses),
             context,
             () -> context.waiter().pass(LivenessDeadlines.KEEL.settling()));
@@ -72,25 +72,25 @@ final class ChaosNemesis {
         deck.addAll(random.some(faultKinds.size(), faultKinds));
       }
       FaultKind first = deck.removeFirst();
-      strike(first, context, () -> perhapsAlso(first, context));
+      inject(first, context, () -> maybeOverlap(first, context));
     }
   }
 
-  private void perhapsAlso(FaultKind first, RoundContext context) {
+  private void maybeOverlap(FaultKind first, RoundContext context) {
     FaultKind second = random.any(faultKinds);
     if (random.oneIn(2)
         && ChaosFaults.mayOverlap(first, second)
         && !processes(context).running().isEmpty()) {
       context.waiter().pass(random.millis(20, 1_500));
-      strike(second, context, () -> {});
+      inject(second, context, () -> {});
     }
   }
 
-  private void strike(FaultKind kind, RoundContext context, Runnable also) {
+  private void inject(FaultKind kind, RoundContext context, Runnable also) {
     BrokerProcesses processes = processes(context);
-    List<Integer> victims = aim(kind, processes.running(), context);
+    List<Integer> victims = chooseVictims(kind, processes.running(), context);
     Duration length = ChaosFaults.length(kind, random);
-    narrator.accept("%s %s for %d ms".formatted(kind, victims, length.toMillis()));
+    progress.accept("%s %s for %d ms".formatted(kind, victims, length.toMillis()));
     done.merge(kind, 1, Integer::sum);
     Runnable meanwhile =
         () -> {
@@ -107,9 +107,9 @@ final class ChaosNemesis {
       case PAUSE -> signals.pause(victims, meanwhile);
       case STUTTER -> signals.stutter(victims, length);
       case ISOLATE, PARTITION -> cuts.get().partition(victims, meanwhile);
-      case ONE_WAY_PARTITION -> cuts.get().oneWay(victims, meanwhile);
-      case PARTIAL_PARTITION -> cuts.get().breakLinks(victims.getFirst(), meanwhile);
-      case ISOLATE_CLIENTS -> cuts.get().maroon(meanwhile);
+      case ONE_WAY_PARTITION -> cuts.get().partitionOneWay(victims, meanwhile);
+      case PARTIAL_PARTITION -> cuts.get().partitionPartially(victims.getFirst(), meanwhile);
+      case ISOLATE_CLIENTS -> cuts.get().isolateClients(meanwhile);
       case WIPE,
           ROLL_BACK,
           LONG_OUTAGE,
@@ -117,17 +117,17 @@ final class ChaosNemesis {
           TRUNCATE,
           FAULTS_DURING_REPAIR,
           WIPE_AFTER_REPAIR ->
-          harmDisk(
+          damageDisk(
               kind,
-              new ChaosDiskFaults(victims.getFirst(), signals, context.health(), random, narrator),
+              new ChaosDiskFaults(victims.getFirst(), signals, context.health(), random, progress),
               context,
               meanwhile);
       default -> throw ChaosFaults.unsupported(kind);
     }
-    narrator.accept(kind + " is over");
+    progress.accept(kind + " is over");
   }
 
-  private void harmDisk(
+  private void damageDisk(
       FaultKind kind, ChaosDiskFaults disk, RoundContext context, Runnable meanwhile) {
     String broker = KeelSystem.idOf(disk.victim());
     context.health().awaitWhole();
@@ -136,15 +136,15 @@ final class ChaosNemesis {
     switch (kind) {
       case WIPE -> disk.wipe(old, meanwhile);
       case ROLL_BACK -> disk.rollBack(old, meanwhile);
-      case LONG_OUTAGE -> disk.abandon(old, meanwhile);
+      case LONG_OUTAGE -> disk.longOutage(old, meanwhile);
       case FAULTS_DURING_REPAIR ->
-          repairs(disk, context).strikeDuringRepair(old, isCut -> strikeSeveral(isCut, context));
+          repairs(disk, context).injectDuringRepair(old, isCut -> injectSeveral(isCut, context));
       case WIPE_AFTER_REPAIR -> repairs(disk, context).wipeAfterRepair(old);
-      case FLIP_BIT -> disk.rot(damageSite -> damageSite.flipBit(random.from(0, 7)));
-      default -> disk.rot(DamageSite::truncate);
+      case FLIP_BIT -> disk.corrupt(damageSite -> damageSite.flipBit(random.from(0, 7)));
+      default -> disk.corrupt(DamageSite::truncate);
     }
     fault.end();
-    disk.discardWhatWasSetAside();
+    disk.deleteQuarantinedFiles();
   }
 
   private ChaosRepairFaults repairs(ChaosDiskFaults disk, RoundContext context) {
@@ -156,7 +156,7 @@ final class ChaosNemesis {
   }
 
   /** Faults of processes, whether or not they were asked for, and those cuts that were. */
-  private void strikeSeveral(boolean isCut, RoundContext context) {
+  private void injectSeveral(boolean isCut, RoundContext context) {
     List<FaultKind> kinds =
         ChaosFaults.KINDS.stream()
             .filter(
@@ -168,11 +168,11 @@ final class ChaosNemesis {
             .toList();
     for (int left = random.from(1, 3); left > 0; left--) {
       context.waiter().pass(random.millis(5, 1_000));
-      strike(random.any(kinds), context, () -> {});
+      inject(random.any(kinds), context, () -> {});
     }
   }
 
-  private List<Integer> aim(FaultKind kind, List<Integer> running, RoundContext context) {
+  private List<Integer> chooseVictims(FaultKind kind, List<Integer> running, RoundContext context) {
     int minority = Math.min(running.size(), fleet.machines().size() / 2);
     return switch (kind) {
       case KILL_ALL -> running;

@@ -39,7 +39,7 @@ record ChaosNetworkFaults(Namespaces network, FaultLog log, RandomChoices random
   }
 
   /** Cuts a quarter's clients off from every broker. */
-  void maroon(Runnable meanwhile) {
+  void isolateClients(Runnable meanwhile) {
     ClientZone clientZone = random.any(ClientZone.CONFINABLE);
     FaultLog.Entry fault = log.begin(FaultEffect.CUT_OFF, clientZone.hosts());
     Runnable mend = network.drop(flowsBetween(clientZone, network.others(List.of())));
@@ -49,26 +49,26 @@ record ChaosNetworkFaults(Namespaces network, FaultLog log, RandomChoices random
   }
 
   /** Loses either all that some brokers send to the rest, or all that the rest send to them. */
-  void oneWay(List<Integer> victims, Runnable meanwhile) {
+  void partitionOneWay(List<Integer> victims, Runnable meanwhile) {
     List<String> these = network.hosts(victims);
     List<String> those = network.hosts(network.others(victims));
-    hinder(
+    dropFlows(
         victims,
         random.oneIn(2) ? PacketFlow.oneWay(these, those) : PacketFlow.oneWay(those, these),
         meanwhile);
   }
 
   /** Cuts one broker from some of the others, but not from all. */
-  void breakLinks(int victim, Runnable meanwhile) {
+  void partitionPartially(int victim, Runnable meanwhile) {
     List<Integer> others = network.others(List.of(victim));
     List<Integer> peers = random.some(random.from(1, others.size() - 1), others);
-    hinder(
+    dropFlows(
         Stream.concat(Stream.of(victim), peers.stream()).toList(),
         PacketFlow.between(List.of(network.host(victim)), network.hosts(peers)),
         meanwhile);
   }
 
-  private void hinder(List<Integer> victims, List<PacketFlow> flows, Runnable meanwhile) {
+  private void dropFlows(List<Integer> victims, List<PacketFlow> flows, Runnable meanwhile) {
     FaultLog.Entry fault = log.begin(FaultEffect.HINDERED, BrokerProcesses.names(victims));
     Runnable mend = network.drop(flows);
     meanwhile.run();
@@ -80,7 +80,7 @@ record ChaosNetworkFaults(Namespaces network, FaultLog log, RandomChoices random
     return PacketFlow.between(
         List.of(network.clients()),
         brokers.stream()
-            .map(broker -> network.door(network.host(broker), clientZone.door()))
+            .map(broker -> network.zoneAddress(network.host(broker), clientZone.index()))
             .toList());
   }
 

@@ -26,7 +26,7 @@ record ChaosRepairFaults(ChaosDiskFaults first, @Nullable Supplier<ChaosNetworkF
    *
    * @param further is told whether the network is cut already
    */
-  void strikeDuringRepair(DiskId old, Consumer<Boolean> further) {
+  void injectDuringRepair(DiskId old, Consumer<Boolean> further) {
     ClusterHealth health = first.health();
     List<Integer> victim = List.of(first.victim());
     Consumer<Boolean> onceLost =
@@ -48,15 +48,15 @@ record ChaosRepairFaults(ChaosDiskFaults first, @Nullable Supplier<ChaosNetworkF
         further.accept(false);
       }
       case 2 -> {
-        first.narrator().accept("It is dead until it is lost");
+        first.progress().accept("It is dead until it is lost");
         first.processes().kill(victim, () -> onceLost.accept(false));
       }
       case 3 -> {
-        first.narrator().accept("It is paused until it is lost");
+        first.progress().accept("It is paused until it is lost");
         first.processes().pause(victim, () -> onceLost.accept(false));
       }
       default -> {
-        first.narrator().accept("It is cut off until it is lost");
+        first.progress().accept("It is cut off until it is lost");
         requireNonNull(cuts).get().partition(victim, () -> onceLost.accept(true));
       }
     }
@@ -78,7 +78,7 @@ record ChaosRepairFaults(ChaosDiskFaults first, @Nullable Supplier<ChaosNetworkF
     int victim =
         random().any(processes().all().stream().filter(other -> other != first.victim()).toList());
     return new ChaosDiskFaults(
-        victim, first.processes(), first.health(), random(), first.narrator());
+        victim, first.processes(), first.health(), random(), first.progress());
   }
 
   private BrokerProcesses processes() {

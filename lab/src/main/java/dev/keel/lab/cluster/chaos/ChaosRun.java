@@ -87,20 +87,20 @@ public final class ChaosRun {
       clients.createTopics();
       RoundTraffic.begin(clients, chaosCluster.brokers());
       clients.awaitProgress();
-      chaosCluster.suffer(
+      chaosCluster.injectFaults(
           length, new RoundContext(recorder.faults(), mix.groups(), health, waiter));
       chaosLog.accept("The faults are over");
       health.awaitWhole();
 
       clients.finish();
       clients.audit();
-      return judge(mix, recorder.history());
+      return check(mix, recorder.history());
     } catch (RoundFailure breach) {
       return List.of(breach.getMessage() + " The cluster then had " + health.look() + ".");
     }
   }
 
-  private List<String> judge(TrafficMix mix, History history) {
+  private List<String> check(TrafficMix mix, History history) {
     Verdict verdict = history.check(LivenessDeadlines.KEEL.times(plan.slack()));
     verdict
         .reached()

@@ -13,22 +13,22 @@ enum ClientZone {
 
   static final List<ClientZone> CONFINABLE = List.of(WEST, EAST);
 
-  private final int door;
+  private final int index;
 
-  ClientZone(int door) {
-    this.door = door;
+  ClientZone(int index) {
+    this.index = index;
   }
 
-  int door() {
-    return door;
+  int index() {
+    return index;
   }
 
-  String station() {
+  String hostName() {
     return name().toLowerCase(Locale.ROOT);
   }
 
   /** What the log of faults calls its clients. */
   List<String> hosts() {
-    return ClientProcess.hostsOf(station());
+    return ClientProcess.hostsOf(hostName());
   }
 }

@@ -33,11 +33,11 @@ final class EarlierRounds {
    * @param undecided those of unknown outcome that nobody has seen. The network may yet deliver
    *     one, and it must then come after all that was seen, once, and stay.
    */
-  private record Shelf(TrafficMix mix, List<AppRecord> events, Set<AppRecord> undecided) {}
+  private record KeptRound(TrafficMix mix, List<AppRecord> events, Set<AppRecord> undecided) {}
 
   private final InternalClient client;
   private final ClusterWaiter waiter;
-  private final List<Shelf> shelves = new ArrayList<>();
+  private final List<KeptRound> keptRounds = new ArrayList<>();
 
   EarlierRounds(InternalClient client, ClusterWaiter waiter) {
     this.client = client;
@@ -57,9 +57,9 @@ final class EarlierRounds {
             .map(Operation.Produce::event)
             .collect(Collectors.toCollection(HashSet::new));
     audited.forEach(undecided::remove);
-    shelves.add(new Shelf(mix, audited, undecided));
-    if (shelves.size() > ROUNDS_KEPT) {
-      TrafficMix gone = shelves.remove(1).mix();
+    keptRounds.add(new KeptRound(mix, audited, undecided));
+    if (keptRounds.size() > ROUNDS_KEPT) {
+      TrafficMix gone = keptRounds.remove(1).mix();
       gone.groups()
           .forEach(
               group ->
@@ -74,17 +74,17 @@ final class EarlierRounds {
   /** Reads it all again, and says how many records that was. */
   long verify() {
     long records = 0;
-    for (Shelf shelf : shelves) {
-      for (String topic : shelf.mix().topics().keySet()) {
-        records += verify(topic, shelf);
+    for (KeptRound keptRound : keptRounds) {
+      for (String topic : keptRound.mix().topics().keySet()) {
+        records += verify(topic, keptRound);
       }
     }
     return records;
   }
 
-  private int verify(String topic, Shelf shelf) {
+  private int verify(String topic, KeptRound keptRound) {
     List<AppRecord> audited =
-        shelf.events().stream().filter(event -> event.key().topic().equals(topic)).toList();
+        keptRound.events().stream().filter(event -> event.key().topic().equals(topic)).toList();
     HistoryRecorder namer = new HistoryRecorder(System::nanoTime);
     List<AppRecord> found = new ArrayList<>();
     try (Reader reader = waiter.answer(topic + " was opened", client.read(topic, Start.EARLIEST))) {
@@ -96,7 +96,7 @@ final class EarlierRounds {
             return page.records().isEmpty() && found.size() >= audited.size();
           });
     }
-    shelf.events().addAll(latecomers(topic, audited, found, shelf.undecided()));
+    keptRound.events().addAll(latecomers(topic, audited, found, keptRound.undecided()));
     return found.size();
   }
 

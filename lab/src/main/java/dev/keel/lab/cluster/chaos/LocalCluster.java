@@ -25,7 +25,7 @@ final class LocalCluster implements ChaosCluster {
   /**
    * So that damage that nobody reads, and a broker that stays away, are dealt with within a round.
    */
-  private static final String[] HASTE = {
+  private static final String[] QUICK_REPAIR_FLAGS = {
     "--scrub-rate", String.valueOf(ChaosDiskFaults.SCRUB_MIB_PER_SECOND), "--lost-after", "10s"
   };
 
@@ -37,21 +37,21 @@ final class LocalCluster implements ChaosCluster {
   private final ChaosNemesis nemesis;
 
   private LocalCluster(
-      ServerFleet fleet, ChaosPlan plan, List<FaultKind> faultKinds, Consumer<String> narrator) {
+      ServerFleet fleet, ChaosPlan plan, List<FaultKind> faultKinds, Consumer<String> progress) {
     this.fleet = fleet;
     this.cuttable = ChaosFaults.needCuts(faultKinds);
     this.eachOnce = plan.eachOnce();
     this.nemesis =
         new ChaosNemesis(
-            fleet, faultKinds, new RandomChoices(new SplittableRandom(plan.seed())), narrator);
+            fleet, faultKinds, new RandomChoices(new SplittableRandom(plan.seed())), progress);
   }
 
-  static LocalCluster start(ChaosPlan plan, Path directory, Consumer<String> narrator) {
-    List<FaultKind> faultKinds = possible(plan.faultKinds(), narrator);
+  static LocalCluster start(ChaosPlan plan, Path directory, Consumer<String> progress) {
+    List<FaultKind> faultKinds = possible(plan.faultKinds(), progress);
     if (faultKinds.isEmpty()) {
       throw new IllegalStateException("None of those faults can be done on this machine.");
     }
-    KeelSystem keel = new KeelSystem(plan.home(), HASTE);
+    KeelSystem keel = new KeelSystem(plan.home(), QUICK_REPAIR_FLAGS);
     ServerFleet fleet =
         ServerFleet.start(keel, plan.brokers(), ChaosFaults.needCuts(faultKinds), directory);
     try (SystemOperator operator = keel.operate(fleet.addresses())) {
@@ -60,7 +60,7 @@ final class LocalCluster implements ChaosCluster {
       fleet.close();
       throw e;
     }
-    return new LocalCluster(fleet, plan, faultKinds, narrator);
+    return new LocalCluster(fleet, plan, faultKinds, progress);
   }
 
   @Override
@@ -69,9 +69,10 @@ final class LocalCluster implements ChaosCluster {
   }
 
   @Override
-  public Address door(ClientZone clientZone, Address broker) {
+  public Address addressFor(ClientZone clientZone, Address broker) {
     return cuttable
-        ? new Address(fleet.namespaces().door(broker.host(), clientZone.door()), broker.port())
+        ? new Address(
+            fleet.namespaces().zoneAddress(broker.host(), clientZone.index()), broker.port())
         : broker;
   }
 
@@ -81,12 +82,12 @@ final class LocalCluster implements ChaosCluster {
   }
 
   @Override
-  public void suffer(Duration length, RoundContext context) {
+  public void injectFaults(Duration length, RoundContext context) {
     fleet.machines().stream().map(FleetServer::log).forEach(LocalCluster::emptyIfLong);
     context
         .log()
         .serving(BrokerProcesses.names(IntStream.range(0, brokers().size()).boxed().toList()));
-    nemesis.strikeFor(length, eachOnce, context);
+    nemesis.injectFor(length, eachOnce, context);
   }
 
   @Override
@@ -104,10 +105,10 @@ final class LocalCluster implements ChaosCluster {
     fleet.close();
   }
 
-  private static List<FaultKind> possible(List<FaultKind> wanted, Consumer<String> narrator) {
+  private static List<FaultKind> possible(List<FaultKind> wanted, Consumer<String> progress) {
     Optional<String> obstacle =
         ChaosFaults.needCuts(wanted) ? Namespaces.obstacle() : Optional.empty();
-    obstacle.ifPresent(why -> narrator.accept("Going without partitions. " + why));
+    obstacle.ifPresent(why -> progress.accept("Going without partitions. " + why));
     return wanted.stream()
         .filter(kind -> obstacle.isEmpty() || !ChaosFaults.NETWORK.contains(kind))
         .toList();

@@ -12,11 +12,11 @@ import java.util.function.Consumer;
  * Brokers that run elsewhere, and whose faults come from outside. The history knows nothing of
  * those, so it is held to no deadlines.
  */
-record RemoteCluster(List<Address> brokers, Consumer<String> narrator) implements ChaosCluster {
+record RemoteCluster(List<Address> brokers, Consumer<String> progress) implements ChaosCluster {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
   @Override
-  public Address door(ClientZone clientZone, Address broker) {
+  public Address addressFor(ClientZone clientZone, Address broker) {
     return broker;
   }
 
@@ -27,12 +27,12 @@ record RemoteCluster(List<Address> brokers, Consumer<String> narrator) implement
 
   /** Tells of each change in the cluster's health, by which faults can be timed. */
   @Override
-  public void suffer(Duration length, RoundContext context) {
+  public void injectFaults(Duration length, RoundContext context) {
     Deadline end = Deadline.after(length);
     for (String before = ""; !end.hasPassed(); context.waiter().pass(BETWEEN_LOOKS)) {
       String now = context.health().look();
       if (!now.equals(before)) {
-        narrator.accept(now);
+        progress.accept(now);
       }
       before = now;
     }

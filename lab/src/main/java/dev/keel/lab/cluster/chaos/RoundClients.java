@@ -54,8 +54,9 @@ final class RoundClients implements AutoCloseable {
   }
 
   /** Sets a new client process to work. */
-  void staff(String name, ClientZone clientZone, ClientRole... roles) {
-    hostClients.add(onLoop(() -> traffic.staff(clientProcess(name, clientZone), List.of(roles))));
+  void startClients(String name, ClientZone clientZone, ClientRole... roles) {
+    hostClients.add(
+        onLoop(() -> traffic.startClients(clientProcess(name, clientZone), List.of(roles))));
   }
 
   RoundRobinHttpClient callerOf(List<Address> brokers) {
@@ -121,7 +122,7 @@ final class RoundClients implements AutoCloseable {
 
   private ClientProcess clientProcess(String name, ClientZone clientZone) {
     RemappedNetwork network =
-        new RemappedNetwork(host.network(), broker -> chaosCluster.door(clientZone, broker));
+        new RemappedNetwork(host.network(), broker -> chaosCluster.addressFor(clientZone, broker));
     return new ClientProcess(name, loop, network, chaosCluster.brokers(), recorder);
   }
 

@@ -15,9 +15,9 @@ import java.util.SequencedMap;
 
 /** The traffic of a round: about a thousand records a second, and half a megabyte. */
 final class RoundTraffic {
-  private static final RecordContents CARGO = new RecordContents(48, 1_000_000, 500);
+  private static final RecordContents CONTENTS = new RecordContents(48, 1_000_000, 500);
   private static final Duration BURST_GAP = Duration.ofMillis(20);
-  private static final Duration CHORE_GAP = Duration.ofMillis(400);
+  private static final Duration ADMIN_GAP = Duration.ofMillis(400);
   private static final int POLLS_IN_A_STAY = 400;
   private static final Duration PATIENT = Duration.ofSeconds(20);
 
@@ -34,10 +34,10 @@ final class RoundTraffic {
     topics.put("tides-" + tag, TopicSettings.DEFAULT.withRetention(8_000, TopicSettings.UNLIMITED));
     return new TrafficMix(
         topics,
-        CARGO,
+        CONTENTS,
         List.of("billing-" + tag, "customs-" + tag),
         BURST_GAP,
-        CHORE_GAP,
+        ADMIN_GAP,
         POLLS_IN_A_STAY,
         true);
   }
@@ -50,9 +50,9 @@ final class RoundTraffic {
   /** Each of the two groups has a member in every quarter, and one that calls over HTTP. */
   static void begin(RoundClients clients, List<Address> brokers) {
     for (ClientZone clientZone : ClientZone.values()) {
-      int group = clientZone.door() % 2;
-      clients.staff(
-          clientZone.station(),
+      int group = clientZone.index() % 2;
+      clients.startClients(
+          clientZone.hostName(),
           clientZone,
           new ClientRole.Feeding(PATIENT),
           new ClientRole.Feeding(HASTY),
@@ -62,13 +62,13 @@ final class RoundTraffic {
     }
     for (int broker = 0; broker < brokers.size(); broker++) {
       RoundRobinHttpClient one = clients.callerOf(List.of(brokers.get(broker)));
-      clients.staff(
+      clients.startClients(
           callersOf(broker),
           ClientZone.OPEN,
           new ClientRole.Posting(new HttpPublisher(one), false));
     }
     RoundRobinHttpClient any = clients.callerOf(brokers);
-    clients.staff(
+    clients.startClients(
         "callers",
         ClientZone.OPEN,
         new ClientRole.Posting(new HttpPublisher(any), true),

@@ -23,7 +23,7 @@ final class DiskInspector {
    * Whether the disk is damaged in a way that a start sees, or is behind a mark on the witness's
    * disk.
    */
-  static boolean isFoundOut(SimBroker broker, SimBroker witness, StorageSettings storage) {
+  static boolean wouldBeQuarantined(SimBroker broker, SimBroker peer, StorageSettings storage) {
     Machine table = new World(0).addMachine("table");
     table.drive().restore(broker.machine().drive().copy());
     Host host = table.start();
@@ -43,7 +43,7 @@ final class DiskInspector {
     }
     DiskIdentity identity = directory.identity();
     return identity.isNew()
-        || new WatermarkFiles(witness.machine().disk())
+        || new WatermarkFiles(peer.machine().disk())
             .watermarks().stream()
                 .filter(watermark -> watermark.disk().equals(identity.disk()))
                 .anyMatch(identity::isBehind);

@@ -20,7 +20,7 @@ public final class SimBroker {
   public static final Duration LOST_AFTER = Duration.ofSeconds(10);
 
   /** Stands by one process, and does nothing once another has taken its place. */
-  private final class Life implements ProcessSupervisor {
+  private final class Supervisor implements ProcessSupervisor {
     @Override
     public void stop(String reason) {
       throw new AssertionError(id() + " had to stop: " + reason);
@@ -32,7 +32,7 @@ public final class SimBroker {
       world.after(
           Duration.ZERO,
           () -> {
-            if (equals(life) && machine.isRunning()) {
+            if (equals(supervisor) && machine.isRunning()) {
               SimBroker.this.restart();
             }
           });
@@ -43,7 +43,7 @@ public final class SimBroker {
   private final Machine machine;
   private final BrokerSettings settings;
   private @Nullable BrokerNode node;
-  private @Nullable Life life;
+  private @Nullable Supervisor supervisor;
 
   SimBroker(World world, String name, List<Address> seeds, StorageSettings storage) {
     Address address = addressOf(name);
@@ -79,15 +79,15 @@ public final class SimBroker {
 
   /** Starts a process on whatever the disk holds. */
   public void start() {
-    life = new Life();
+    supervisor = new Supervisor();
     try {
-      node = BrokerNode.start(machine.start(), machine.disk(), settings, life);
+      node = BrokerNode.start(machine.start(), machine.disk(), settings, supervisor);
     } catch (DiskQuarantinedException damaged) {
       restart();
     } catch (DiskFullException full) {
       node = null;
       machine.kill();
-      machine.start().newLoop("waiting").schedule(DiskFullRetries.STARTUP, life::restart);
+      machine.start().newLoop("waiting").schedule(DiskFullRetries.STARTUP, supervisor::restart);
     }
   }
 
@@ -102,10 +102,10 @@ public final class SimBroker {
 
   /**
    * Whether this broker, which is stopped, will not go on under its identity if its next start
-   * reaches {@code witness}.
+   * reaches {@code peer}.
    */
-  public boolean isFoundOutBy(SimBroker witness) {
-    return DiskInspector.isFoundOut(this, witness, settings.storage());
+  public boolean wouldBeQuarantinedBy(SimBroker peer) {
+    return DiskInspector.wouldBeQuarantined(this, peer, settings.storage());
   }
 
   /** Whether the map on another broker's disk names this one. */
@@ -114,7 +114,7 @@ public final class SimBroker {
   }
 
   /** How often it has set its files aside, on the disk that it has now. */
-  public long timesSetAside() {
+  public long timesQuarantined() {
     return machine.disk().list().stream().filter(file -> file.endsWith(".disowned")).count();
   }
 

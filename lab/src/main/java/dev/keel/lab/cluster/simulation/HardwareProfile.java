@@ -15,7 +15,7 @@ record HardwareProfile(Duration longestFlush, Duration longestFrame, StorageSett
     return new HardwareProfile(
         random.micros(1_000, 40_000),
         random.micros(200, 10_000),
-        random.oneIn(3) ? cramped(random.scale(2_000, 20_000)) : StorageSettings.TINY);
+        random.oneIn(3) ? withLittleMemory(random.scale(2_000, 20_000)) : StorageSettings.TINY);
   }
 
   /** Each disk has a pace of its own, so that some replicas always lag. */
@@ -29,7 +29,7 @@ record HardwareProfile(Duration longestFlush, Duration longestFrame, StorageSett
   }
 
   /** So little memory that a burst overloads it, and some of a producer's batches are refused. */
-  private static StorageSettings cramped(int overloadBytes) {
+  private static StorageSettings withLittleMemory(int overloadBytes) {
     StorageSettings tiny = StorageSettings.TINY;
     return new StorageSettings(
         tiny.journal(),

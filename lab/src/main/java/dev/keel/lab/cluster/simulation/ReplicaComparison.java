@@ -52,7 +52,7 @@ final class ReplicaComparison {
 
   private final SimCluster cluster;
   private final ClientSession session;
-  private final Map<Address, RawConnection> lines = new HashMap<>();
+  private final Map<Address, RawConnection> connections = new HashMap<>();
   private final SimClient client;
 
   ReplicaComparison(SimCluster cluster) {
@@ -147,7 +147,7 @@ final class ReplicaComparison {
 
   private List<Batch> read(Stretch stretch, Address holder) {
     RawConnection line =
-        lines.computeIfAbsent(
+        connections.computeIfAbsent(
             holder,
             unused -> new RawConnection(client.loop(), client.network(), holder, new DiskId(0)));
     List<Batch> batches = new ArrayList<>();

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * All that a seed decides before its run begins.
  *
  * @param sites the roles of each client machine
- * @param storm how long the faults go on
+ * @param faultPhase how long the faults go on
  */
 record SeedPlan(
     int brokers,
@@ -26,7 +26,7 @@ record SeedPlan(
     TrafficMix mix,
     List<List<ClientRole>> sites,
     NemesisProfile nemesisProfile,
-    Duration storm) {
+    Duration faultPhase) {
   private static final List<String> TOPICS = List.of("arrivals", "departures");
   private static final List<String> GROUPS = List.of("billing", "customs");
 

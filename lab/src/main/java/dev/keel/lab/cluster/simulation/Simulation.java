@@ -20,9 +20,9 @@ import java.util.function.Consumer;
 
 /** One seed's run: a storm, then healing, then the demand that everything is there and moves on. */
 public final class Simulation {
-  private static final Duration GLANCE = Duration.ofMillis(20);
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
-  private static final int SEEDS_PER_FULL_DISK_DRILL = 50;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int SEEDS_PER_FULL_CLUSTER_CHECK = 50;
 
   private final long seed;
   private final SeedPlan scenario;
@@ -61,7 +61,7 @@ public final class Simulation {
                   breaches.add(
                       new SimulationReport.Breach(
                           seed, found.promise() + ": " + found.evidence(), null)));
-      if (seed % SEEDS_PER_FULL_DISK_DRILL == 0) {
+      if (seed % SEEDS_PER_FULL_CLUSTER_CHECK == 0) {
         runLog.note("filling every disk");
         new FullClusterCheck(cluster).run();
       } else {
@@ -89,16 +89,16 @@ public final class Simulation {
     SimNemesis nemesis =
         new SimNemesis(cluster, clientHosts, recorder.faults(), runLog, scenario.nemesisProfile());
     nemesis.begin();
-    world.runFor(scenario.storm());
+    world.runFor(scenario.faultPhase());
 
-    BooleanSupplier faultsHavePassed = nemesis.relent();
+    BooleanSupplier faultsHavePassed = nemesis.endFaults();
     await("the operator is done", traffic.calm());
     await("the faults have passed", faultsHavePassed);
     await(
         "every produce is answered",
         () -> clientHosts.hostClients().stream().allMatch(HostClients::isIdle));
     awaitRepairs(cluster);
-    nemesis.concede();
+    nemesis.onHealed();
     recorder.faults().healed(scenario.mix().groups());
     await("every group has billed all", traffic.drain());
     await(
@@ -117,12 +117,12 @@ public final class Simulation {
 
   private void await(String what, BooleanSupplier condition) {
     runLog.note("waiting until " + what);
-    Duration deadline = world.now().plus(PATIENCE);
+    Duration deadline = world.now().plus(TIMEOUT);
     while (!condition.getAsBoolean()) {
       if (world.now().compareTo(deadline) > 0) {
-        throw new AssertionError("Still waiting, after " + PATIENCE + ", until " + what + ".");
+        throw new AssertionError("Still waiting, after " + TIMEOUT + ", until " + what + ".");
       }
-      world.runFor(GLANCE);
+      world.runFor(POLL_INTERVAL);
     }
   }
 }

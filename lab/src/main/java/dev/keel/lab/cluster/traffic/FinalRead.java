@@ -68,7 +68,7 @@ final class FinalRead {
           if (result instanceof Result.Ok<PollResult>(var page)) {
             received.addAll(page.events());
           }
-          if (context.hasLastWordsOf(topic, received)) {
+          if (context.hasFinalRecordsOf(topic, received)) {
             reader.finish();
             end(reader);
           } else if (ConsumerProfile.hasFailed(result, ErrorCode.CURSOR_EXPIRED)) {
@@ -122,7 +122,7 @@ final class FinalRead {
         page -> {
           records.addAll(page.records());
           if (page.records().isEmpty()
-              && context.hasLastWordsOf(
+              && context.hasFinalRecordsOf(
                   topic, new HashSet<>(clientProcess.recorder.eventsOf(records)))) {
             reader.close();
             atEnd.accept(page.cursor());

@@ -39,7 +39,7 @@ public final class HostClients {
 
   private void bill(
       TrafficContext context, int group, HistoryRecorder recorder, MemberCalls calls) {
-    GroupContext team = context.teams.get(group);
+    GroupContext team = context.groupContexts.get(group);
     TokenMember.join(
         context,
         clientProcess,
@@ -62,7 +62,7 @@ public final class HostClients {
         serialProducers.getLast().run();
       }
       case ClientRole.Billing(int group) ->
-          new LibraryMember(context, clientProcess, context.teams.get(group)).join();
+          new LibraryMember(context, clientProcess, context.groupContexts.get(group)).join();
       case ClientRole.BillingByToken(int group) ->
           bill(
               context,

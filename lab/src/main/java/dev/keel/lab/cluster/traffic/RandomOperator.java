@@ -27,11 +27,11 @@ final class RandomOperator {
       return;
     }
     if (random.oneIn(3)) {
-      glimpse(random.any(context.teams));
+      queryCommitted(random.any(context.groupContexts));
     } else {
       reshape();
     }
-    clientProcess.loop.schedule(random.gap(context.mix.choreGap()), this::run);
+    clientProcess.loop.schedule(random.gap(context.mix.adminGap()), this::run);
   }
 
   void reshape() {
@@ -52,12 +52,12 @@ final class RandomOperator {
             (call, after) -> new Operation.Reshape(call, topic)));
   }
 
-  private void glimpse(GroupContext team) {
+  private void queryCommitted(GroupContext team) {
     clientProcess.then(
         clientProcess.recorder.describe(NAME, admin, team.group),
         recordedStart ->
             context.mark(
-                context.glimpsed, new Bookmark(random.any(context.lasting), recordedStart), random),
+                context.queried, new Bookmark(random.any(context.lasting), recordedStart), random),
         () -> {});
   }
 }

@@ -62,7 +62,7 @@ final class RandomReader {
         ? context.calm || random.oneIn(10)
         : !context.calm && pollsLeft-- == 0) {
       close(reader);
-    } else if (context.lasting.contains(topic) && context.hasLastWordsOf(topic, received)) {
+    } else if (context.lasting.contains(topic) && context.hasFinalRecordsOf(topic, received)) {
       reader.finish();
       close(reader);
     } else {

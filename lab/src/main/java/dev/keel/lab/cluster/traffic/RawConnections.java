@@ -9,14 +9,14 @@ import java.util.function.Consumer;
 /** A station's bare lines, one to each broker that it has probed. */
 final class RawConnections {
   private final ClientProcess clientProcess;
-  private final Map<Address, RawConnection> lines = new HashMap<>();
+  private final Map<Address, RawConnection> connections = new HashMap<>();
 
   RawConnections(ClientProcess clientProcess) {
     this.clientProcess = clientProcess;
   }
 
   RawConnection to(Address address) {
-    return lines.computeIfAbsent(
+    return connections.computeIfAbsent(
         address,
         unused -> new RawConnection(clientProcess.loop, clientProcess.network, address, null));
   }

@@ -31,18 +31,18 @@ import org.jspecify.annotations.Nullable;
  * requests wait in a paused broker's queue, and reach one that is cut off from its peers.
  */
 final class StaleTokenClient {
-  private static final int MEMORIES = 2;
+  private static final int SAVED_ROUTES = 2;
   private static final Duration GAP = Duration.ofMillis(400);
 
   /** What was true at one moment. */
-  private static final class Memory {
+  private static final class SavedRoute {
     final FencingToken token;
     final Address coordinator;
     @Nullable PollResult received;
     @Nullable Segment segment;
     boolean lingering;
 
-    Memory(FencingToken token, Address coordinator) {
+    SavedRoute(FencingToken token, Address coordinator) {
       this.token = token;
       this.coordinator = coordinator;
     }
@@ -54,7 +54,7 @@ final class StaleTokenClient {
   private final MemberRef memberRef;
   private final String group;
   private final String name;
-  private final Deque<Memory> memories = new ArrayDeque<>();
+  private final Deque<SavedRoute> savedRoutes = new ArrayDeque<>();
   private boolean retired;
 
   StaleTokenClient(
@@ -74,10 +74,10 @@ final class StaleTokenClient {
     retired = true;
   }
 
-  void prowl() {
+  void run() {
     if (!retired && !context.calm) {
       tryAll();
-      clientProcess.loop.schedule(clientProcess.random.gap(GAP), this::prowl);
+      clientProcess.loop.schedule(clientProcess.random.gap(GAP), this::run);
     }
   }
 
@@ -93,9 +93,9 @@ final class StaleTokenClient {
   /** A cursor is fit for the tokens of its own generation and later ones. */
   void note(PollResult received) {
     Generation issued = requireNonNull(DecodedCursor.of(received.cursor()).issuer()).generation();
-    memories.stream()
-        .filter(memory -> !issued.isAfter(memory.token.generation()))
-        .forEach(memory -> memory.received = received);
+    savedRoutes.stream()
+        .filter(savedRoute -> !issued.isAfter(savedRoute.token.generation()))
+        .forEach(savedRoute -> savedRoute.received = received);
     if (clientProcess.random.oneIn(10)) {
       lookAround();
     }
@@ -105,29 +105,29 @@ final class StaleTokenClient {
     if (context.calm) {
       return;
     }
-    for (Memory memory : memories) {
+    for (SavedRoute savedRoute : savedRoutes) {
       switch (clientProcess.random.from(1, 3)) {
-        case 1 -> describe(memory);
-        case 2 -> commit(memory);
-        default -> fetch(memory);
+        case 1 -> describe(savedRoute);
+        case 2 -> commit(savedRoute);
+        default -> fetch(savedRoute);
       }
     }
   }
 
   private void remember(GroupDescription description, Address coordinator) {
-    if (memories.isEmpty() || description.token().isAfter(memories.getLast().token)) {
-      if (memories.size() == MEMORIES) {
-        memories.removeFirst();
+    if (savedRoutes.isEmpty() || description.token().isAfter(savedRoutes.getLast().token)) {
+      if (savedRoutes.size() == SAVED_ROUTES) {
+        savedRoutes.removeFirst();
       }
-      memories.add(new Memory(description.token(), coordinator));
+      savedRoutes.add(new SavedRoute(description.token(), coordinator));
     }
-    Memory memory = memories.getLast();
+    SavedRoute savedRoute = savedRoutes.getLast();
     description.members().stream()
         .filter(member -> member.id().equals(memberRef.member()))
-        .forEach(member -> findSegment(memory, clientProcess.random.any(member.ownedKeys())));
+        .forEach(member -> findSegment(savedRoute, clientProcess.random.any(member.ownedKeys())));
   }
 
-  private void findSegment(Memory memory, OwnedKeys holding) {
+  private void findSegment(SavedRoute savedRoute, OwnedKeys holding) {
     clientProcess.look(
         clientProcess.keel.clusterAdmin().describeTopic(holding.topic().value()),
         topic ->
@@ -136,39 +136,41 @@ final class StaleTokenClient {
                 .findFirst()
                 .ifPresent(
                     segment -> {
-                      memory.segment = segment;
+                      savedRoute.segment = segment;
                       rawConnections.find(
                           segment.placement().writer(),
-                          writer -> linger(memory, holding.topic(), segment, writer));
+                          writer -> linger(savedRoute, holding.topic(), segment, writer));
                     }));
   }
 
   /** Keeps one stream open for each token, from about where the member is. */
-  private void linger(Memory memory, TopicName topic, Segment segment, Address writer) {
-    if (memory.lingering || context.calm) {
+  private void linger(SavedRoute savedRoute, TopicName topic, Segment segment, Address writer) {
+    if (savedRoute.lingering || context.calm) {
       return;
     }
-    memory.lingering = true;
+    savedRoute.lingering = true;
     StepFunction reached =
-        memory.received == null
+        savedRoute.received == null
             ? null
-            : DecodedCursor.of(memory.received.cursor()).positions().get(segment.id().topic());
+            : DecodedCursor.of(savedRoute.received.cursor()).positions().get(segment.id().topic());
     long from = reached == null ? segment.start() : Math.max(segment.start(), reached.lowest());
     var staleTokenStream =
         new StaleTokenStream(
-            clientProcess.probes, topic, new Notice.Subscribe.MemberToken(memberRef, memory.token));
+            clientProcess.probes,
+            topic,
+            new Notice.Subscribe.MemberToken(memberRef, savedRoute.token));
     clientProcess.then(
         staleTokenStream.follow(rawConnections.to(writer), segment, from),
-        ended -> memory.lingering = false);
+        ended -> savedRoute.lingering = false);
   }
 
-  private void describe(Memory memory) {
+  private void describe(SavedRoute savedRoute) {
     clientProcess.abandon(
         clientProcess.probes.record(
             "onlooker",
             () ->
                 rawConnections
-                    .to(memory.coordinator)
+                    .to(savedRoute.coordinator)
                     .call(new GroupRequest.DescribeGroup(memberRef.group())),
             (call, answer) ->
                 new Operation.Ask(
@@ -176,30 +178,30 @@ final class StaleTokenClient {
   }
 
   /** The same cursor may be sent many times, and long after later ones. */
-  private void commit(Memory memory) {
-    PollResult received = memory.received;
+  private void commit(SavedRoute savedRoute) {
+    PollResult received = savedRoute.received;
     if (received != null) {
       var commit =
           new GroupRequest.Commit(
               memberRef.group(),
               memberRef.member(),
-              memory.token,
+              savedRoute.token,
               DecodedCursor.of(received.cursor()),
               false);
       clientProcess.abandon(
           clientProcess.probes.record(
               received.cursorRef().client(),
-              () -> rawConnections.to(memory.coordinator).call(commit),
+              () -> rawConnections.to(savedRoute.coordinator).call(commit),
               (call, done) ->
-                  new Operation.Commit(call, group, memory.token, received.cursorRef())));
+                  new Operation.Commit(call, group, savedRoute.token, received.cursorRef())));
     }
   }
 
-  private void fetch(Memory memory) {
-    Segment segment = memory.segment;
+  private void fetch(SavedRoute savedRoute) {
+    Segment segment = savedRoute.segment;
     if (segment != null) {
       rawConnections.find(
-          segment.placement().writer(), writer -> fetch(memory.token, segment, writer));
+          segment.placement().writer(), writer -> fetch(savedRoute.token, segment, writer));
     }
   }
 

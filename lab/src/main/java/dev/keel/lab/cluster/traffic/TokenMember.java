@@ -75,7 +75,7 @@ final class TokenMember {
 
   private void begin(@Nullable PollResult inHand) {
     staleTokenClient.lookAround();
-    staleTokenClient.prowl();
+    staleTokenClient.run();
     if (inHand == null || context.calm) {
       step();
     } else if (clientProcess.random.oneIn(2)) {

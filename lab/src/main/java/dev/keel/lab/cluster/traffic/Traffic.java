@@ -32,44 +32,46 @@ public final class Traffic {
   }
 
   private final TrafficContext context;
-  private final ClientProcess office;
+  private final ClientProcess adminProcess;
   private final RandomOperator operator;
   private final RecreatedTopic recreatedTopic;
   private final RecreatedGroup recreatedGroup;
 
-  /** The {@code office} is where the operator and the auditor work. No fault may end it. */
-  public Traffic(TrafficMix mix, ClientProcess office) {
+  /** The {@code adminProcess} is where the operator and the auditor work. No fault may end it. */
+  public Traffic(TrafficMix mix, ClientProcess adminProcess) {
     this.context = new TrafficContext(mix);
-    this.office = office;
-    this.operator = new RandomOperator(context, office);
-    this.recreatedTopic = new RecreatedTopic(context, office);
-    this.recreatedGroup = new RecreatedGroup(context, office);
+    this.adminProcess = adminProcess;
+    this.operator = new RandomOperator(context, adminProcess);
+    this.recreatedTopic = new RecreatedTopic(context, adminProcess);
+    this.recreatedGroup = new RecreatedGroup(context, adminProcess);
   }
 
   public BooleanSupplier createTopics() {
     return forEachTopic(
         (topic, settings) ->
-            office.recorder.retain(
-                topic, settings, () -> office.keel.clusterAdmin().createTopic(topic, settings)));
+            adminProcess.recorder.retain(
+                topic,
+                settings,
+                () -> adminProcess.keel.clusterAdmin().createTopic(topic, settings)));
   }
 
   /** Sets the operator to work. */
   public void begin() {
-    office.loop.execute(operator::run);
+    adminProcess.loop.execute(operator::run);
     if (context.mix.deletes()) {
-      office.loop.execute(recreatedTopic::run);
-      office.loop.execute(recreatedGroup::run);
+      adminProcess.loop.execute(recreatedTopic::run);
+      adminProcess.loop.execute(recreatedGroup::run);
     }
   }
 
   /** Sets a station to work, at any time from now on. */
-  public HostClients staff(ClientProcess clientProcess, List<ClientRole> roles) {
+  public HostClients startClients(ClientProcess clientProcess, List<ClientRole> roles) {
     return new HostClients(context, clientProcess, roles);
   }
 
   /** Has the operator split or merge something now. */
   public void reshape() {
-    office.loop.execute(operator::reshape);
+    adminProcess.loop.execute(operator::reshape);
   }
 
   /** Ends all writing, and retention. Wait for each shift to be idle too. */
@@ -81,14 +83,14 @@ public final class Traffic {
 
   /** Sends a record of each key of each lasting topic, at any time. */
   public Sweep sweep() {
-    BurstProducer feed = new BurstProducer(context, office, ProducerOptions.DEFAULT);
-    Bytes value = Bytes.utf8("sweep " + office.recorder.now());
+    BurstProducer feed = new BurstProducer(context, adminProcess, ProducerOptions.DEFAULT);
+    Bytes value = Bytes.utf8("sweep " + adminProcess.recorder.now());
     List<AppRecord> events = new ArrayList<>();
     for (String topic : context.lasting) {
       for (int key = 0; key < context.mix.recordContents().keys(); key++) {
         NewRecord record = new NewRecord(context.mix.recordContents().key(key), value, Map.of());
-        events.add(office.recorder.eventOf(topic, record));
-        office.loop.execute(() -> feed.send(topic, record));
+        events.add(adminProcess.recorder.eventOf(topic, record));
+        adminProcess.loop.execute(() -> feed.send(topic, record));
       }
     }
     return new Sweep(
@@ -96,7 +98,8 @@ public final class Traffic {
         feed::wasAllAcknowledged,
         () ->
             feed.isIdle()
-                && context.teams.stream().allMatch(team -> team.billed.containsAll(events)));
+                && context.groupContexts.stream()
+                    .allMatch(team -> team.billed.containsAll(events)));
   }
 
   /**
@@ -105,20 +108,20 @@ public final class Traffic {
    */
   public Sweep drain() {
     Sweep last = sweep();
-    context.lastWords.addAll(last.events());
+    context.finalRecords.addAll(last.events());
     return last;
   }
 
   public BooleanSupplier audit() {
     context.over = true;
-    return new FinalRead(context, office)::isDone;
+    return new FinalRead(context, adminProcess)::isDone;
   }
 
   private CompletableFuture<Result<TopicDescription>> keepAll(
       String topic, TopicSettings settings) {
     TopicSettings kept = settings.withRetention(TopicSettings.UNLIMITED, TopicSettings.UNLIMITED);
-    return office.recorder.retain(
-        topic, kept, () -> office.keel.clusterAdmin().alterTopic(topic, old -> kept));
+    return adminProcess.recorder.retain(
+        topic, kept, () -> adminProcess.keel.clusterAdmin().alterTopic(topic, old -> kept));
   }
 
   private BooleanSupplier forEachTopic(
@@ -129,12 +132,14 @@ public final class Traffic {
         .topics()
         .forEach(
             (topic, settings) ->
-                office.loop.execute(
-                    () -> insist(() -> call.apply(topic, settings), () -> waiting.remove(topic))));
+                adminProcess.loop.execute(
+                    () ->
+                        retryUntilOk(
+                            () -> call.apply(topic, settings), () -> waiting.remove(topic))));
     return waiting::isEmpty;
   }
 
-  private <T> void insist(Supplier<CompletableFuture<Result<T>>> call, Runnable done) {
-    office.then(call.get(), answer -> done.run(), () -> insist(call, done));
+  private <T> void retryUntilOk(Supplier<CompletableFuture<Result<T>>> call, Runnable done) {
+    adminProcess.then(call.get(), answer -> done.run(), () -> retryUntilOk(call, done));
   }
 }

@@ -18,19 +18,19 @@ final class TrafficContext {
   /** The lasting topics, and the one that is deleted and made again. */
   final List<String> inUse;
 
-  final List<GroupContext> teams;
+  final List<GroupContext> groupContexts;
 
   /** Cursors that readers saved. */
   final SavedCursors saved = new SavedCursors();
 
   /** Cursors that groups were seen to have committed. */
-  final SavedCursors glimpsed = new SavedCursors();
+  final SavedCursors queried = new SavedCursors();
 
   /** The last cursor that a reader saved in the topic that is deleted and made again. */
   @Nullable Bookmark ofRecreatedTopic;
 
   /** One last record for each key of each lasting topic, sent when all else is over. */
-  final List<AppRecord> lastWords = new ArrayList<>();
+  final List<AppRecord> finalRecords = new ArrayList<>();
 
   /** Nothing new is begun, and members stay and commit. */
   boolean calm;
@@ -44,7 +44,7 @@ final class TrafficContext {
     this.mix = mix;
     this.lasting = List.copyOf(mix.topics().keySet());
     this.inUse = new ArrayList<>(lasting);
-    this.teams = mix.groups().stream().map(GroupContext::new).toList();
+    this.groupContexts = mix.groups().stream().map(GroupContext::new).toList();
   }
 
   /** A record unlike every other. */
@@ -61,12 +61,12 @@ final class TrafficContext {
   }
 
   List<Bookmark> bookmarks() {
-    return Stream.concat(saved.sample().stream(), glimpsed.sample().stream()).toList();
+    return Stream.concat(saved.sample().stream(), queried.sample().stream()).toList();
   }
 
-  boolean hasLastWordsOf(String topic, Set<AppRecord> received) {
-    return !lastWords.isEmpty()
-        && lastWords.stream()
+  boolean hasFinalRecordsOf(String topic, Set<AppRecord> received) {
+    return !finalRecords.isEmpty()
+        && finalRecords.stream()
             .allMatch(word -> !word.key().topic().equals(topic) || received.contains(word));
   }
 }

@@ -10,7 +10,7 @@ import java.util.SequencedMap;
  *
  * @param topics those that last to the end, with their first settings
  * @param burstGap the mean time between one feed's bursts
- * @param choreGap the mean time between the operator's splits, merges and descriptions
+ * @param adminGap the mean time between the operator's splits, merges and descriptions
  * @param pollsInAStay how long a member stays, on average, before it leaves and joins again
  * @param deletes whether one more topic, and one more group, are deleted and made again
  */
@@ -19,7 +19,7 @@ public record TrafficMix(
     RecordContents recordContents,
     List<String> groups,
     Duration burstGap,
-    Duration choreGap,
+    Duration adminGap,
     int pollsInAStay,
     boolean deletes) {
   public String recreatedTopic() {

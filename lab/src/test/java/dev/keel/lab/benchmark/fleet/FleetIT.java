@@ -83,7 +83,7 @@ class FleetIT {
   }
 
   @Test
-  void aServerThatDiesByItselfIsReportedWithItsLastWords(@TempDir Path directory) {
+  void aServerThatDiesByItselfIsReportedWithItsLastLogLines(@TempDir Path directory) {
     try (FaultFixture context = FaultFixture.play(directory, "")) {
       ToySystem.ask(context.address(2), "crash");
       ToySystem.await("it is noticed", () -> !context.fleet().unexpectedExits().isEmpty());

@@ -24,7 +24,7 @@ class PartitionIT {
   }
 
   @Test
-  void targetsReachOnlyEachOtherAndTheirClientsUntilItIsMended(@TempDir Path directory) {
+  void targetsReachOnlyEachOtherAndTheirClientsUntilThePartitionHeals(@TempDir Path directory) {
     try (FaultFixture context = FaultFixture.play(directory, CUT_OFF_0_AND_1)) {
       Namespaces network = context.fleet().namespaces();
       // The last of the cut's rules is between these two.

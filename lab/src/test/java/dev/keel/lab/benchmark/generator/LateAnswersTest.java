@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a generator records of answers that come late or out of order. */
 class LateAnswersTest {
-  private static final Population CAST =
+  private static final Population POPULATION =
       Population.of(
           WorkloadFile.parse(
               """
@@ -42,7 +42,9 @@ class LateAnswersTest {
   /** The last phase has just ended. */
   LateAnswersTest(@TempDir Path folder) {
     this.folder = folder;
-    context = new GeneratorContext(CAST, UNUSED, new TraceRecorder(folder.resolve("trace"), CAST));
+    context =
+        new GeneratorContext(
+            POPULATION, UNUSED, new TraceRecorder(folder.resolve("trace"), POPULATION));
     context.clock.start(System.nanoTime() - TimeSpan.nanos(6));
   }
 
@@ -58,7 +60,7 @@ class LateAnswersTest {
           answered.accept(CallResult.OK);
         });
 
-    Arrivals arrival = new Arrivals(CAST);
+    Arrivals arrival = new Arrivals(POPULATION);
     for (int i = 0; i < 3 && arrival.next(); i++) {
       client.enqueue(arrival);
     }
@@ -87,6 +89,6 @@ class LateAnswersTest {
 
   private Scores judge() {
     context.recorder.close();
-    return RunAnalyzer.judge(CAST, List.of(folder.resolve("trace")), 0, folder);
+    return RunAnalyzer.judge(POPULATION, List.of(folder.resolve("trace")), 0, folder);
   }
 }

@@ -30,7 +30,7 @@ class KafkaMemberIT {
       {"phases": [{"seconds": 1, "rate": 1}, {"seconds": 1, "rate": 1}]}
       """;
 
-  private static final class Biller implements SystemMember.Witness {
+  private static final class Biller implements SystemMember.Listener {
     final SystemMember member;
     final List<String> handled = new ArrayList<>();
     final List<CallResult> commits = new ArrayList<>();

@@ -18,7 +18,7 @@ class WorkloadFileTest {
       "\"phases\": [{\"seconds\": 1, \"rate\": 2}, {\"seconds\": 3, \"rate\": 4}]";
 
   @Test
-  void everyShippedFileParsesAndCanBeCast() throws IOException {
+  void everyShippedFileParsesAndGivesAPopulation() throws IOException {
     try (Stream<Path> files = Files.list(Path.of("../workloads"))) {
       List<Path> shipped = files.filter(file -> file.toString().endsWith(".json")).toList();
 

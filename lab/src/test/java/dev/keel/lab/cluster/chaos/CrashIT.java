@@ -1,7 +1,7 @@
 package dev.keel.lab.cluster.chaos;
 
 import static dev.keel.lab.cluster.chaos.RecordedLoad.GROUP;
-import static dev.keel.lab.cluster.chaos.RecordedLoad.PATIENCE;
+import static dev.keel.lab.cluster.chaos.RecordedLoad.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.common.ErrorCode;
@@ -38,7 +38,7 @@ class CrashIT {
               new ClientRole.Billing(1),
               new ClientRole.BillingByToken(1),
               new ClientRole.BillingByToken(1))) {
-        play.clients.staff("members", ClientZone.OPEN, role);
+        play.clients.startClients("members", ClientZone.OPEN, role);
       }
       play.clients.startOperator();
       play.clients.awaitProgress();
@@ -79,7 +79,7 @@ class CrashIT {
     topics.put(TOPICS.getLast(), smallSegments);
     return new TrafficMix(
         topics,
-        RecordedLoad.CARGO,
+        RecordedLoad.CONTENTS,
         List.of(GROUP, "customs"),
         Duration.ofMillis(10),
         Duration.ofMillis(150),
@@ -117,7 +117,7 @@ class CrashIT {
 
   /** A call that is still under way is in the history too, as closed. */
   private static void awaitFailedProduce(RecordedLoad play, Outcome outcome, long since) {
-    PATIENCE.until(
+    TIMEOUT.until(
         "a produce was " + outcome,
         () ->
             play.recorder.history().operations().stream()

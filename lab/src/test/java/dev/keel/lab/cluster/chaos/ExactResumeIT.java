@@ -68,7 +68,7 @@ class ExactResumeIT {
 
   private CompletableFuture<Result<TopicDescription>> reshape(RecordedLoad play) {
     ClusterAdmin admin = play.keel.clusterAdmin();
-    Bytes key = Bytes.utf8("ship-" + random.from(1, RecordedLoad.CARGO.keys()));
+    Bytes key = Bytes.utf8("ship-" + random.from(1, RecordedLoad.CONTENTS.keys()));
     boolean grow = admin.describeTopic(TOPIC).join().ranges().size() < random.from(2, MOST_RANGES);
     return play.recorder.record(
         "operator",

@@ -31,8 +31,8 @@ import java.util.function.Supplier;
 final class RecordedLoad implements AutoCloseable {
   static final String TOPIC = "arrivals";
   static final String GROUP = "billing";
-  static final RecordContents CARGO = new RecordContents(48, 1_000, 100);
-  static final ClusterWaiter PATIENCE = new ClusterWaiter(List::of);
+  static final RecordContents CONTENTS = new RecordContents(48, 1_000, 100);
+  static final ClusterWaiter TIMEOUT = new ClusterWaiter(List::of);
 
   final DevClusterFixture cluster = DevClusterFixture.start();
   final InternalClient keel = InternalClient.connect(cluster.servers());
@@ -47,7 +47,7 @@ final class RecordedLoad implements AutoCloseable {
     this(
         new TrafficMix(
             new LinkedHashMap<>(Map.of(TOPIC, settings)),
-            CARGO,
+            CONTENTS,
             List.of(GROUP),
             Duration.ofMillis(20),
             Duration.ofMillis(300),
@@ -63,11 +63,11 @@ final class RecordedLoad implements AutoCloseable {
             new RemoteCluster(Address.parseAll(cluster.servers()), news -> {}),
             mix,
             recorder,
-            PATIENCE);
+            TIMEOUT);
     clients.createTopics();
     for (Duration timeout :
         List.of(Duration.ofMinutes(1), Duration.ofMinutes(1), Duration.ofMillis(50))) {
-      clients.staff("feeds", ClientZone.OPEN, new ClientRole.Feeding(timeout));
+      clients.startClients("feeds", ClientZone.OPEN, new ClientRole.Feeding(timeout));
     }
   }
 
@@ -77,7 +77,7 @@ final class RecordedLoad implements AutoCloseable {
             new ClientRole.Billing(0),
             new ClientRole.Billing(0),
             new ClientRole.BillingByToken(0))) {
-      clients.staff("members", ClientZone.OPEN, role);
+      clients.startClients("members", ClientZone.OPEN, role);
     }
   }
 
@@ -110,7 +110,7 @@ final class RecordedLoad implements AutoCloseable {
   /** Tries until it is ok. Every attempt is in the history. */
   static <T> T ok(Supplier<CompletableFuture<Result<T>>> call) {
     List<T> answers = new ArrayList<>();
-    PATIENCE.until("a call was ok", () -> call.get().join().map(answers::add) instanceof Result.Ok);
+    TIMEOUT.until("a call was ok", () -> call.get().join().map(answers::add) instanceof Result.Ok);
     return answers.getFirst();
   }
 

@@ -1,7 +1,7 @@
 package dev.keel.lab.cluster.chaos;
 
 import static dev.keel.lab.cluster.chaos.RecordedLoad.GROUP;
-import static dev.keel.lab.cluster.chaos.RecordedLoad.PATIENCE;
+import static dev.keel.lab.cluster.chaos.RecordedLoad.TIMEOUT;
 import static dev.keel.lab.cluster.chaos.RecordedLoad.TOPIC;
 import static dev.keel.lab.cluster.chaos.RecordedLoad.ok;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -48,7 +48,7 @@ class WokenCoordinatorIT {
       Source sealed = sealASegment(play);
       play.startThreeMembers();
       play.clients.awaitProgress();
-      PATIENCE.until(
+      TIMEOUT.until(
           "three members have their keys", () -> isSettled(describe(admin).description()));
 
       GroupStatus before = describe(admin);
@@ -75,7 +75,7 @@ class WokenCoordinatorIT {
         assertThat(during.description().token().term().value())
             .isGreaterThan(before.description().token().term().value());
         List<Probe> queued = route.send();
-        PATIENCE.until("it is time to wake", waking::hasPassed);
+        TIMEOUT.until("it is time to wake", waking::hasPassed);
         cluster.resume(victim);
         List<Probe> late = route.send();
 

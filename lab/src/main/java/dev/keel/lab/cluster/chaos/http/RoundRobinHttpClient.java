@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Sends each request, once, to the next of some brokers. A failure is a {@link KeelException}. */
 public final class RoundRobinHttpClient {
   private static final JsonMapper JSON = new JsonMapper();
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final HttpClient client;
   private final List<Address> brokers;
@@ -45,12 +45,12 @@ public final class RoundRobinHttpClient {
         HttpRequest.newBuilder(
                 URI.create("http://" + new Address(broker.host(), broker.port() + 1) + path))
             .method(method, HttpRequest.BodyPublishers.ofString(JSON.valueToTree(body).toString()))
-            .timeout(PATIENCE)
+            .timeout(TIMEOUT)
             .build();
     return client
         .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
         // The request's own limit ends with the answer's head, and a broker may stop in its body.
-        .orTimeout(2 * PATIENCE.toSeconds(), TimeUnit.SECONDS)
+        .orTimeout(2 * TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .handle(
             (response, thrown) -> {
               if (thrown != null) {

@@ -19,28 +19,28 @@ final class ActiveFaults {
   private final Supplier<Duration> durations;
   private final FaultLog log;
   private final RunLog runLog;
-  private final SequencedSet<Episode> inForce = new LinkedHashSet<>();
+  private final SequencedSet<ActiveFault> inForce = new LinkedHashSet<>();
   private int lingering;
   private boolean over;
 
-  final class Episode {
+  final class ActiveFault {
     private final String story;
     private final FaultLog.Entry entry;
     private final List<Runnable> undoings = new ArrayList<>();
     private Duration aftermath = Duration.ZERO;
 
-    private Episode(FaultEffect harm, List<Machine> victims, String what) {
+    private ActiveFault(FaultEffect harm, List<Machine> victims, String what) {
       this.story = what + " " + victims;
       this.entry = log.begin(harm, hostsOf(victims));
     }
 
-    Episode undoneBy(Runnable undoing) {
+    ActiveFault undoneBy(Runnable undoing) {
       undoings.add(undoing);
       return this;
     }
 
     /** Its effects go on for so long after its cause is undone. */
-    Episode lingering(Duration time) {
+    ActiveFault lingering(Duration time) {
       aftermath = time;
       return this;
     }
@@ -93,15 +93,15 @@ final class ActiveFaults {
         .toList();
   }
 
-  Episode begin(FaultEffect harm, Machine victim, String what) {
+  ActiveFault begin(FaultEffect harm, Machine victim, String what) {
     return begin(harm, List.of(victim), what);
   }
 
-  Episode begin(FaultEffect harm, List<Machine> victims, String what) {
-    Episode episode = new Episode(harm, victims, what);
-    runLog.note(episode.story);
-    inForce.add(episode);
-    return episode;
+  ActiveFault begin(FaultEffect harm, List<Machine> victims, String what) {
+    ActiveFault activeFault = new ActiveFault(harm, victims, what);
+    runLog.note(activeFault.story);
+    inForce.add(activeFault);
+    return activeFault;
   }
 
   /** Ends every fault. No more are wanted. */

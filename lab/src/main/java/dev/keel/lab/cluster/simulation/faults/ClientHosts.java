@@ -58,7 +58,8 @@ public final class ClientHosts {
   }
 
   void start(Machine machine) {
-    hostClients.put(machine, traffic.staff(startOn(machine), requireNonNull(roles.get(machine))));
+    hostClients.put(
+        machine, traffic.startClients(startOn(machine), requireNonNull(roles.get(machine))));
   }
 
   private ClientProcess startOn(Machine machine) {

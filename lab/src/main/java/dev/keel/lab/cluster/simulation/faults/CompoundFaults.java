@@ -24,10 +24,10 @@ record CompoundFaults(
    * is safe, and has that majority carry on alone. Whatever was promised before it was flushed is
    * gone.
    */
-  void forgetOnMajority() {
+  void cutPowerAndStartStalestFirst() {
     RandomChoices random = context.random();
     List<SimBroker> laggards = random.some(context.brokers().size() / 2 + 1, context.brokers());
-    ActiveFaults.Episode slow = slowDown(laggards);
+    ActiveFaults.ActiveFault slow = slowDown(laggards);
     context.clientHosts().burst();
     if (random.oneIn(2)) {
       context.world().after(random.millis(5, 50), this::makeClientsResend);
@@ -40,7 +40,7 @@ record CompoundFaults(
         .after(
             random.millis(1, 100),
             () ->
-                context.ambush(
+                context.onMessage(
                     seen -> seen.answers(promise),
                     LONGEST,
                     seen -> seen.sent().onArrival(blackOut)));
@@ -51,7 +51,7 @@ record CompoundFaults(
    * others come for them. An end that was committed before then lies beyond every copy.
    */
   void wipeSoleCopy() {
-    context.ambush(
+    context.onMessage(
         seen -> seen.asks(DataRequest.Produce.class), LONGEST, seen -> strand(seen.sent().to()));
     context.clientHosts().burst();
   }
@@ -61,7 +61,7 @@ record CompoundFaults(
    * its journal, and starts again beside brokers that never had those records or its last mark.
    */
   void loseJournalTail() {
-    context.ambush(
+    context.onMessage(
         seen -> seen.asks(DataRequest.Replicate.class),
         LONGEST,
         seen -> acknowledgeOnPair(seen.sent().from(), seen.sent().to()));
@@ -76,18 +76,18 @@ record CompoundFaults(
     }
     List<SimBroker> others =
         context.brokers().stream().filter(broker -> !pair.contains(broker)).toList();
-    ActiveFaults.Episode slow = slowDown(others);
+    ActiveFaults.ActiveFault slow = slowDown(others);
     List<SimBroker> victimFirst = context.random().some(2, pair);
     Runnable strike =
         () -> loseTailOfOne(slow, victimFirst.getFirst(), victimFirst.getLast(), others);
-    context.ambush(
+    context.onMessage(
         seen -> seen.answers(DataRequest.Produce.class) && seen.sent().from().equals(writer),
         LONGEST,
         seen -> context.world().after(context.random().millis(1, 50), strike));
   }
 
   private void loseTailOfOne(
-      ActiveFaults.Episode slow, SimBroker victim, SimBroker partner, List<SimBroker> others) {
+      ActiveFaults.ActiveFault slow, SimBroker victim, SimBroker partner, List<SimBroker> others) {
     if (slow.isInForce() && disks.mayLoseJournalTail(victim)) {
       slow.end();
       others.forEach(broker -> simCrashFaults.cutPower(broker, context.random().millis(5, 300)));
@@ -97,18 +97,19 @@ record CompoundFaults(
   }
 
   /** The two could go on acknowledging records, were it not for the rule of the minority. */
-  void maroonReplicas() {
-    context.ambush(
+  void isolateWriterAndFollower() {
+    context.onMessage(
         seen -> seen.asks(DataRequest.Replicate.class),
         LONGEST,
         seen ->
             context
                 .world()
-                .after(Duration.ZERO, () -> maroon(seen.sent().from(), seen.sent().to())));
+                .after(
+                    Duration.ZERO, () -> isolateWithClients(seen.sent().from(), seen.sent().to())));
     context.clientHosts().burst();
   }
 
-  private void maroon(String writer, String follower) {
+  private void isolateWithClients(String writer, String follower) {
     List<Machine> pair =
         Stream.of(writer, follower)
             .flatMap(name -> context.brokerNamed(name).stream())
@@ -128,7 +129,7 @@ record CompoundFaults(
     }
     List<SimBroker> others =
         context.brokers().stream().filter(broker -> !broker.toString().equals(writer)).toList();
-    ActiveFaults.Episode slow = slowDown(others);
+    ActiveFaults.ActiveFault slow = slowDown(others);
     context
         .world()
         .after(
@@ -143,9 +144,9 @@ record CompoundFaults(
             });
   }
 
-  private ActiveFaults.Episode slowDown(List<SimBroker> brokers) {
+  private ActiveFaults.ActiveFault slowDown(List<SimBroker> brokers) {
     List<Machine> machines = brokers.stream().map(SimBroker::machine).toList();
-    ActiveFaults.Episode slow =
+    ActiveFaults.ActiveFault slow =
         context
             .activeFaults()
             .begin(FaultEffect.HINDERED, machines, "slow flushes")
@@ -162,7 +163,7 @@ record CompoundFaults(
     }
   }
 
-  private void blackOut(ActiveFaults.Episode slow, List<SimBroker> laggards) {
+  private void blackOut(ActiveFaults.ActiveFault slow, List<SimBroker> laggards) {
     if (slow.isInForce()) {
       slow.end();
       for (SimBroker broker : context.brokers()) {

@@ -42,10 +42,10 @@ final class DiskDamageLimit {
   }
 
   /** A sound disk that is set aside is rebuilt like any other, so no client would ever tell. */
-  void checkThatNoSoundDiskWasDisowned() {
+  void checkNoSoundDiskWasQuarantined() {
     for (SimBroker broker : context.brokers()) {
       check(
-          broker.timesSetAside() <= Collections.frequency(victims, broker),
+          broker.timesQuarantined() <= Collections.frequency(victims, broker),
           "only a harmed disk is set aside");
     }
   }

@@ -57,7 +57,7 @@ record FaultContext(
   }
 
   /** Hears of the next sighting that passes a test, if one comes in time. */
-  void ambush(Predicate<ObservedMessage> test, Duration limit, Consumer<ObservedMessage> next) {
+  void onMessage(Predicate<ObservedMessage> test, Duration limit, Consumer<ObservedMessage> next) {
     world().after(limit, messageObserver.awaitOne(test, next));
   }
 }

@@ -39,7 +39,7 @@ final class FaultDispatcher {
   }
 
   /** {@code other} is a second broker, for the faults that take two. */
-  void strike(FaultKind fault, SimBroker victim, Machine other) {
+  void inject(FaultKind fault, SimBroker victim, Machine other) {
     Machine machine = victim.machine();
     List<SimBroker> brokers = context.brokers();
     Machine site = random.any(context.clientHosts().machines());
@@ -53,7 +53,7 @@ final class FaultDispatcher {
                       broker.equals(victim) || broker.machine().equals(other) || random.oneIn(4))
               .forEach(simCrashFaults::cutPower);
       case POWER_CUT_OF_ALL -> brokers.forEach(simCrashFaults::cutPower);
-      case POWER_CUT_STALEST_FIRST -> compoundFaults.forgetOnMajority();
+      case POWER_CUT_STALEST_FIRST -> compoundFaults.cutPowerAndStartStalestFirst();
       case FAILED_FLUSH -> simCrashFaults.failFlush(victim);
       case RESTART -> simCrashFaults.stopGracefully(victim);
       case FULL_DISK -> disks.fill(victim);
@@ -75,10 +75,10 @@ final class FaultDispatcher {
       case CLOCK_STANDSTILL -> machines.stopClock(random.oneIn(5) ? site : machine);
       case ISOLATE -> network.partition(machine, 1);
       case PARTITION -> network.partition(machine, random.from(1, brokers.size() / 2));
-      case MAJORITY_OF_REPLICAS_IN_MINORITY -> compoundFaults.maroonReplicas();
+      case MAJORITY_OF_REPLICAS_IN_MINORITY -> compoundFaults.isolateWriterAndFollower();
       case ONE_WAY_PARTITION -> network.partitionOneWay(machine);
       case CUT_PAIR -> network.cutPair(machine, other);
-      case PARTIAL_PARTITION -> network.tangle();
+      case PARTIAL_PARTITION -> network.partitionPartially();
       case BROKEN_CONNECTIONS -> network.breakConnections(machine, random.oneIn(3) ? site : other);
       case LOST_PACKETS -> network.losePackets(machine);
       case SLOW_NETWORK -> network.slowDown(machine);

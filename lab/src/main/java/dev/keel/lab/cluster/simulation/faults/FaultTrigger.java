@@ -37,13 +37,13 @@ public enum FaultTrigger {
   NOVELTY(seen -> seen.timesBefore() < 2);
 
   @SuppressWarnings("ImmutableEnumChecker") // These lambdas hold no state.
-  private final Predicate<ObservedMessage> sign;
+  private final Predicate<ObservedMessage> matcher;
 
-  FaultTrigger(Predicate<ObservedMessage> sign) {
-    this.sign = sign;
+  FaultTrigger(Predicate<ObservedMessage> matcher) {
+    this.matcher = matcher;
   }
 
   boolean isAt(ObservedMessage seen) {
-    return sign.test(seen);
+    return matcher.test(seen);
   }
 }

@@ -22,7 +22,7 @@ public record NemesisProfile(
           FaultKind.POWER_CUT,
           FaultKind.PAUSE,
           FaultKind.ISOLATE);
-  private static final List<FaultKind> STAPLES =
+  private static final List<FaultKind> COMMON_FAULTS =
       List.of(
           FaultKind.KILL,
           FaultKind.POWER_CUT,
@@ -35,12 +35,13 @@ public record NemesisProfile(
   public static NemesisProfile draw(RandomChoices random) {
     List<FaultTrigger> triggers = someOf(List.of(FaultTrigger.values()), 1, random);
     if (random.oneIn(6)) {
-      return new NemesisProfile(FaultPacing.GENTLE, LOSSES, triggers, Duration.ofMillis(500));
+      return new NemesisProfile(
+          FaultPacing.ONE_AT_A_TIME, LOSSES, triggers, Duration.ofMillis(500));
     }
     List<FaultKind> faults = new ArrayList<>(someOf(SimFaults.KINDS, 2, random));
-    faults.addAll(random.some(random.from(1, 2), STAPLES));
+    faults.addAll(random.some(random.from(1, 2), COMMON_FAULTS));
     return new NemesisProfile(
-        random.oneIn(4) ? FaultPacing.STUBBORN : FaultPacing.HASTY,
+        random.oneIn(4) ? FaultPacing.LONG : FaultPacing.SHORT,
         List.copyOf(faults),
         triggers,
         random.millis(700, 6_000));

@@ -62,7 +62,7 @@ final class SimDiskFaults {
   }
 
   void wipeNextSource() {
-    context.ambush(
+    context.onMessage(
         seen -> seen.asks(DataRequest.ReadCopy.class),
         Duration.ofSeconds(10),
         seen -> context.world().after(Duration.ZERO, () -> wipeSource(seen.sent().to())));

@@ -27,7 +27,7 @@ final class SimMachineFaults {
   }
 
   void suspend(Machine machine) {
-    ActiveFaults.Episode stopped = runClockAt(machine, 0);
+    ActiveFaults.ActiveFault stopped = runClockAt(machine, 0);
     activeFaults
         .begin(FaultEffect.PAUSED, machine, "pause")
         .undoneBy(machine::resume)
@@ -37,10 +37,10 @@ final class SimMachineFaults {
   }
 
   void stutter(Machine machine) {
-    ActiveFaults.Episode episode =
+    ActiveFaults.ActiveFault activeFault =
         activeFaults.begin(FaultEffect.HINDERED, machine, "stutter").undoneBy(machine::resume);
-    episode.endAfter(random.millis(1_000, 10_000));
-    stutter(machine, episode);
+    activeFault.endAfter(random.millis(1_000, 10_000));
+    stutter(machine, activeFault);
   }
 
   void slowTasks(Machine machine) {
@@ -79,23 +79,23 @@ final class SimMachineFaults {
     runClockAt(machine, 0).endSometime();
   }
 
-  private ActiveFaults.Episode runClockAt(Machine machine, double rate) {
-    ActiveFaults.Episode episode =
+  private ActiveFaults.ActiveFault runClockAt(Machine machine, double rate) {
+    ActiveFaults.ActiveFault activeFault =
         activeFaults
             .begin(FaultEffect.CLOCK, machine, "clock runs at " + rate)
             .undoneBy(machine.clock()::correct);
     machine.clock().runAt(rate);
-    return episode;
+    return activeFault;
   }
 
-  private void stutter(Machine machine, ActiveFaults.Episode episode) {
-    if (episode.isInForce()) {
+  private void stutter(Machine machine, ActiveFaults.ActiveFault activeFault) {
+    if (activeFault.isInForce()) {
       machine.pause();
       Duration asleep = random.millis(50, 900);
       context.world().after(asleep, machine::resume);
       context
           .world()
-          .after(asleep.plus(random.micros(50, 100_000)), () -> stutter(machine, episode));
+          .after(asleep.plus(random.micros(50, 100_000)), () -> stutter(machine, activeFault));
     }
   }
 }

@@ -57,14 +57,14 @@ public final class SimNemesis {
   }
 
   /** Ends every fault, and says when the last effects of them have passed. */
-  public BooleanSupplier relent() {
+  public BooleanSupplier endFaults() {
     context.activeFaults().conclude();
     return () -> context.activeFaults().havePassed() && !quietPeriod.isCalled();
   }
 
   /** Takes note that the cluster has healed. */
-  public void concede() {
-    diskDamageLimit.checkThatNoSoundDiskWasDisowned();
+  public void onHealed() {
+    diskDamageLimit.checkNoSoundDiskWasQuarantined();
     diskDamageLimit.close();
   }
 
@@ -73,13 +73,13 @@ public final class SimNemesis {
       return;
     }
     if (random.oneIn(2)) {
-      lieInWait();
+      awaitTrigger();
     } else {
       // One broker's run of bad luck finds what scattered faults do not.
       SimBroker victim = random.oneIn(3) ? lastVictim : random.any(context.brokers());
-      strike(victim, random.any(context.brokersOtherThan(victim.machine())));
+      inject(victim, random.any(context.brokersOtherThan(victim.machine())));
     }
-    if (nemesisProfile.faultPacing() == FaultPacing.GENTLE) {
+    if (nemesisProfile.faultPacing() == FaultPacing.ONE_AT_A_TIME) {
       context
           .world()
           .after(
@@ -93,7 +93,7 @@ public final class SimNemesis {
     }
   }
 
-  private void strike(SimBroker victim, Machine other) {
+  private void inject(SimBroker victim, Machine other) {
     FaultKind fault = random.any(nemesisProfile.faults());
     if (context.activeFaults().areOver()
         || !context.brokers().contains(victim)
@@ -101,7 +101,7 @@ public final class SimNemesis {
       return;
     }
     lastVictim = victim;
-    faultDispatcher.strike(fault, victim, other);
+    faultDispatcher.inject(fault, victim, other);
     context.runLog().count("faults", fault, 1);
     if (random.oneIn(2)) {
       context.clientHosts().burst();
@@ -110,14 +110,14 @@ public final class SimNemesis {
       context.clientHosts().traffic().reshape();
     }
     // What a fault sets off, a seal or an election or a repair, is the best time for the next.
-    if (nemesisProfile.faultPacing() != FaultPacing.GENTLE && random.oneIn(2)) {
-      lieInWait();
+    if (nemesisProfile.faultPacing() != FaultPacing.ONE_AT_A_TIME && random.oneIn(2)) {
+      awaitTrigger();
     }
   }
 
-  private void lieInWait() {
+  private void awaitTrigger() {
     FaultTrigger trigger = random.any(nemesisProfile.triggers());
-    context.ambush(trigger::isAt, LONGEST_WAIT, seen -> pounce(trigger, seen.sent()));
+    context.onMessage(trigger::isAt, LONGEST_WAIT, seen -> injectAtTrigger(trigger, seen.sent()));
     if (random.oneIn(2)) {
       context.clientHosts().burst();
     }
@@ -126,7 +126,7 @@ public final class SimNemesis {
   /**
    * The blow falls on either end: with the frame still on its way, just after it, or a flush later.
    */
-  private void pounce(FaultTrigger trigger, Transmission sent) {
+  private void injectAtTrigger(FaultTrigger trigger, Transmission sent) {
     List<String> ends = random.some(2, List.of(sent.from(), sent.to()));
     List<SimBroker> brokers =
         ends.stream().flatMap(end -> context.brokerNamed(end).stream()).toList();
@@ -145,11 +145,11 @@ public final class SimNemesis {
         .runLog()
         .note(
             "ambush in " + delay + " at " + trigger + " from " + sent.from() + " to " + sent.to());
-    Runnable blow = () -> context.world().after(delay, () -> strike(victim, other));
+    Runnable injection = () -> context.world().after(delay, () -> inject(victim, other));
     if (letsArrive) {
-      sent.onArrival(blow);
+      sent.onArrival(injection);
     } else {
-      blow.run();
+      injection.run();
     }
   }
 }

@@ -47,7 +47,7 @@ final class SimNetworkFaults {
   }
 
   /** Unless all clients stay with these brokers, each is kept to one side or reaches both. */
-  ActiveFaults.Episode cutOff(List<Machine> brokers, boolean withAllClients) {
+  ActiveFaults.ActiveFault cutOff(List<Machine> brokers, boolean withAllClients) {
     List<Machine> near = new ArrayList<>(brokers);
     List<Machine> far = new ArrayList<>(context.brokerMachines());
     far.removeAll(near);
@@ -58,17 +58,17 @@ final class SimNetworkFaults {
         (random.oneIn(2) ? near : far).add(site);
       }
     }
-    ActiveFaults.Episode episode =
+    ActiveFaults.ActiveFault activeFault =
         activeFaults.begin(FaultEffect.CUT_OFF, near, "partition between " + far + " and");
     List<Route> routes = concat(between(near, far), between(far, near));
     routes.forEach(this::cut);
     FaultLog.Entry complete =
         context.log().partition(List.of(countedAgainst(far, near), countedAgainst(near, far)));
     partitions++;
-    return episode
+    return activeFault
         .undoneBy(complete::end)
         .undoneBy(() -> partitions--)
-        .undoneBy(() -> mend(routes));
+        .undoneBy(() -> heal(routes));
   }
 
   /** A broker that was added now would be on neither side. */
@@ -80,32 +80,32 @@ final class SimNetworkFaults {
     List<Machine> one = List.of(victim);
     List<Machine> others = context.brokersOtherThan(victim);
     boolean deaf = random.oneIn(2);
-    hinder(one, deaf ? "deaf" : "dumb", deaf ? between(others, one) : between(one, others));
+    cutRoutes(one, deaf ? "deaf" : "dumb", deaf ? between(others, one) : between(one, others));
   }
 
   void cutPair(Machine a, Machine b) {
     boolean oneWay = random.oneIn(3);
-    hinder(
+    cutRoutes(
         List.of(a, b),
         oneWay ? "cut one way" : "cut",
         oneWay ? List.of(new Route(a, b)) : List.of(new Route(a, b), new Route(b, a)));
   }
 
-  void tangle() {
+  void partitionPartially() {
     List<Machine> all = context.brokerMachines();
     int odds = random.from(2, 6);
     List<Route> routes = between(all, all).stream().filter(route -> random.oneIn(odds)).toList();
-    hinder(
+    cutRoutes(
         all,
         "cuts " + routes.stream().map(route -> route.from() + ">" + route.to()).toList() + " among",
         routes);
   }
 
   void breakConnections(Machine a, Machine b) {
-    ActiveFaults.Episode episode =
+    ActiveFaults.ActiveFault activeFault =
         activeFaults.begin(FaultEffect.HINDERED, List.of(a, b), "broken connections");
     world.breakConnections(a, b);
-    episode.end();
+    activeFault.end();
   }
 
   void losePackets(Machine victim) {
@@ -230,10 +230,10 @@ final class SimNetworkFaults {
     return concat(context.brokersOtherThan(victim), context.clientHosts().machines());
   }
 
-  private void hinder(List<Machine> victims, String what, List<Route> routes) {
+  private void cutRoutes(List<Machine> victims, String what, List<Route> routes) {
     activeFaults
         .begin(FaultEffect.HINDERED, victims, what)
-        .undoneBy(() -> mend(routes))
+        .undoneBy(() -> heal(routes))
         .endSometime();
     routes.forEach(this::cut);
   }
@@ -243,7 +243,7 @@ final class SimNetworkFaults {
     world.cut(route.from(), route.to());
   }
 
-  private void mend(List<Route> routes) {
+  private void heal(List<Route> routes) {
     for (Route route : routes) {
       if (cuts.merge(route, -1, Integer::sum) == 0) {
         world.restorePath(route.from(), route.to());

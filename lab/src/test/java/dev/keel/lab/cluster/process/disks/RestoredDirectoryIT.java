@@ -29,7 +29,7 @@ class RestoredDirectoryIT {
   @AutoClose private final InternalClient client = InternalClient.connect(cluster.servers());
 
   @Test
-  void theBrokerSetsItAsideAndIsRebuiltWithinTheSameProcess(@TempDir Path backup)
+  void theBrokerQuarantinesItAndIsRebuiltWithinTheSameProcess(@TempDir Path backup)
       throws IOException {
     Path data = cluster.brokers().getFirst().data();
     client.clusterAdmin().createTopic("arrivals", TopicSettings.DEFAULT).join();

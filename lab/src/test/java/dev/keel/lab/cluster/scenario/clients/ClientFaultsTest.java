@@ -45,7 +45,7 @@ class ClientFaultsTest {
     }
 
     while (sent.size() < 3000) {
-      new ClientFaults(cluster, "arrivals").befall(client, Duration.ofSeconds(4));
+      new ClientFaults(cluster, "arrivals").injectAll(client, Duration.ofSeconds(4));
     }
     cluster.await(producer.flush());
     cluster.runFor(Duration.ofSeconds(10));
@@ -76,7 +76,7 @@ class ClientFaultsTest {
             .world()
             .after(TICK.multipliedBy(i), () -> sent.add(send(producer, first + sent.size())));
       }
-      new ClientFaults(cluster, "arrivals").befall(client, Duration.ofSeconds(4));
+      new ClientFaults(cluster, "arrivals").injectAll(client, Duration.ofSeconds(4));
       cluster.runUntil(() -> sent.size() == 300);
       cluster.await(producer.flush());
       next += (int) sent.stream().takeWhile(record -> !record.isCompletedExceptionally()).count();
@@ -88,25 +88,25 @@ class ClientFaultsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aMemberThatCancelsPollsAndABillerBetweenThemBillEveryRecordOnce(long seed) {
+  void aMemberThatCancelsPollsAndAnotherTogetherBillEveryRecordOnce(long seed) {
     var cluster = new SimCluster(seed);
     cluster.createTopic("arrivals");
     var feeds = KeyedLoad.trickle(cluster, "arrivals");
-    var books = new BillingMember.Books();
-    var fickle = new BillingMember(cluster, "billing", List.of("arrivals"), books);
+    var billedRecords = new BillingMember.BilledRecords();
+    var fickle = new BillingMember(cluster, "billing", List.of("arrivals"), billedRecords);
     fickle.cancelPollsAfter(Duration.ofMillis(5));
 
     for (int round = 0; round < 6; round++) {
-      var visitor = new BillingMember(cluster, "billing", List.of("arrivals"), books);
+      var visitor = new BillingMember(cluster, "billing", List.of("arrivals"), billedRecords);
       new ClientFaults(cluster, "arrivals")
-          .befall(fickle.client, Duration.ofSeconds(round % 2 == 0 ? 3 : 24));
+          .injectAll(fickle.client, Duration.ofSeconds(round % 2 == 0 ? 3 : 24));
       visitor.leave();
     }
     feeds.stop();
-    cluster.runUntil(() -> books.delivered.size() == feeds.total());
+    cluster.runUntil(() -> billedRecords.delivered.size() == feeds.total());
     cluster.runFor(Duration.ofSeconds(30));
 
-    books.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
+    billedRecords.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
   }
 
   private static CompletableFuture<Done> send(Producer producer, int number) {

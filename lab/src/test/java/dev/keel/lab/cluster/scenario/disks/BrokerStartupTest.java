@@ -49,7 +49,7 @@ class BrokerStartupTest {
 
     cluster.publish("arrivals", "a3");
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a2", "a3");
-    assertThat(cluster.brokers()).allMatch(broker -> broker.timesSetAside() == 0);
+    assertThat(cluster.brokers()).allMatch(broker -> broker.timesQuarantined() == 0);
   }
 
   @Test
@@ -68,7 +68,7 @@ class BrokerStartupTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"journal", "checkpoint", "identity"})
-  void aDamagedFileIsSetAsideAndTheBrokerJoinsAgain(String kind) {
+  void aDamagedFileIsQuarantinedAndTheBrokerJoinsAgain(String kind) {
     DiskId old = diskOf(cluster.await(cluster.admin().view()));
     String file = damage(first, kind);
 
@@ -80,13 +80,13 @@ class BrokerStartupTest {
   }
 
   @Test
-  void anIdentityThatRotsUnderARunningBrokerIsMendedBeforeItIsNeeded() {
+  void anIdentityFileCorruptedUnderARunningBrokerIsRepairedBeforeItIsNeeded() {
     first.machine().drive().flipBit("identity", 10);
     cluster.runFor(WHILE);
 
     first.restart();
 
-    assertThat(first.timesSetAside()).isZero();
+    assertThat(first.timesQuarantined()).isZero();
   }
 
   @Test
@@ -96,7 +96,7 @@ class BrokerStartupTest {
     first.start();
     cluster.runFor(WHILE);
 
-    assertThat(first.timesSetAside()).isZero();
+    assertThat(first.timesQuarantined()).isZero();
   }
 
   @Test
@@ -131,18 +131,18 @@ class BrokerStartupTest {
   }
 
   @Test
-  void gossipMakesEveryBrokerAWitnessOfAWritersLastFlush() {
+  void gossipGivesEveryBrokerAWritersFlushWatermark() {
     var before = first.machine().drive().copy();
     cluster.await(new RawClient(cluster).produce(segment, 0, 1, "a2"));
     cluster.runFor(Duration.ofSeconds(3));
 
     first.machine().drive().restore(before);
 
-    assertThat(cluster.othersThan(first)).allMatch(first::isFoundOutBy);
+    assertThat(cluster.othersThan(first)).allMatch(first::wouldBeQuarantinedBy);
   }
 
   @Test
-  void anIdleClusterStopsWritingMarks() {
+  void anIdleClusterStopsWritingWatermarks() {
     cluster.runFor(Duration.ofMinutes(3));
     Disk disk = first.machine().disk();
     disk.delete("marks-a");

@@ -40,7 +40,7 @@ class DamagedDiskTest {
   private final List<SimBroker> followers = cluster.othersThan(writer);
 
   @Test
-  void theScrubHasASealedSegmentMendedThatNobodyReads() {
+  void theScrubRepairsASealedSegmentThatNobodyReads() {
     publish();
     seal();
 
@@ -51,7 +51,7 @@ class DamagedDiskTest {
   }
 
   @Test
-  void aDamagedCopyCountsAsMissingUntilItIsMended() {
+  void aDamagedCopyCountsAsMissingUntilItIsRepaired() {
     publish();
     seal();
     followers.forEach(follower -> rot(follower, 10));
@@ -90,7 +90,7 @@ class DamagedDiskTest {
   }
 
   @Test
-  void anIdleActiveSegmentIsRolledToMendAFollower() {
+  void anIdleActiveSegmentIsRolledToRepairAFollower() {
     publish();
 
     String file = rot(followers.getFirst(), 10);

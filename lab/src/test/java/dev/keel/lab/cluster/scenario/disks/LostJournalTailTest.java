@@ -38,6 +38,6 @@ class LostJournalTailTest {
 
     cluster.awaitStatus(status -> status.underReplicated() == 0);
     assertThat(cluster.readValues("arrivals", Start.EARLIEST)).containsExactly("a1", "a2");
-    assertThat(damaged.timesSetAside()).isOne();
+    assertThat(damaged.timesQuarantined()).isOne();
   }
 }

@@ -40,7 +40,7 @@ class RolledBackDiskTest {
     suspect.start();
 
     assertNeverAnswers();
-    assertThat(suspect.timesSetAside()).isOne();
+    assertThat(suspect.timesQuarantined()).isOne();
     assertThat(suspect.machine().disk().list())
         .containsAll(
             files.stream()
@@ -53,18 +53,18 @@ class RolledBackDiskTest {
   }
 
   @Test
-  void whoeverGotTheLastAcknowledgmentIsAWitnessAtOnce() {
+  void whoeverGotTheLastAcknowledgmentHoldsTheWatermarkAtOnce() {
     acknowledgeToTheWriterAlone();
     suspect.machine().drive().restore(backup);
 
     suspect.start();
 
     assertNeverAnswers();
-    assertThat(suspect.timesSetAside()).isOne();
+    assertThat(suspect.timesQuarantined()).isOne();
   }
 
   @Test
-  void aLeaderThatGotTheLastEntryAcknowledgedIsAWitnessAtOnce() {
+  void aLeaderThatGotTheLastEntryAcknowledgedHoldsTheWatermarkAtOnce() {
     String name =
         IntStream.range(0, 100)
             .mapToObj(i -> "topic-" + i)
@@ -83,7 +83,7 @@ class RolledBackDiskTest {
   }
 
   @Test
-  void aMajorityWaitsBrieflyForASlowWitness() {
+  void aMajorityWaitsBrieflyForASlowPeersWatermark() {
     acknowledgeToTheWriterAlone();
     suspect.machine().drive().restore(backup);
     var slow = Duration.ofMillis(30);
@@ -105,17 +105,17 @@ class RolledBackDiskTest {
     assertNeverAnswers();
     cluster.world().heal();
     cluster.awaitAnswer(() -> peer.send(suspect, new Fence(segment)), any -> true);
-    assertThat(suspect.timesSetAside()).isZero();
+    assertThat(suspect.timesQuarantined()).isZero();
   }
 
   @Test
-  void aWitnessRemembersThroughAPowerCut() {
+  void aPeersWatermarkSurvivesAPowerCut() {
     acknowledgeToTheWriterAlone();
     suspect.machine().drive().restore(backup);
     cluster.runFor(TO_REMEMBER);
     writer.machine().cutPower();
-    assertThat(suspect.isFoundOutBy(writer)).isTrue();
-    assertThat(suspect.isFoundOutBy(bystander)).isFalse();
+    assertThat(suspect.wouldBeQuarantinedBy(writer)).isTrue();
+    assertThat(suspect.wouldBeQuarantinedBy(bystander)).isFalse();
 
     cluster.brokers().forEach(SimBroker::start);
 
@@ -123,7 +123,7 @@ class RolledBackDiskTest {
   }
 
   @Test
-  void aLateWitnessFindsOutACopyThatHasSinceWrittenMoreAndStartedAgain() {
+  void aLatePeerDetectsARollbackThoughTheBrokerHasSinceWrittenAndRestarted() {
     acknowledgeToTheWriterAlone();
     suspect.machine().drive().restore(backup);
     writer.machine().pause();
@@ -134,11 +134,11 @@ class RolledBackDiskTest {
     suspect.restart();
     cluster.publish("other", "c");
     cluster.runFor(WHILE);
-    assertThat(suspect.timesSetAside()).isZero();
+    assertThat(suspect.timesQuarantined()).isZero();
 
     writer.machine().resume();
 
-    cluster.runUntil(() -> suspect.timesSetAside() == 1);
+    cluster.runUntil(() -> suspect.timesQuarantined() == 1);
     assertNeverAnswers();
   }
 
@@ -160,11 +160,11 @@ class RolledBackDiskTest {
 
     cluster.await(sent);
     cluster.runFor(WHILE);
-    assertThat(suspect.timesSetAside()).isOne();
+    assertThat(suspect.timesQuarantined()).isOne();
   }
 
   @Test
-  void startingAgainAndAgainDoesNotWearOutAWitness() {
+  void repeatedRestartsDoNotEraseAPeersWatermark() {
     acknowledgeToTheWriterAlone();
     suspect.machine().drive().restore(backup);
     var slow = Duration.ofMillis(30);
@@ -173,7 +173,7 @@ class RolledBackDiskTest {
       suspect.restart();
       cluster.runFor(Duration.ofMillis(110));
     }
-    assertThat(suspect.timesSetAside()).isZero();
+    assertThat(suspect.timesQuarantined()).isZero();
 
     bystander.start();
 
@@ -192,7 +192,7 @@ class RolledBackDiskTest {
     writer.start();
 
     cluster.runFor(WHILE);
-    assertThat(writer.timesSetAside()).isOne();
+    assertThat(writer.timesQuarantined()).isOne();
   }
 
   @Test
@@ -206,7 +206,7 @@ class RolledBackDiskTest {
     suspect.start();
 
     assertNeverAnswers();
-    assertThat(suspect.timesSetAside()).isOne();
+    assertThat(suspect.timesQuarantined()).isOne();
   }
 
   /**

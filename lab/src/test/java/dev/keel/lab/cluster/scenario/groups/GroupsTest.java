@@ -38,7 +38,7 @@ class GroupsTest {
 
   private final SimCluster cluster = new SimCluster(3);
   private final GroupCalls calls = cluster.client().groupCalls();
-  private final BillingMember.Books books = new BillingMember.Books();
+  private final BillingMember.BilledRecords billedRecords = new BillingMember.BilledRecords();
 
   @BeforeEach
   void createTopic() {
@@ -234,14 +234,15 @@ class GroupsTest {
     var telling = new FetchRequest(first, heartbeat(first).token(), null, 1, Duration.ZERO, false);
     cluster.runUntil(calls.fetch(telling)::isDone);
     cluster.runFor(Duration.ofSeconds(1));
-    var heir = heartbeat(first).isRevoking() ? second : first;
-    var loser = heir.equals(first) ? second : first;
+    var successor = heartbeat(first).isRevoking() ? second : first;
+    var loser = successor.equals(first) ? second : first;
 
-    var early = fetch(heir, null);
+    var early = fetch(successor, null);
     cluster.await(calls.commit(loser, heartbeat(loser).token(), null, true));
 
     assertThat(early.records()).isEmpty();
-    assertThat(valuesOf(fetch(heir, early.cursor()).records())).containsExactlyInAnyOrder(ALPHABET);
+    assertThat(valuesOf(fetch(successor, early.cursor()).records()))
+        .containsExactlyInAnyOrder(ALPHABET);
   }
 
   @Test
@@ -322,7 +323,7 @@ class GroupsTest {
 
     assertThat(later.billed()).isPositive();
     assertEverythingBilledOnce(feeds);
-    assertThat(books.deliveries).isEqualTo(feeds.total());
+    assertThat(billedRecords.deliveries).isEqualTo(feeds.total());
   }
 
   @Test
@@ -404,13 +405,13 @@ class GroupsTest {
   }
 
   private BillingMember biller() {
-    return new BillingMember(cluster, "billing", ARRIVALS, books);
+    return new BillingMember(cluster, "billing", ARRIVALS, billedRecords);
   }
 
   private void assertEverythingBilledOnce(KeyedLoad feeds) {
     feeds.stop();
     cluster.runFor(Duration.ofSeconds(2));
-    books.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
+    billedRecords.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
   }
 
   private MemberRef join(Start start) {

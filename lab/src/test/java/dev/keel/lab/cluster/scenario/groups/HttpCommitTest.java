@@ -39,7 +39,7 @@ class HttpCommitTest {
   }
 
   @Test
-  void aCursorOfAnEarlierStayIsNotCommittedAfterJoiningAgain() {
+  void aCursorOfAnEarlierSessionIsNotCommittedAfterJoiningAgain() {
     String slow = join();
     JsonNode batch = fetch(slow);
     cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(2));

@@ -39,12 +39,12 @@ class MassGroupFailoverTest {
     settleAfter(lost.machine()::kill, moved);
     assertThat(moved).noneMatch(this::wasLastAnsweredByTheLost);
     assertThat(clientRequestCounter.byKind()).doesNotContainKeys("Sync", "STALE_TERM");
-    assertThat(fussOfTheNextSecond()).isEmpty();
+    assertThat(extraRequestsInNextSecond()).isEmpty();
     cluster.runFor(SimBroker.LOST_AFTER.minus(SETTLING).minusSeconds(2)); // Back just in time.
 
     settleAfter(lost::start, moved);
     assertThat(moved).allMatch(this::wasLastAnsweredByTheLost);
-    assertThat(fussOfTheNextSecond()).isEmpty();
+    assertThat(extraRequestsInNextSecond()).isEmpty();
     manyStreamsLoad.finish();
   }
 
@@ -60,7 +60,7 @@ class MassGroupFailoverTest {
     assertThat(median).isBetween(1, 10);
   }
 
-  private Map<String, Integer> fussOfTheNextSecond() {
+  private Map<String, Integer> extraRequestsInNextSecond() {
     clientRequestCounter.startAfresh();
     cluster.runFor(Duration.ofSeconds(1));
     return clientRequestCounter.byKind();

@@ -38,7 +38,7 @@ class StalledConsumerTest {
   @ValueSource(ints = {100, 2_400, 2_900, 9_500})
   void itsKeysArePassedOnWithinTwelveSeconds(int coordinatorPausedAfterMillis) {
     SimBroker coordinator = cluster.coordinatorOf("billing");
-    GroupConsumer heir =
+    GroupConsumer successor =
         cluster.await(cluster.client().join("billing", List.of("arrivals"), Start.EARLIEST));
     cluster.runFor(JUST_AFTER_A_HEARTBEAT);
     stalling.machine().pause();
@@ -47,7 +47,7 @@ class StalledConsumerTest {
     cluster.pause(coordinator, Duration.ofSeconds(7));
     cluster.runFor(Duration.ofMillis(12_000 - coordinatorPausedAfterMillis));
 
-    Assignment inherited = cluster.await(KeelConsumer.assignmentOf(heir)).orElseThrow();
+    Assignment inherited = cluster.await(KeelConsumer.assignmentOf(successor)).orElseThrow();
     assertThat(inherited.topics().getFirst().ownedKeys().keys().share()).isEqualTo(1.0);
   }
 

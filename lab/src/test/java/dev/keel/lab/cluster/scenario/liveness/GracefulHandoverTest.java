@@ -108,7 +108,7 @@ class GracefulHandoverTest {
   }
 
   @Test
-  void onePauseIsNoLimp() {
+  void onePauseDoesNotMakeABrokerDegraded() {
     SimBroker paused = cluster.writerOf("topic-0");
 
     cluster.pause(paused, Duration.ofSeconds(8));

@@ -58,7 +58,7 @@ class OverloadTest {
 
   /** Here the sorter only just keeps up, or just fails to. */
   @Test
-  void soDoDisksThatKeepManySmallAnnexes() {
+  void disksWithManySmallRetainedJournalFilesKeepTheirPace() {
     assertThat(
             overloadSlowDisks(
                     1, sixteenth(USUAL.sorted().largeBatchBytes(), USUAL.sorted().stepBytes()))

@@ -194,7 +194,7 @@ class PermitTest {
   }
 
   @Test
-  void norDoesOneThatHasDismissedTheFencedFollower() {
+  void norDoesOneThatHasDroppedTheFencedFollower() {
     var stream = streamWithPermit();
     cutOffAllBut(0);
     var dropFollower =
@@ -402,12 +402,12 @@ class PermitTest {
             .findFirst()
             .orElseThrow();
     coordinator.machine().kill();
-    LeaderHint heir =
+    LeaderHint successor =
         cluster
             .await(probe.send(survivor, new Request.FindLeader(vnode, token.term(), List.of())))
             .leader();
-    coordinator = cluster.withDisk(heir.leader());
-    Term term = heir.term();
+    coordinator = cluster.withDisk(successor.leader());
+    Term term = successor.term();
     assertThat(term.isAfter(token.term())).isTrue();
     return new FencingToken(term, token.generation());
   }

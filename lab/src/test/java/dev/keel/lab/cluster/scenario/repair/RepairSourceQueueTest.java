@@ -33,7 +33,7 @@ class RepairSourceQueueTest {
 
   private final SimCluster cluster = new SimCluster(1, 3, StorageSettings.DEFAULT);
   private final RawClient probe = RawClient.posingAsBroker(cluster);
-  private final SimBroker lender = cluster.brokers().getFirst();
+  private final SimBroker source = cluster.brokers().getFirst();
   private final List<ErrorCode> refusals = new ArrayList<>();
   private int chunks;
 
@@ -46,7 +46,7 @@ class RepairSourceQueueTest {
             .mapToObj(i -> new Batch(i, 1, 0, new ProducerId(1), i, record))
             .toList();
     cluster.await(
-        probe.send(lender, new Replicate(List.of(new Replicate.Append(SEGMENT, 0, batches)))));
+        probe.send(source, new Replicate(List.of(new Replicate.Append(SEGMENT, 0, batches)))));
 
     IntStream.range(0, REQUESTS_A_BROKER * brokers).forEach(unused -> keepAsking());
     cluster.runFor(Duration.ofSeconds(20));
@@ -61,7 +61,7 @@ class RepairSourceQueueTest {
   private void keepAsking() {
     var unused =
         probe
-            .send(lender, new ReadCopy(SEGMENT, 0, BATCHES, 512 << 10, false))
+            .send(source, new ReadCopy(SEGMENT, 0, BATCHES, 512 << 10, false))
             .whenComplete(
                 (chunk, failure) -> {
                   if (failure instanceof KeelException refused) {

@@ -36,20 +36,20 @@ class VnodeRepairTest {
   private static final class Trade {
     final SimCluster cluster;
     final KeyedLoad feeds;
-    final BillingMember.Books books = new BillingMember.Books();
+    final BillingMember.BilledRecords billedRecords = new BillingMember.BilledRecords();
 
     Trade(SimCluster cluster) {
       this.cluster = cluster;
       cluster.createTopic(TOPIC);
       feeds = KeyedLoad.trickle(cluster, TOPIC).at(20);
-      new BillingMember(cluster, GROUP, List.of(TOPIC), books);
+      new BillingMember(cluster, GROUP, List.of(TOPIC), billedRecords);
       cluster.runFor(Duration.ofSeconds(1));
     }
 
     void audit() {
       feeds.audit();
-      cluster.runUntil(() -> books.settled() == feeds.total());
-      books.assertBalanced(cluster.read(TOPIC, Start.EARLIEST).records());
+      cluster.runUntil(() -> billedRecords.settled() == feeds.total());
+      billedRecords.assertBalanced(cluster.read(TOPIC, Start.EARLIEST).records());
     }
   }
 
@@ -58,7 +58,7 @@ class VnodeRepairTest {
   void everyBrokerIsWipedInTurnAndNothingIsLost(long seed) {
     SimCluster cluster = new SimCluster(seed);
     Trade trade = new Trade(cluster);
-    List<DiskId> founders = map(cluster).root().disks();
+    List<DiskId> initialVoters = map(cluster).root().disks();
 
     for (SimBroker broker : cluster.brokers()) {
       broker.machine().wipe();
@@ -66,7 +66,7 @@ class VnodeRepairTest {
       awaitRepair(cluster);
     }
 
-    assertThat(hosts(map(cluster))).doesNotContainAnyElementsOf(founders).hasSize(3);
+    assertThat(hosts(map(cluster))).doesNotContainAnyElementsOf(initialVoters).hasSize(3);
     trade.audit();
   }
 
@@ -211,13 +211,13 @@ class VnodeRepairTest {
     ClusterAdmin sleeper = cluster.newClient().keel().clusterAdmin();
     cluster.createTopic(TOPIC);
     cluster.await(sleeper.listTopics());
-    List<DiskId> founders = hosts(map(cluster));
+    List<DiskId> initialVoters = hosts(map(cluster));
 
     IntStream.range(0, 9).forEach(i -> cluster.addBroker());
     ClusterMap grown = awaitEven(cluster, 12);
 
     assertThat(grown.ring().vnodes())
-        .anyMatch(vnode -> Collections.disjoint(vnode.replicas(), founders));
+        .anyMatch(vnode -> Collections.disjoint(vnode.replicas(), initialVoters));
     assertThat(cluster.await(sleeper.listTopics())).containsExactly(TOPIC);
   }
 
@@ -258,7 +258,7 @@ class VnodeRepairTest {
   }
 
   @Test
-  void replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther() {
+  void replicasAreRebuiltOnADegradedBrokerIfThereIsNoOther() {
     SimCluster cluster = new SimCluster(new World(1), 3, 16, StorageSettings.TINY);
     Trade trade = new Trade(cluster);
     SimBroker slow = cluster.brokers().getLast();

@@ -74,7 +74,7 @@ class DroppedFollowerTest {
 
   /** An idle follower lacks nothing, however long it has been down. */
   @Test
-  void recordsDoNotWaitForASubstituteWhileTheOtherFollowerIsDown() {
+  void recordsDoNotWaitForAReplacementWhileTheOtherFollowerIsDown() {
     other.machine().kill();
     cluster.runFor(Duration.ofSeconds(2));
     hold(ReplaceFollower.class, sent -> true);
@@ -91,7 +91,7 @@ class DroppedFollowerTest {
    * old followers, the writer and the substitute would go on acknowledging past the segment's end.
    */
   @Test
-  void aSealThatIsProposedRightBehindASubstituteShutsTheWriterOut() {
+  void aSealProposedRightBehindAReplacementShutsTheWriterOut() {
     Producer producer = cluster.client().producer();
     cluster.await(producer.send(TOPIC, "a", "a2"));
     cluster.runFor(Duration.ofMillis(100));

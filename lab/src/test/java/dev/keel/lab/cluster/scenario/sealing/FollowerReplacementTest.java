@@ -43,7 +43,7 @@ class FollowerReplacementTest {
   private static final Duration DELAY = Duration.ofMillis(6);
 
   @Test
-  void noClientNoticesAndTheSubstituteGetsAllThatWasWritten() {
+  void noClientNoticesAndTheReplacementGetsAllThatWasWritten() {
     Story story = new Story();
     story.follower.machine().kill();
     story.cluster.runFor(SimBroker.LOST_AFTER.minusSeconds(2));
@@ -57,7 +57,7 @@ class FollowerReplacementTest {
   }
 
   @Test
-  void theSubstituteStandsInWhenTheOtherFollowerGoesToo() {
+  void theReplacementStandsInWhenTheOtherFollowerGoesToo() {
     Story story = new Story();
     story.follower.machine().kill();
     story.awaitRepair();
@@ -70,7 +70,7 @@ class FollowerReplacementTest {
   }
 
   @Test
-  void aFollowerThatReturnsJustAfterItsDismissalCausesNoRoll() {
+  void aFollowerThatReturnsJustAfterItIsDroppedCausesNoRoll() {
     Story story = new Story();
     AtomicBoolean dismissed = new AtomicBoolean();
     story
@@ -162,7 +162,7 @@ class FollowerReplacementTest {
 
     Story() {
 
-      new BillingMember(cluster, "billing", List.of(TOPIC), new BillingMember.Books());
+      new BillingMember(cluster, "billing", List.of(TOPIC), new BillingMember.BilledRecords());
       cluster.runFor(Duration.ofMillis(500));
     }
 

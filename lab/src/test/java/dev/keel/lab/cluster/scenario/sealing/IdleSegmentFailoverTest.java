@@ -54,7 +54,7 @@ class IdleSegmentFailoverTest {
   }
 
   @Test
-  void theLeadersOwnLinkIsNotWitnessEnough() {
+  void theLeadersOwnLostConnectionIsNotEnoughToFailOver() {
     SimBroker writer = aWriterThatDoesNotLead();
     List<String> before = writtenBy(writer);
     SimBroker leader = cluster.leaderFor(topics.getFirst());
@@ -66,7 +66,7 @@ class IdleSegmentFailoverTest {
   }
 
   @Test
-  void theChoresWaitUntilClientsHaveBeenServed() {
+  void replicaTasksWaitUntilClientsHaveBeenServed() {
     List<Transmission> settled = new ArrayList<>();
     new ResponseWatcher(cluster).onEachTo(DataRequest.CompleteCopy.class, settled::add);
     SimBroker leader = cluster.leaderFor(topics.getFirst());

@@ -108,7 +108,7 @@ class OrphanedTailTest {
   }
 
   @Test
-  void aReplicaThatIsBehindAMarkFailsTheAudit() {
+  void aReplicaThatIsBehindAWatermarkFailsTheAudit() {
     var unmatched = new FlushWatermark(segment.placement().writer(), new Boot(1), 1);
 
     var answer = peer.send(writer, new CheckWatermarks(List.of(unmatched)));
@@ -130,7 +130,7 @@ class OrphanedTailTest {
     cluster.awaitStatus(ClusterStatus::isServing);
     cluster.publish("arrivals", "a4");
     writer.start();
-    cluster.runUntil(() -> follower.timesSetAside() == 1);
+    cluster.runUntil(() -> follower.timesQuarantined() == 1);
     cluster.awaitStatus(status -> status.underReplicated() == 0);
     cluster.runFor(WHILE);
 

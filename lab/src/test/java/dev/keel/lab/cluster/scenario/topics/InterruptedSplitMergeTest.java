@@ -59,7 +59,7 @@ class InterruptedSplitMergeTest {
 
   private static final class Run {
     private final SimCluster cluster = new SimCluster(5);
-    private final BillingMember.Books books = new BillingMember.Books();
+    private final BillingMember.BilledRecords billedRecords = new BillingMember.BilledRecords();
     private final Change change;
     private final KeyedLoad feeds;
     private final SimBroker victim;
@@ -75,8 +75,8 @@ class InterruptedSplitMergeTest {
         cluster.await(cluster.admin().split("arrivals", KEY));
       }
       feeds = KeyedLoad.trickle(cluster, "arrivals").at(400);
-      new BillingMember(cluster, "billing", List.of("arrivals"), books);
-      new BillingMember(cluster, "billing", List.of("arrivals"), books);
+      new BillingMember(cluster, "billing", List.of("arrivals"), billedRecords);
+      new BillingMember(cluster, "billing", List.of("arrivals"), billedRecords);
       victim = who == Victim.WRITER ? cluster.writerOf("arrivals") : cluster.leaderFor("arrivals");
       cluster.await(asker.keel().clusterAdmin().describeTopic("arrivals"));
       cluster.runFor(Duration.ofMillis(200));
@@ -112,11 +112,11 @@ class InterruptedSplitMergeTest {
       feeds.stop();
 
       assertThat(cluster.await(request).ranges()).hasSize(change == Change.SPLIT ? 2 : 1);
-      cluster.runUntil(() -> books.billed.size() >= feeds.total());
+      cluster.runUntil(() -> billedRecords.billed.size() >= feeds.total());
       List<ReadRecord> log = new ArrayList<>(before.records());
       log.addAll(cluster.read("arrivals", Start.from(before.cursor())).records());
       feeds.assertAllOnceInOrder(log);
-      books.assertBalanced(log);
+      billedRecords.assertBalanced(log);
     }
   }
 }

@@ -23,7 +23,7 @@ class SplitMergeTest {
   private static final List<String> ARRIVALS = List.of("arrivals");
 
   private final SimCluster cluster = new SimCluster(4, 3, StorageSettings.DEFAULT);
-  private final BillingMember.Books books = new BillingMember.Books();
+  private final BillingMember.BilledRecords billedRecords = new BillingMember.BilledRecords();
 
   @BeforeEach
   void createTopic() {
@@ -88,7 +88,7 @@ class SplitMergeTest {
     assertThat(members)
         .extracting(member -> member.assignment().topics().getFirst().ownedKeys().keys())
         .containsExactlyInAnyOrder(KeySet.ALL, KeySet.NONE);
-    books.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
+    billedRecords.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
   }
 
   @Test
@@ -146,7 +146,7 @@ class SplitMergeTest {
 
     assertThat(ranges()).isEqualTo(4);
     assertThat(members).allSatisfy(member -> assertThat(member.billed()).isGreaterThan(1500));
-    books.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
+    billedRecords.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
   }
 
   @Test
@@ -165,7 +165,7 @@ class SplitMergeTest {
   }
 
   private BillingMember biller() {
-    return new BillingMember(cluster, "billing", ARRIVALS, books);
+    return new BillingMember(cluster, "billing", ARRIVALS, billedRecords);
   }
 
   private int ranges() {
