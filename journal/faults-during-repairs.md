@@ -1,7 +1,7 @@
 # Faults during repairs
 
 **Why.** A lost follower is now [replaced in place](replacing-a-follower.md). `chaos` seldom strikes while that goes on: its pauses end before a broker is
-lost, only `ABANDON` waits for a loss, and it harms a second disk only after a rest. So for the last check its nemesis was given two other habits.
+lost, only `LONG_OUTAGE` waits for a loss, and it harms a second disk only after a rest. So for the last check its nemesis was given two other habits.
 They were written again afterwards, as `FAULTS_DURING_REPAIR` (a siege) and `WIPE_AFTER_REPAIR` (a chain, which now asks without a break). The runs below are of the first versions.
 
 - *A siege.* A broker is killed, wiped, frozen or cut off, mostly for long enough to be lost. From about that moment up to three more faults follow: kills of one, several or all,
