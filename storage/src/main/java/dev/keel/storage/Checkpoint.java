@@ -18,10 +18,11 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
- * What makes the journal's older files needless: the outcome of all the changes in them.
+ * A durable snapshot of the segment catalog and the sorted file set. A recovery replays the journal
+ * on top of it, so older journal files can be deleted.
  *
- * @param keepFrom the oldest journal file that is still needed, perhaps only for a ledger
- * @param sortedUnits how many units have had their changes put in the catalog and on the shelf
+ * @param keepFrom the oldest journal file that is still needed, perhaps only for a Raft log
+ * @param sortedUnits how many journal units the catalog and the sorted files cover
  */
 record Checkpoint(
     JournalFileStart keepFrom, long sortedUnits, SortedFileSet fileSet, SegmentCatalog catalog) {
@@ -50,7 +51,7 @@ record Checkpoint(
     }
   }
 
-  /** Four zeros pass for an empty chunk, and a body that is cut short can be just those. */
+  /** Checks the length too, since a truncated body of four zeros would pass as an empty chunk. */
   private static ByteBuffer readBody(DiskFile file) {
     int length = Math.toIntExact(file.size() - FileKind.HEADER_BYTES);
     if (length <= ChunkWriter.CHECKSUM_BYTES) {
@@ -59,7 +60,7 @@ record Checkpoint(
     return ChunkReader.read(file, NAME, FileKind.HEADER_BYTES, length);
   }
 
-  /** Takes the place of the last checkpoint, durably and in one step. Returns its size. */
+  /** Replaces the last checkpoint, atomically and durably. Returns its size. */
   long write(Disk disk, ByteBuffer buffer) {
     long bytes;
     String temporary = FileKind.CHECKPOINT.temporaryName(0);
@@ -83,7 +84,7 @@ record Checkpoint(
     return bytes;
   }
 
-  /** Deletes what a crash left half made or half deleted. */
+  /** Deletes the storage files that this checkpoint does not need, which a crash left behind. */
   void deleteUnreferencedFiles(Disk disk) {
     Set<String> needed = new HashSet<>(List.of(NAME));
     fileSet.files().forEach(file -> needed.add(file.name()));

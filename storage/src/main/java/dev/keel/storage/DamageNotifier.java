@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Carries word of damage from the loop that met it to the loops that must act on it. It exists
- * before they do, and any loop may raise an alarm.
+ * Passes reports of damaged files from the loop that found the damage to the loops that repair it.
+ * Any loop may report.
  */
 final class DamageNotifier {
   private final List<Consumer<DamagedRegion>> sortedFileListeners = new ArrayList<>();

@@ -19,7 +19,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Rebuilds what was in memory from the journal's units, copying all that it keeps. */
+/**
+ * Rebuilds the segment copies and the Raft logs from replayed journal units at startup. It copies
+ * any bytes that it keeps.
+ */
 final class JournalRecovery {
   private final long sortedUnits;
   private final LocalSegments localSegments;

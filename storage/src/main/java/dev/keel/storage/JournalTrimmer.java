@@ -20,18 +20,20 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * Knows why the journal's files are still needed, and sets about removing each reason: it hands
- * flushed changes to the sorter, and asks owners to replace old ledgers. It is on the journal's
- * loop.
+ * Makes old journal files deletable. It submits flushed segment changes to the sorter, and asks
+ * Raft to rewrite the logs that begin in old files. It runs on the journal's loop.
  */
 final class JournalTrimmer implements Journal.Observer {
-  /** The part of one file that must hold records before an idle journal is worth emptying. */
+  /** An idle journal is worth trimming once records fill this fraction of one file. */
   private static final int WORTH_TRIMMING_DIVISOR = 32;
 
-  /** The disk is measured each time that the journal has taken this part of its headroom. */
+  /** Free space is measured each time the journal has written this fraction of the headroom. */
   private static final int MEASURE_DIVISOR = 64;
 
-  /** Short of room, the ledgers are rewritten to free this part of their size, or of that room. */
+  /**
+   * On a nearly full disk, Raft logs are rewritten if that frees this fraction of their size, or of
+   * the free space.
+   */
   private static final int GARBAGE_DIVISOR = 4;
 
   private final Disk disk;
@@ -45,7 +47,7 @@ final class JournalTrimmer implements Journal.Observer {
   /** Each file that is still needed, and the number after that of its last unit. */
   private final Map<JournalFileStart, Long> endUnits = new LinkedHashMap<>();
 
-  /** The addresses on the tape up to which changes are flushed, and are with the sorter. */
+  /** The write buffer addresses up to which changes are flushed, and submitted to the sorter. */
   private long flushedEnd;
 
   private long submittedEnd;
@@ -82,7 +84,7 @@ final class JournalTrimmer implements Journal.Observer {
     this.keptFrom = keptFrom;
   }
 
-  /** Takes note of a unit, and does nothing about it yet. */
+  /** Accounts for a unit, without starting any trimming. */
   void track(JournalUnit unit) {
     newest = unit.file();
     units = unit.number() + 1;
@@ -110,7 +112,7 @@ final class JournalTrimmer implements Journal.Observer {
         || unit.entries().stream().anyMatch(e -> e instanceof RaftLogWrite w && w.replaces())) {
       requestOldRaftLogRewrites();
     }
-    // While emptying, each file goes as soon as it can, and so makes room for the next ledgers.
+    // While trimming, each file goes as soon as it can, which frees space for the next Raft logs.
     boolean fileTrimmable = keptFrom.number() < Math.min(trimBelowFile, keepFrom().number());
     if (fileTrimmable || flushedEnd - submittedEnd >= sortBytes()) {
       submitToSorter(!fileTrimmable, Optional.empty());
@@ -130,11 +132,11 @@ final class JournalTrimmer implements Journal.Observer {
 
   @Override
   public boolean mustRollWhenFull() {
-    // A file is freed only whole, so one must not take in many large ledgers.
+    // A file is freed only whole, so one must not take in many large Raft logs.
     return map.isWorthKeeping() || replacedBytesInFile >= settings.journal().fileBytes();
   }
 
-  /** Memory has all that the file held, so it is made needless before a recovery can meet it. */
+  /** Trims a damaged file before a recovery needs it. Memory still has its contents. */
   void onDamaged(long file, Journal journal) {
     if (file == map.number()) {
       map.onDamaged();
@@ -144,9 +146,9 @@ final class JournalTrimmer implements Journal.Observer {
     }
   }
 
-  /** Does for a quiet broker what traffic does for a busy one. */
+  /** Sorts and trims on a timer, for a broker with too little traffic to trigger either. */
   void tick(Journal journal) {
-    // One more after the last records lets the sorter see that it is idle, and free its spares.
+    // One more submission lets the sorter see that it is idle, and delete the reusable files.
     boolean justIdle = wasBusy && !appendedSinceTick;
     if (justIdle || checkpointOwed || flushedEnd > submittedEnd || !keepFrom().equals(keptFrom)) {
       submitToSorter(false, Optional.empty());
@@ -169,8 +171,8 @@ final class JournalTrimmer implements Journal.Observer {
   }
 
   /**
-   * On a full disk, Raft can go on for ever only if its old entries give way to its new ones, and
-   * that must begin while there is still room to write every ledger again.
+   * On a full disk, Raft can keep writing only if its old entries are trimmed, and trimming must
+   * begin while there is still space to rewrite every Raft log.
    */
   private boolean needsFreeSpace() {
     long freeBytes = disk.freeBytes();
@@ -207,8 +209,9 @@ final class JournalTrimmer implements Journal.Observer {
   }
 
   /**
-   * Asks for a file's worth at a time, oldest first, so that a restart loses little of the work.
-   * Large ledgers lengthen the journal, or their own copies would make them old again at once.
+   * Requests one file's worth at a time, oldest first, so that a restart loses little of the work.
+   * Large Raft logs raise the number of files kept, or the rewrites would trigger each other for
+   * ever.
    */
   private void requestOldRaftLogRewrites() {
     int fileBytes = settings.journal().fileBytes();
@@ -217,7 +220,10 @@ final class JournalTrimmer implements Journal.Observer {
     raftLogs.nextToRewrite(oldest, fileBytes).forEach(requestRewrite);
   }
 
-  /** A file can be kept only when it is finished, which is worth waiting for. */
+  /**
+   * The sort threshold. It is raised while the current file may be retained, since only a full file
+   * can be.
+   */
   private long sortBytes() {
     return map.isWorthKeeping()
         ? Math.min(2 * settings.sortBytes(), settings.overloadBytes())

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Ledgers live in the journal alone: nothing reads them but a recovery. */
+/** Stores Raft logs in the journal alone. Only a recovery reads them back. */
 final class JournalledRaftLogStore implements RaftLogStore {
   private final JournalAppender appender;
   private final RaftLogRewriteRequests requests;

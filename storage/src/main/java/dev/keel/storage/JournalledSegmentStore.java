@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
-/** Makes each change in memory, and writes it to the journal unless it changed nothing. */
+/**
+ * The segment store that applies each change in memory and appends it to the journal, unless it
+ * changed nothing.
+ */
 final class JournalledSegmentStore implements SegmentStore {
   private final LocalSegments localSegments;
   private final JournalAppender appender;
@@ -121,7 +124,7 @@ final class JournalledSegmentStore implements SegmentStore {
     localSegments.damaged().forEach(listener);
   }
 
-  /** Has every copy that may have had records there begin again. */
+  /** Starts a new version of every copy that may have had records in the damaged region. */
   void markDamaged(DamagedRegion damage) {
     for (SegmentId segment : localSegments.segmentsAffectedBy(damage.unreadableSpan())) {
       applyAndJournal(new SegmentChange.Damaged(segment));

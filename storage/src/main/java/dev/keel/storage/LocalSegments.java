@@ -25,7 +25,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** What the data loop knows of the copies on this broker, and where to find their records. */
+/**
+ * The data loop's index of this broker's segment copies. It serves reads from the write buffer, or
+ * else from the sorted files.
+ */
 final class LocalSegments {
   /** Long enough that a load which comes and goes does not keep making new pages. */
   private static final Duration PAGES_IDLE_FOR = Duration.ofMinutes(1);
@@ -71,7 +74,7 @@ final class LocalSegments {
     return catalog.damaged();
   }
 
-  /** The segments whose current editions may have records in a hole. */
+  /** The segments whose current versions may have records in an unreadable span. */
   List<SegmentId> segmentsAffectedBy(UnreadableSpan unreadableSpan) {
     return catalog.versionsTouchedBy(unreadableSpan).stream()
         .filter(this::isCurrent)
@@ -92,7 +95,7 @@ final class LocalSegments {
     data.execute(() -> freeSpace.onMeasured(usage, sortedBytes));
   }
 
-  /** Says whether the change made any difference, and only then is it recorded. */
+  /** Applies a change and, if it changed anything, adds it to the write buffer and returns true. */
   boolean apply(SegmentChange change, Bytes records) {
     long previous = copy(change.segment()).current().lastAppend();
     if (!catalog.apply(change, dead -> {})) {
@@ -111,8 +114,8 @@ final class LocalSegments {
   }
 
   /**
-   * Takes a new shelf, which holds all that is on the tape below {@code sortedEnd}. Any loop may
-   * call this.
+   * Switches to a new sorted file set, which covers the write buffer below {@code sortedEnd}. Any
+   * loop may call this.
    *
    * @param whenUnused runs, on some other loop, once nobody reads the {@code retired} files
    */

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 
-/** The journal file in which each ledger begins, and how large the ledgers are. */
+/** Tracks the size of each Raft log, and the journal file in which it begins. */
 final class RaftLogIndex {
   private static final class LogExtent {
     final JournalFileStart start;
@@ -23,7 +23,7 @@ final class RaftLogIndex {
     }
   }
 
-  /** Oldest first, since a ledger that is replaced goes to the end. */
+  /** Oldest first, since a Raft log that is replaced goes to the end. */
   private final SequencedMap<VnodeId, LogExtent> logs = new LinkedHashMap<>();
 
   private long bytes;
@@ -48,7 +48,7 @@ final class RaftLogIndex {
     }
   }
 
-  /** The most that replacing every ledger is expected to write. */
+  /** The most that replacing every Raft log is expected to write. */
   long bytes() {
     return bytes;
   }
@@ -57,7 +57,7 @@ final class RaftLogIndex {
     return largestBytes;
   }
 
-  /** What the ledgers held when each was last replaced, which is mostly its snapshot. */
+  /** What the Raft logs held when each was last replaced, which is mostly its snapshot. */
   long baseBytes() {
     return baseBytes;
   }
@@ -66,7 +66,7 @@ final class RaftLogIndex {
     return Optional.ofNullable(logs.firstEntry()).map(oldest -> oldest.getValue().start);
   }
 
-  /** The oldest of the ledgers that begin below a file, until they make up {@code stepBytes}. */
+  /** The oldest of the Raft logs that begin below a file, until they make up {@code stepBytes}. */
   List<VnodeId> nextToRewrite(long belowFile, long stepBytes) {
     List<VnodeId> next = new ArrayList<>();
     long chosenBytes = 0;

@@ -7,13 +7,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Carries the journal's wish for a ledger to be replaced to its owner, on the control loop. The
- * wish is repeated until it is met, so one that comes at a bad time can be dropped.
+ * Passes the journal trimmer's requests to rewrite a Raft log to the log's owner, on the control
+ * loop. The trimmer repeats a request until it is met, so one can safely be dropped.
  */
 final class RaftLogRewriteRequests {
   private final Loop control;
 
-  /** Ledgers whose replacement, or deletion, the journal had not seen when it asked. */
+  /** Groups whose rewrite or deletion is not flushed yet, so that requests for them are stale. */
   private final Set<VnodeId> inProgress = new HashSet<>();
 
   private Consumer<VnodeId> owner = group -> {};

@@ -7,27 +7,32 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * The control plane's side of the journal: for each Raft group, a durable list of opaque records.
- * All that is written in one turn of the control loop survives a crash together or not at all, and
- * never without what was written before it.
+ * Durable storage for Raft logs: a list of opaque records for each group. The writes of one turn of
+ * the control loop survive a crash atomically, and never without the earlier writes.
  */
 public interface RaftLogStore {
   /**
-   * What each ledger held when the broker started. The first call takes it; later ones get none.
+   * What each Raft log held when the broker started. The first call takes it; later ones get none.
    */
   Map<VnodeId, List<Bytes>> takeRecovered();
 
   void append(VnodeId group, Bytes record);
 
-  /** Replaces all of a ledger's records, which lets the journal forget them. None deletes it. */
+  /**
+   * Replaces a group's whole log, which lets the journal trim the old records. An empty list
+   * deletes the log.
+   */
   void replace(VnodeId group, List<Bytes> records);
 
   /** Runs {@code task} once all that was written so far is flushed. Tasks keep their order. */
   void afterFlush(Runnable task);
 
-  /** How far the journal is flushed, as far as the tasks of {@link #afterFlush} have been told. */
+  /** How many journal units are flushed, as of the last {@link #afterFlush} notification. */
   long journalUnits();
 
-  /** Names who is asked to {@link #replace} a ledger whose old records keep the journal long. */
+  /**
+   * Sets the owner that is asked to {@link #replace} a log whose old records keep the journal from
+   * being trimmed.
+   */
   void onRewriteRequested(Consumer<VnodeId> owner);
 }

@@ -19,7 +19,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The loops that read sorted files for the data loop. Each request goes to the least busy. */
+/** The threads that read sorted files for the data loop. Each request goes to the least busy. */
 final class ReadThreadPool {
   static final Failure DAMAGED =
       Failure.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged.");
@@ -52,8 +52,8 @@ final class ReadThreadPool {
   }
 
   /**
-   * Fails with {@code MOVED} if the search finds nothing. The data loop hears first of any damage
-   * that it met.
+   * Fails with {@code MOVED} if the search finds nothing. Any damage that it met is reported to the
+   * data loop first.
    */
   <T> void search(Function<SortedFileSetReader, Optional<T>> search, Callback<T> done) {
     Worker worker = Collections.min(workers, Comparator.comparingInt(each -> each.pending));

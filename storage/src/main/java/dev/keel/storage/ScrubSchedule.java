@@ -7,7 +7,9 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads some files over and over, slowly, to find damage before their contents are needed. */
+/**
+ * Runs scrub passes one after another at a limited rate, to find damage before the data is needed.
+ */
 final class ScrubSchedule {
   private static final Logger LOG = LoggerFactory.getLogger(ScrubSchedule.class);
 

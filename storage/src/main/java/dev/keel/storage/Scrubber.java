@@ -12,8 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The two scrubs, on the sorter's loop. The journal has one of its own, since a pass through the
- * sorted files may take days, and damage in the journal must be found before the next restart.
+ * Verifies the checksums of stored files in the background, on the sorter's loop. The journal is
+ * scrubbed separately from the sorted files, since a pass through those may take days, and damage
+ * in the journal must be found before the next restart.
  */
 final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);

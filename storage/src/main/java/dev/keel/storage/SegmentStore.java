@@ -10,9 +10,9 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * The data plane's side of the disk: this broker's copies of segments, and their fences. It is used
- * only on the data loop. A change shows at once, and is durable, along with every earlier one, when
- * a later {@link #afterFlush} fires.
+ * Durable storage for this broker's segment copies and their fences. It is used only on the data
+ * loop. A change is visible at once, and is durable, along with every earlier one, when a later
+ * {@link #afterFlush} fires.
  */
 public interface SegmentStore {
   /**
@@ -37,8 +37,8 @@ public interface SegmentStore {
   boolean hasHeadroom();
 
   /**
-   * How slow the disk is: the time that the last flush took, or that the oldest unflushed change
-   * has waited, if that is longer. It falls again by itself, even if nothing more is written.
+   * The fsync latency: that of the last flush, or the age of the oldest unflushed change if that is
+   * longer. It falls again by itself, even if nothing more is written.
    */
   Duration flushDelay();
 
@@ -49,16 +49,17 @@ public interface SegmentStore {
   CopySummary summary(SegmentId segment);
 
   /**
-   * Marks a segment as fenced for good, even if there is no copy of it here. The mark does not stop
-   * {@link #append}: it is the caller who refuses the writer, and lets a sealer through.
+   * Fences a segment permanently, even if there is no copy of it here. The fence does not stop
+   * {@link #append}: the caller refuses the writer's appends, and allows those of a seal.
    */
   void fence(SegmentId segment);
 
   boolean isFenced(SegmentId segment);
 
   /**
-   * Fences a segment whose end is agreed, and of which the copy holds all that is wanted. It drops
-   * the producers from its tally to save memory, and the remains of a damaged copy.
+   * Fences a sealed segment and marks its copy complete, which means that it holds every record up
+   * to the sealed end. This drops the producers' sequence numbers to save memory, and any damaged
+   * version of the copy.
    */
   void markComplete(SegmentId segment);
 
@@ -69,21 +70,21 @@ public interface SegmentStore {
   void deleteBelow(SegmentId lowestKept);
 
   /**
-   * Where a copy ended when it was found damaged, if it has not been mended since.
+   * Where a copy ended when it was found damaged, unless it has been repaired since.
    *
-   * <p>Such a copy is fenced and begins again, so its {@link #end} and {@link #summary} say less
-   * than it once promised. Its remains can still be {@link #read} where they are sound. It is
-   * mended when it has been appended to up to this end again, or is settled or deleted.
+   * <p>A damaged copy is fenced and restarts empty, so its {@link #end} and {@link #summary} show
+   * less than it acknowledged. The intact parts of the damaged version can still be {@link #read}.
+   * The copy is repaired once appends reach this end again, or it is marked complete or deleted.
    */
   OptionalLong damagedEnd(SegmentId segment);
 
-  /** Names who hears of each damaged copy: those known already, and others as they are found. */
+  /** Sets the listener for damaged copies: those known already, and others as they are found. */
   void onDamage(Consumer<SegmentId> listener);
 
   /** Runs {@code task} once all changes made so far are flushed. Tasks keep their order. */
   void afterFlush(Runnable task);
 
-  /** How far the journal is flushed, as far as the tasks of {@link #afterFlush} have been told. */
+  /** How many journal units are flushed, as of the last {@link #afterFlush} notification. */
   long journalUnits();
 
   /**
@@ -95,6 +96,6 @@ public interface SegmentStore {
    */
   void read(SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done);
 
-  /** Finds the position of the first batch stamped at or after a time, or else {@link #end}. */
+  /** Finds the position of the first batch with at least this timestamp, or else {@link #end}. */
   void seek(SegmentId segment, long timestampMillis, Callback<Long> done);
 }

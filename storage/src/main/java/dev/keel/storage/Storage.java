@@ -14,14 +14,17 @@ import dev.keel.storage.journal.JournalReplay;
 import dev.keel.storage.space.MetadataHeadroom;
 import java.util.function.LongConsumer;
 
-/** A broker's disk, recovered and running. It runs for as long as its host does. */
+/**
+ * Opens a broker's storage engine, and holds its Raft log store and its segment store. It runs for
+ * as long as its host does.
+ */
 public record Storage(
     RaftLogStore raftLogs, SegmentStore segments, MetadataHeadroom metadataHeadroom) {
   /**
-   * Recovers, on the calling thread, and starts the loops that do the blocking work. All that the
-   * result shows is durable.
+   * Replays the journal on the calling thread, and starts the I/O threads. All that it recovers is
+   * durable.
    *
-   * @param recovered hears how many units the journal holds, before any is added or any file
+   * @param recovered is given the number of units in the journal, before any is added or any file
    *     deleted
    * @throws java.io.UncheckedIOException with a plain sentence, if the journal or the checkpoint is
    *     damaged
@@ -33,7 +36,7 @@ public record Storage(
       Loop data,
       StorageSettings settings,
       LongConsumer recovered) {
-    // After a kill, the names that are about to be trusted may not be durable yet.
+    // After a kill, the directory entries that recovery relies on may not be durable yet.
     disk.flushDirectory();
     MetadataHeadroom metadata = new MetadataHeadroom();
     Checkpoint checkpoint = Checkpoint.read(disk, metadata::setCheckpointBytes);

@@ -8,7 +8,7 @@ import dev.keel.storage.sorted.SortedFileSettings;
 import java.time.Duration;
 
 /**
- * The sizes that storage works to. None of them affects what is on disk being readable.
+ * The storage engine's sizes and rates. Files stay readable when any of them changes.
  *
  * @param sortBytes how much memory the unsorted changes take when they are sorted
  * @param sortPeriod how often they are sorted even so, which is what frees an idle broker's space
@@ -55,7 +55,7 @@ public record StorageSettings(
           /* scrubBytesPerSecond= */ 8 * MIB,
           /* readers= */ 2);
 
-  /** For tests: a few hundred kB go through rolling, sorting, merging and eviction. */
+  /** For tests: a few hundred kB go through rolling, sorting, compaction and eviction. */
   public static final StorageSettings TINY =
       new StorageSettings(
           new JournalSettings(

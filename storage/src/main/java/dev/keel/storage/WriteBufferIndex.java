@@ -12,13 +12,13 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Finds an edition's newest batches on the tape. The oldest go first when there are too many, but
- * none goes before it is in a sorted file, so no read needs the journal.
+ * Finds a copy version's newest batches in the write buffer. The oldest batches are evicted first,
+ * but never before they are in a sorted file, so no read needs the journal.
  *
- * <p>Nothing is kept for each edition. Each append has three numbers, found by its own number: its
- * address, the edition's append before it, and a <i>leap</i>, which is the edition's last append in
- * an earlier window of the broker's appends. So a search takes at most one step for each window in
- * memory, and then one for each append in a window.
+ * <p>The index is a backward skip list with no state for each version. Each append has three links,
+ * found by its append number: its address, the version's previous append, and a <i>skip</i> to the
+ * version's last append in an earlier window of the broker's appends. So a search takes at most one
+ * step for each window in memory, and then one for each append in a window.
  */
 final class WriteBufferIndex {
   private static final int WINDOW_APPENDS = 256;
@@ -48,7 +48,7 @@ final class WriteBufferIndex {
     return writeBuffer.end() - sortedEnd;
   }
 
-  /** Takes note of the broker's next append, which follows {@code previous} in its edition. */
+  /** Indexes the broker's next append, which follows {@code previous} in its copy version. */
   void add(long address, long previous) {
     boolean sameWindow =
         isKept(previous) && previous / WINDOW_APPENDS == endAppend / WINDOW_APPENDS;
@@ -116,7 +116,10 @@ final class WriteBufferIndex {
     return ((append - firstAppend) * LINKS + which) * Long.BYTES;
   }
 
-  /** An edition's appends from the first that passes a test, though the links all lead back. */
+  /**
+   * Iterates forward over a version's appends from the first that passes a test, though the links
+   * all point backward.
+   */
   private final class AppendIterator {
     private final Predicate<BatchHeader> test;
 

@@ -26,9 +26,10 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The background work, on a loop of its own. Flushed changes become a sorted file and a checkpoint,
- * which lets the journal's old files go. Between sorts, the archive is tidied in small steps. What
- * finds no room on the disk waits in memory, and is tried again.
+ * Writes flushed changes from the write buffer to a sorted file and a checkpoint, like an LSM
+ * tree's memtable flush, which lets old journal files go. Between sorts it runs compaction in small
+ * steps. It has a loop of its own. On a full disk, the changes stay in memory and the sort is
+ * retried.
  */
 final class WriteBufferSorter {
   /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
@@ -37,10 +38,13 @@ final class WriteBufferSorter {
   /** A checkpoint may wait until this many times its size has been sorted. */
   private static final int SORTED_BYTES_PER_CHECKPOINT_BYTE = 16;
 
-  /** Tidying flat out would fill the disk's queue, in which the journal's flushes wait too. */
+  /**
+   * The pause after a compaction step, as a multiple of the step's time. Unthrottled compaction
+   * would fill the disk's queue and delay the journal's fsyncs.
+   */
   private static final int COMPACTION_PAUSE_FACTOR = 3;
 
-  /** A step that met a stall of the disk, or of the process, is no measure of its work. */
+  /** Caps the pause, since a step's time may include a stall of the disk or of the process. */
   private static final Duration MAX_COMPACTION_PAUSE = Duration.ofSeconds(1);
 
   /** A device may go on trimming a deleted file after the call has returned. */
@@ -104,7 +108,7 @@ final class WriteBufferSorter {
     damageNotifier.onSortedFile(loop, compactor::markDamaged);
   }
 
-  /** Takes up any tidying that the last run left undone. Any thread may call this. */
+  /** Resumes any compaction that the last boot left undone. Any thread may call this. */
   void start() {
     loop.execute(
         () -> {
@@ -142,7 +146,7 @@ final class WriteBufferSorter {
         });
   }
 
-  /** Has the data loop told afresh how much room there is. Any loop may call this. */
+  /** Measures the free space and publishes it to the data loop. Any loop may call this. */
   void measureSoon() {
     loop.execute(() -> localSegments.publishSpace(measure(), 0));
   }
@@ -211,7 +215,7 @@ final class WriteBufferSorter {
     sortAndCheckpoint();
   }
 
-  /** Writes a checkpoint, and lets go of the files that it no longer names. */
+  /** Writes a checkpoint, and releases the files that it no longer references. */
   private void checkpoint() {
     metadata.setCheckpointBytes(
         new Checkpoint(keepFrom, sortedUnits, compactor.fileSet(), catalog).write(disk, buffer));
@@ -251,7 +255,10 @@ final class WriteBufferSorter {
     beginCompacting();
   }
 
-  /** A write that has found no room outweighs the device's own figure, which knows of no quota. */
+  /**
+   * After a write has failed on a full disk, free space counts as zero: the device's figure ignores
+   * quotas.
+   */
   private DiskUsage measure() {
     long keptBytes =
         settings.headroomBytes() + compactor.fileSet().largestFileBytes() + metadata.bytes();
@@ -259,8 +266,9 @@ final class WriteBufferSorter {
   }
 
   /**
-   * Flat out, there is no time between sorts, and what is deleted would stay until the disk was
-   * full. So while space is waiting to be freed, each sort pays for some of that before the next.
+   * At full load there is no time between sorts, and deleted records would stay until the disk was
+   * full. So while there is space to reclaim, each sort is followed by a proportional amount of
+   * compaction.
    */
   private void keepUpWithDeletions(long sortedBytes) {
     long owedBytes = COMPACTED_BYTES_PER_SORTED_BYTE * sortedBytes;
@@ -278,7 +286,7 @@ final class WriteBufferSorter {
     }
   }
 
-  /** Takes one step, and rests before the next unless room is short. */
+  /** Takes one step, and pauses before the next unless free space is short. */
   private void compactionStep() {
     DiskUsage usage = measure();
     long beganNanos = loop.nanoTime();

@@ -33,115 +33,115 @@ class CrashTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void whatWasFlushedSurvivesAndTheRestIsAPrefixOfWholeTurns(long seed) {
-    var rig = new StorageFixture(seed);
-    liveAndCrash(rig, new SegmentWorkload(rig, 100), () -> {});
+    var fixture = new StorageFixture(seed);
+    liveAndCrash(fixture, new SegmentWorkload(fixture, 100), () -> {});
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void theSameHoldsWhileOthersFillTheDevice(long seed) {
-    var rig = new StorageFixture(seed).reserving();
-    liveAndCrash(rig, new SegmentWorkload(rig, 100), () -> othersFillTheDevice(rig));
+    var fixture = new StorageFixture(seed).reserving();
+    liveAndCrash(fixture, new SegmentWorkload(fixture, 100), () -> othersFillTheDevice(fixture));
   }
 
   @ParameterizedTest
   @MethodSource("someSeeds")
   void theSameHoldsForAFirehoseWhoseBatchesStayInTheJournalsFiles(long seed) {
-    var rig = new StorageFixture(seed).reserving();
+    var fixture = new StorageFixture(seed).reserving();
     liveAndCrash(
-        rig,
-        new SegmentWorkload(rig, 3),
-        seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(rig));
+        fixture,
+        new SegmentWorkload(fixture, 3),
+        seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(fixture));
   }
 
   @ParameterizedTest
   @MethodSource("someSeeds")
   void theSameHoldsWhenWritesAreWidenedToWholeBlocks(long seed) {
-    var rig = new StorageFixture(seed).reserving().through(PaddingDisk::new);
-    var traffic = new SegmentWorkload(rig, seed % 3 == 0 ? 100 : 3);
-    liveAndCrash(rig, traffic, seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(rig));
+    var fixture = new StorageFixture(seed).reserving().through(PaddingDisk::new);
+    var traffic = new SegmentWorkload(fixture, seed % 3 == 0 ? 100 : 3);
+    liveAndCrash(fixture, traffic, seed % 2 == 0 ? () -> {} : () -> othersFillTheDevice(fixture));
   }
 
-  private static void othersFillTheDevice(StorageFixture rig) {
-    Drive drive = rig.machine.drive();
-    RandomGenerator random = rig.world.random();
+  private static void othersFillTheDevice(StorageFixture fixture) {
+    Drive drive = fixture.machine.drive();
+    RandomGenerator random = fixture.world.random();
     if (random.nextInt(20) == 0) {
       drive.limitTo(Math.max(0, drive.usedBytes() + random.nextLong(-300_000, 100_000)));
     }
   }
 
   private static void liveAndCrash(
-      StorageFixture rig, SegmentWorkload segments, Runnable betweenTurns) {
-    var ledgers = new RaftLogWorkload(rig);
-    RandomGenerator random = rig.world.random();
+      StorageFixture fixture, SegmentWorkload segments, Runnable betweenTurns) {
+    var raftLogs = new RaftLogWorkload(fixture);
+    RandomGenerator random = fixture.world.random();
 
     for (int life = 0; life < LIVES; life++) {
-      rig.start();
+      fixture.start();
       segments.checkRecovered();
-      ledgers.checkRecovered();
+      raftLogs.checkRecovered();
       if (random.nextInt(4) == 0) {
         segments.checkAllRecords();
       }
       for (int turns = random.nextInt(4) == 0 ? 0 : random.nextInt(300); turns > 0; turns--) {
         if (random.nextInt(3) == 0) {
-          rig.control().execute(ledgers::turn);
+          fixture.control().execute(raftLogs::turn);
         } else {
-          rig.data().execute(segments::turn);
+          fixture.data().execute(segments::turn);
         }
         betweenTurns.run();
-        runAWhile(rig, random.nextInt(100) == 0 ? 3_000_000 : 2_000);
+        runAWhile(fixture, random.nextInt(100) == 0 ? 3_000_000 : 2_000);
       }
       if (random.nextInt(4) == 0) {
-        rig.world.runUntil(segments::isAnswered);
+        fixture.world.runUntil(segments::isAnswered);
       }
-      crash(rig);
+      crash(fixture);
       while (random.nextBoolean()) {
-        rig.boot();
-        runAWhile(rig, 12_000);
-        crash(rig);
+        fixture.boot();
+        runAWhile(fixture, 12_000);
+        crash(fixture);
       }
     }
 
-    rig.start();
+    fixture.start();
     segments.checkRecovered();
-    ledgers.checkRecovered();
-    rig.idle();
+    raftLogs.checkRecovered();
+    fixture.idle();
     segments.checkAllRecords();
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void aRecoveryDeletesNothingOnTheWordOfACheckpointThatMayYetBeLost(long seed) {
-    var rig = new StorageFixture(seed).start();
-    Disk disk = rig.machine.disk();
+    var fixture = new StorageFixture(seed).start();
+    Disk disk = fixture.machine.disk();
     SegmentId segment = StorageFixture.segment(1, 1);
-    List<Batch> batches = rig.fill(List.of(segment), 3, 100);
-    rig.cutPowerAndRestart();
-    String journal = rig.files(FileKind.JOURNAL).getFirst();
-    Bytes contents = rig.contents(journal);
-    rig.idle();
-    rig.machine.kill();
+    List<Batch> batches = fixture.fill(List.of(segment), 3, 100);
+    fixture.cutPowerAndRestart();
+    String journal = fixture.files(FileKind.JOURNAL).getFirst();
+    Bytes contents = fixture.contents(journal);
+    fixture.idle();
+    fixture.machine.kill();
     // Go back to just after the checkpoint took its name, and before that was flushed.
     disk.rename(FileKind.CHECKPOINT.fileName(0), FileKind.CHECKPOINT.temporaryName(0));
     disk.replace(journal, contents);
     disk.rename(FileKind.CHECKPOINT.temporaryName(0), FileKind.CHECKPOINT.fileName(0));
 
-    rig.boot();
-    runAWhile(rig, 5_000);
-    rig.cutPowerAndRestart();
+    fixture.boot();
+    runAWhile(fixture, 5_000);
+    fixture.cutPowerAndRestart();
 
-    assertThat(rig.readOn(segment, 0)).isEqualTo(batches);
+    assertThat(fixture.readOn(segment, 0)).isEqualTo(batches);
   }
 
-  private static void runAWhile(StorageFixture rig, long mostMicros) {
-    rig.world.runFor(Duration.ofNanos(rig.world.random().nextLong(mostMicros * 1_000)));
+  private static void runAWhile(StorageFixture fixture, long mostMicros) {
+    fixture.world.runFor(Duration.ofNanos(fixture.world.random().nextLong(mostMicros * 1_000)));
   }
 
-  private static void crash(StorageFixture rig) {
-    if (rig.world.random().nextBoolean()) {
-      rig.machine.kill();
+  private static void crash(StorageFixture fixture) {
+    if (fixture.world.random().nextBoolean()) {
+      fixture.machine.kill();
     } else {
-      rig.machine.cutPower();
+      fixture.machine.cutPower();
     }
   }
 }

@@ -23,32 +23,32 @@ class DamageTest {
   private static final List<SegmentId> TEN =
       LongStream.range(0, 10).mapToObj(number -> segment(1, number)).toList();
 
-  private final StorageFixture rig = StorageFixture.unscrubbed(1).start();
+  private final StorageFixture fixture = StorageFixture.unscrubbed(1).start();
 
   @Test
   void aFlippedBitFailsOnlyTheReadsThatNeedItsBlock() {
     List<Batch> batches = fillAndFlipSixth();
 
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches.subList(0, 5));
-    assertThat(rig.read(FIRST, 5))
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(batches.subList(0, 5));
+    assertThat(fixture.read(FIRST, 5))
         .isEqualTo(
             Result.refused(ErrorCode.MOVED, "This broker's copy of the segment is damaged."));
-    assertThat(rig.readOn(FIRST, 6)).isEqualTo(batches.subList(6, 100));
+    assertThat(fixture.readOn(FIRST, 6)).isEqualTo(batches.subList(6, 100));
   }
 
   /** No scrub has been there first, so each read has only its own checks. */
   @Test
   void noFlippedBitInASortedFileIsEverServed() {
-    List<Batch> batches = rig.fill(List.of(FIRST), 12, 200);
-    rig.idle();
-    String file = rig.files(FileKind.SORTED).getFirst();
-    Drive drive = rig.machine.drive();
+    List<Batch> batches = fixture.fill(List.of(FIRST), 12, 200);
+    fixture.idle();
+    String file = fixture.files(FileKind.SORTED).getFirst();
+    Drive drive = fixture.machine.drive();
     Drive.Copy sound = drive.copy();
 
     for (long offset = 0; offset < drive.sizeOf(file); offset += 7) {
       drive.flipBit(file, offset);
-      rig.cutPowerAndRestart();
-      List<Batch> served = rig.readOn(FIRST, 0);
+      fixture.cutPowerAndRestart();
+      List<Batch> served = fixture.readOn(FIRST, 0);
       assertThat(served).hasSizeLessThan(12).isEqualTo(batches.subList(0, served.size()));
       drive.restore(sound);
     }
@@ -57,141 +57,141 @@ class DamageTest {
   @Test
   void aDamagedCopyIsFencedAndBeginsAgainAndARestartRemembersThat() {
     fillAndFlipSixth();
-    rig.read(FIRST, 5);
-    rig.flush();
+    fixture.read(FIRST, 5);
+    fixture.flush();
 
     for (int life = 0; life < 2; life++) {
-      rig.cutPowerAndRestart();
+      fixture.cutPowerAndRestart();
       List<SegmentId> heard = new ArrayList<>();
-      rig.segments().onDamage(heard::add);
+      fixture.segments().onDamage(heard::add);
       assertThat(heard).containsExactly(FIRST);
-      assertThat(rig.segments().damagedEnd(FIRST)).hasValue(100);
-      assertThat(rig.segments().isFenced(FIRST)).isTrue();
-      assertThat(rig.segments().summary(FIRST)).isEqualTo(CopySummary.EMPTY);
-      rig.idle();
+      assertThat(fixture.segments().damagedEnd(FIRST)).hasValue(100);
+      assertThat(fixture.segments().isFenced(FIRST)).isTrue();
+      assertThat(fixture.segments().summary(FIRST)).isEqualTo(CopySummary.EMPTY);
+      fixture.idle();
     }
-    assertThat(rig.isDamaged(SECOND)).isFalse();
+    assertThat(fixture.isDamaged(SECOND)).isFalse();
   }
 
   @Test
-  void theRemainsAndTheirFileStayUntilTheCopyIsWholeAgain() {
-    List<Batch> batches = rig.fill(TEN, 100, 100);
-    CopySummary summary = rig.segments().summary(FIRST);
-    rig.idle();
-    String file = rig.flipBitOf(batches.getFirst().records(), FileKind.SORTED);
-    rig.read(FIRST, 0);
+  void theDamagedVersionAndItsFileStayUntilTheCopyIsWholeAgain() {
+    List<Batch> batches = fixture.fill(TEN, 100, 100);
+    CopySummary summary = fixture.segments().summary(FIRST);
+    fixture.idle();
+    String file = fixture.flipBitOf(batches.getFirst().records(), FileKind.SORTED);
+    fixture.read(FIRST, 0);
 
-    rig.mend(FIRST, batches.subList(0, 50));
-    rig.fill(TEN.subList(1, 10), 300, 100);
-    rig.idle();
-    rig.cutPowerAndRestart();
-    rig.idle();
-    assertThat(rig.files(FileKind.SORTED)).contains(file);
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+    fixture.repair(FIRST, batches.subList(0, 50));
+    fixture.fill(TEN.subList(1, 10), 300, 100);
+    fixture.idle();
+    fixture.cutPowerAndRestart();
+    fixture.idle();
+    assertThat(fixture.files(FileKind.SORTED)).contains(file);
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(batches);
 
-    rig.mend(FIRST, batches);
-    rig.idle();
-    assertThat(rig.files(FileKind.SORTED)).doesNotContain(file);
-    assertThat(rig.isDamaged(FIRST)).isFalse();
-    assertThat(rig.segments().summary(FIRST)).isEqualTo(summary);
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
-    assertThat(rig.readOn(SECOND, 0)).hasSize(400);
+    fixture.repair(FIRST, batches);
+    fixture.idle();
+    assertThat(fixture.files(FileKind.SORTED)).doesNotContain(file);
+    assertThat(fixture.isDamaged(FIRST)).isFalse();
+    assertThat(fixture.segments().summary(FIRST)).isEqualTo(summary);
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(batches);
+    assertThat(fixture.readOn(SECOND, 0)).hasSize(400);
   }
 
   @Test
-  void aDamagedFileGoesEvenIfARestartComesJustAfterTheMending() {
-    List<Batch> batches = rig.fill(TEN, 5, 100);
-    rig.idle();
-    String file = rig.flipBitOf(batches.getFirst().records(), FileKind.SORTED);
-    rig.cutPowerAndRestart();
-    rig.read(FIRST, 0);
-    rig.idle();
+  void aDamagedFileGoesEvenIfARestartComesJustAfterTheRepair() {
+    List<Batch> batches = fixture.fill(TEN, 5, 100);
+    fixture.idle();
+    String file = fixture.flipBitOf(batches.getFirst().records(), FileKind.SORTED);
+    fixture.cutPowerAndRestart();
+    fixture.read(FIRST, 0);
+    fixture.idle();
 
-    rig.mend(FIRST, batches);
-    rig.cutPowerAndRestart();
-    rig.idle();
+    fixture.repair(FIRST, batches);
+    fixture.cutPowerAndRestart();
+    fixture.idle();
 
-    assertThat(rig.files(FileKind.SORTED)).doesNotContain(file);
+    assertThat(fixture.files(FileKind.SORTED)).doesNotContain(file);
   }
 
   @Test
-  void settlingMendsACopyThatHadMoreThanWasAgreed() {
+  void completingRepairsACopyThatHadMoreThanWasAgreed() {
     List<Batch> batches = fillAndFlipSixth();
-    rig.segments().markComplete(FIRST);
-    rig.read(FIRST, 5);
+    fixture.segments().markComplete(FIRST);
+    fixture.read(FIRST, 5);
 
-    rig.mend(FIRST, batches.subList(0, 90));
-    rig.segments().markComplete(FIRST);
-    rig.flush();
-    rig.cutPowerAndRestart();
+    fixture.repair(FIRST, batches.subList(0, 90));
+    fixture.segments().markComplete(FIRST);
+    fixture.flush();
+    fixture.cutPowerAndRestart();
 
-    assertThat(rig.isDamaged(FIRST)).isFalse();
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches.subList(0, 90));
+    assertThat(fixture.isDamaged(FIRST)).isFalse();
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(batches.subList(0, 90));
   }
 
   @Test
-  void damageToAHalfMadeEditionCostsNoneOfTheRemains() {
+  void damageToAHalfRepairedVersionCostsNoneOfTheDamagedVersion() {
     List<Batch> batches = fillAndFlipSixth();
-    rig.read(FIRST, 5);
-    rig.mend(FIRST, batches.subList(0, 10));
-    rig.idle();
-    rig.lose(rig.files(FileKind.SORTED).getLast());
-    rig.cutPowerAndRestart();
+    fixture.read(FIRST, 5);
+    fixture.repair(FIRST, batches.subList(0, 10));
+    fixture.idle();
+    fixture.lose(fixture.files(FileKind.SORTED).getLast());
+    fixture.cutPowerAndRestart();
 
-    rig.readOn(FIRST, 0);
+    fixture.readOn(FIRST, 0);
 
-    assertThat(rig.segments().end(FIRST)).isZero();
-    assertThat(rig.segments().damagedEnd(FIRST)).hasValue(100);
-    assertThat(rig.readOn(FIRST, 6)).isEqualTo(batches.subList(6, 100));
+    assertThat(fixture.segments().end(FIRST)).isZero();
+    assertThat(fixture.segments().damagedEnd(FIRST)).hasValue(100);
+    assertThat(fixture.readOn(FIRST, 6)).isEqualTo(batches.subList(6, 100));
   }
 
   @Test
-  void aMergeThatMeetsDamageReportsItAndLosesNothing() {
-    Batch first = rig.fill(TEN, 1, 100).getFirst();
-    rig.idle();
-    String file = rig.flipBitOf(first.records(), FileKind.SORTED);
+  void aCompactionThatMeetsDamageReportsItAndLosesNothing() {
+    Batch first = fixture.fill(TEN, 1, 100).getFirst();
+    fixture.idle();
+    String file = fixture.flipBitOf(first.records(), FileKind.SORTED);
 
-    rig.fill(TEN.subList(1, 10), 100, 100);
-    rig.idle();
+    fixture.fill(TEN.subList(1, 10), 100, 100);
+    fixture.idle();
 
-    assertThat(TEN.stream().filter(rig::isDamaged)).containsExactly(FIRST);
-    assertThat(rig.files(FileKind.SORTED)).contains(file).hasSizeLessThan(8);
-    TEN.forEach(rig.segments()::delete);
-    rig.idle();
-    assertThat(rig.files(FileKind.SORTED)).isEmpty();
+    assertThat(TEN.stream().filter(fixture::isDamaged)).containsExactly(FIRST);
+    assertThat(fixture.files(FileKind.SORTED)).contains(file).hasSizeLessThan(8);
+    TEN.forEach(fixture.segments()::delete);
+    fixture.idle();
+    assertThat(fixture.files(FileKind.SORTED)).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void aMissingFileHidesNothingInTheOthers(int lost) {
-    List<Batch> batches = rig.fill(List.of(FIRST), 5, 20_000);
-    rig.idle();
-    rig.lose(rig.files(FileKind.SORTED).get(lost));
-    rig.cutPowerAndRestart();
+    List<Batch> batches = fixture.fill(List.of(FIRST), 5, 20_000);
+    fixture.idle();
+    fixture.lose(fixture.files(FileKind.SORTED).get(lost));
+    fixture.cutPowerAndRestart();
 
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches.subList(0, lost));
-    assertThat(rig.readOn(FIRST, lost + 1)).isEqualTo(batches.subList(lost + 1, 5));
-    assertThat(rig.isDamaged(FIRST)).isTrue();
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(batches.subList(0, lost));
+    assertThat(fixture.readOn(FIRST, lost + 1)).isEqualTo(batches.subList(lost + 1, 5));
+    assertThat(fixture.isDamaged(FIRST)).isTrue();
   }
 
   @Test
   void aSearchByTimeDoesNotStepOverDamage() {
-    rig.fill(List.of(FIRST), 5, 20_000);
-    rig.idle();
-    rig.lose(rig.files(FileKind.SORTED).get(1));
-    rig.cutPowerAndRestart();
+    fixture.fill(List.of(FIRST), 5, 20_000);
+    fixture.idle();
+    fixture.lose(fixture.files(FileKind.SORTED).get(1));
+    fixture.cutPowerAndRestart();
     List<Result<Long>> answers = new ArrayList<>();
 
-    rig.segments().seek(FIRST, 1, answers::add);
-    rig.idle();
+    fixture.segments().seek(FIRST, 1, answers::add);
+    fixture.idle();
 
     assertThat(answers).singleElement().isInstanceOf(Result.Failed.class);
   }
 
   private List<Batch> fillAndFlipSixth() {
-    List<Batch> batches = rig.fill(List.of(FIRST, SECOND), 100, 1_000);
-    rig.idle();
-    rig.flipBitOf(batches.get(5).records(), FileKind.SORTED);
+    List<Batch> batches = fixture.fill(List.of(FIRST, SECOND), 100, 1_000);
+    fixture.idle();
+    fixture.flipBitOf(batches.get(5).records(), FileKind.SORTED);
     return batches;
   }
 }

@@ -18,24 +18,26 @@ class FailedWriteTest {
   private static final SegmentId DELETED = segment(2, 0);
   private static final int ROUNDS = 40;
 
-  /** The same short life is lived again and again, with the error one call later each time. */
+  /** The same short workload runs again and again, with the error one call later each time. */
   @Test
   void everyWriteOrFlushThatFailsStopsTheProcessAndLosesNothingAcknowledged() {
     Set<String> places = new TreeSet<>();
     for (int soundCalls = 0; ; soundCalls++) {
-      var rig = new StorageFixture(1).reserving();
-      var disk = new FailingDisk(rig.machine.disk(), soundCalls);
-      rig.machine.onCrash(
+      var fixture = new StorageFixture(1).reserving();
+      var disk = new FailingDisk(fixture.machine.disk(), soundCalls);
+      fixture.machine.onCrash(
           cause -> Stream.of(cause.getStackTrace()).forEach(at -> places.add(at.getFileName())));
 
-      List<Batch> acknowledged = live(rig.through(sound -> disk));
+      List<Batch> acknowledged = live(fixture.through(sound -> disk));
       if (!disk.hasFailed()) {
         break;
       }
 
-      assertThat(rig.machine.isRunning()).as("running after call %d failed", soundCalls).isFalse();
-      rig.through(sound -> sound).start();
-      assertThat(rig.readOn(KEPT, 0).stream().limit(acknowledged.size()).toList())
+      assertThat(fixture.machine.isRunning())
+          .as("running after call %d failed", soundCalls)
+          .isFalse();
+      fixture.through(sound -> sound).start();
+      assertThat(fixture.readOn(KEPT, 0).stream().limit(acknowledged.size()).toList())
           .isEqualTo(acknowledged);
     }
     assertThat(places)
@@ -43,21 +45,21 @@ class FailedWriteTest {
         .contains("Merge.java", "Checkpoint.java", "Reserve.java");
   }
 
-  private static List<Batch> live(StorageFixture rig) {
+  private static List<Batch> live(StorageFixture fixture) {
     List<Batch> acknowledged = new ArrayList<>();
-    rig.boot();
+    fixture.boot();
     for (int round = 0; round < ROUNDS; round++) {
-      rig.world.runFor(Duration.ofMillis(100));
-      if (rig.machine.isRunning()) {
-        rig.append(DELETED, 1_000);
-        Batch batch = rig.append(KEPT, 500);
-        rig.segments().afterFlush(() -> acknowledged.add(batch));
+      fixture.world.runFor(Duration.ofMillis(100));
+      if (fixture.machine.isRunning()) {
+        fixture.append(DELETED, 1_000);
+        Batch batch = fixture.append(KEPT, 500);
+        fixture.segments().afterFlush(() -> acknowledged.add(batch));
       }
     }
-    if (rig.machine.isRunning()) {
-      rig.segments().delete(DELETED);
+    if (fixture.machine.isRunning()) {
+      fixture.segments().delete(DELETED);
     }
-    rig.idle();
+    fixture.idle();
     return acknowledged;
   }
 }

@@ -17,26 +17,26 @@ class FlushWatermarkTest {
   private static final SegmentId SEGMENT = segment(1, 1);
   private static final Duration BACKGROUND_FSYNC = Duration.ofMillis(200);
 
-  private final StorageFixture rig = new StorageFixture(1).start();
-  private final Drive drive = rig.machine.drive();
+  private final StorageFixture fixture = new StorageFixture(1).start();
+  private final Drive drive = fixture.machine.drive();
 
   @Test
   void aJournalThatIsTruncatedAtAnyByteOfItsLastAcknowledgedWriteRefusesTheStart() {
-    rig.fill(List.of(SEGMENT), 2, 100);
+    fixture.fill(List.of(SEGMENT), 2, 100);
     long before = drive.filledBytesOf(lastFile());
-    rig.fill(List.of(SEGMENT), 1, 10);
+    fixture.fill(List.of(SEGMENT), 1, 10);
 
     for (long length = drive.filledBytesOf(lastFile()) - 1; length >= before; length--) {
-      rig.machine.kill();
+      fixture.machine.kill();
       drive.truncate(lastFile(), length);
       assertStartIsRefused();
     }
   }
 
   @Test
-  void soDoesOneWhoseTailIsZeroed() {
-    rig.fill(List.of(SEGMENT), 3, 100);
-    rig.machine.kill();
+  void aJournalWhoseTailIsZeroedRefusesTheStart() {
+    fixture.fill(List.of(SEGMENT), 3, 100);
+    fixture.machine.kill();
 
     drive.zeroTail(lastFile(), drive.filledBytesOf(lastFile()) - 1);
 
@@ -44,11 +44,11 @@ class FlushWatermarkTest {
   }
 
   @Test
-  void soDoesOneWhoseLastFileIsMissing() {
-    rig.fill(List.of(SEGMENT), 3, 100);
-    rig.machine.kill();
+  void aJournalWhoseLastFileIsMissingRefusesTheStart() {
+    fixture.fill(List.of(SEGMENT), 3, 100);
+    fixture.machine.kill();
 
-    rig.lose(lastFile());
+    fixture.lose(lastFile());
 
     assertStartIsRefused();
   }
@@ -56,46 +56,46 @@ class FlushWatermarkTest {
   @Test
   void theWatermarkOutlivesAPowerCutOnceItsBackgroundFsyncHasRun() {
     for (int trial = 0; trial < 10; trial++) {
-      rig.fill(List.of(SEGMENT), 3, 100);
-      long acknowledged = rig.segments().journalUnits();
-      rig.world.runFor(BACKGROUND_FSYNC);
+      fixture.fill(List.of(SEGMENT), 3, 100);
+      long acknowledged = fixture.segments().journalUnits();
+      fixture.world.runFor(BACKGROUND_FSYNC);
 
-      rig.machine.cutPower();
+      fixture.machine.cutPower();
 
-      assertThat(FlushWatermarkFile.read(rig.machine.disk())).isEqualTo(acknowledged);
-      rig.start();
+      assertThat(FlushWatermarkFile.read(fixture.machine.disk())).isEqualTo(acknowledged);
+      fixture.start();
     }
   }
 
   @Test
   void aPowerCutAtAnyMomentOfAWriteIsNotTakenForDamage() {
     for (int micros = 0; micros < 3_000; micros += 50) {
-      rig.flush();
-      rig.append(SEGMENT, 2_000);
-      rig.world.runFor(Duration.ofNanos(micros * 1_000L));
+      fixture.flush();
+      fixture.append(SEGMENT, 2_000);
+      fixture.world.runFor(Duration.ofNanos(micros * 1_000L));
 
-      rig.cutPowerAndRestart();
+      fixture.cutPowerAndRestart();
     }
 
-    assertThat(rig.segments().end(SEGMENT)).as("some writes were torn").isBetween(1L, 59L);
+    assertThat(fixture.segments().end(SEGMENT)).as("some writes were torn").isBetween(1L, 59L);
   }
 
   @Test
-  void aTornWatermarkAccusesNothing() {
-    rig.fill(List.of(SEGMENT), 2, 100);
-    rig.machine.kill();
+  void aTornWatermarkIsNotTakenForDamage() {
+    fixture.fill(List.of(SEGMENT), 2, 100);
+    fixture.machine.kill();
 
-    rig.flipBit(FlushWatermarkFile.FILE, 1);
+    fixture.flipBit(FlushWatermarkFile.FILE, 1);
 
-    assertThat(rig.start().segments().end(SEGMENT)).isEqualTo(2);
+    assertThat(fixture.start().segments().end(SEGMENT)).isEqualTo(2);
   }
 
   private String lastFile() {
-    return rig.files(FileKind.JOURNAL).getLast();
+    return fixture.files(FileKind.JOURNAL).getLast();
   }
 
   private void assertStartIsRefused() {
-    assertThatThrownBy(rig::start)
+    assertThatThrownBy(fixture::start)
         .cause()
         .isInstanceOf(DamageException.class)
         .hasMessageContaining("has lost writes that were flushed");

@@ -22,189 +22,191 @@ class FullDiskTest {
   private static final List<SegmentId> FIVE =
       LongStream.range(0, 5).mapToObj(topic -> segment(topic + 1, 0)).toList();
 
-  private final StorageFixture rig = new StorageFixture(1).reserving().start();
-  private final Drive drive = rig.machine.drive();
-  private Bytes ledger = Bytes.EMPTY;
+  private final StorageFixture fixture = new StorageFixture(1).reserving().start();
+  private final Drive drive = fixture.machine.drive();
+  private Bytes lastRecord = Bytes.EMPTY;
 
   @Test
   void recordsAreRefusedWhileThereIsStillHeadroom() {
     fillUp();
 
     assertThat(CAPACITY - drive.usedBytes()).isBetween(128L << 10, 512L << 10);
-    assertThat(rig.segments().hasHeadroom()).isTrue();
+    assertThat(fixture.segments().hasHeadroom()).isTrue();
   }
 
   @Test
   void aBurstCountsBeforeItReachesTheDisk() {
     drive.limitTo(CAPACITY);
-    rig.idle();
+    fixture.idle();
 
-    rig.append(FIRST, 800_000);
+    fixture.append(FIRST, 800_000);
 
-    assertThat(rig.segments().isFull()).isTrue();
+    assertThat(fixture.segments().isFull()).isTrue();
   }
 
   @Test
   void aFullDiskTakesRecordsAgainOnlyOnceItHasGainedAMargin() {
-    rig.idle();
+    fixture.idle();
     long free = StorageSettings.TINY.headroomBytes();
     List<Boolean> full = new ArrayList<>();
 
     for (long percent : List.of(105L, 80L, 105L, 130L)) {
       drive.limitTo(drive.usedBytes() + free * percent / 100);
-      rig.idle();
-      full.add(rig.segments().isFull());
+      fixture.idle();
+      full.add(fixture.segments().isFull());
     }
 
     assertThat(full).containsExactly(false, true, true, false);
   }
 
   @Test
-  void deletingAFifthOfEveryFileMakesRoom() {
+  void deletingAFifthOfEveryFileMakesSpace() {
     List<Batch> kept = fillUp();
 
-    rig.segments().delete(FIVE.getLast());
-    rig.idle();
+    fixture.segments().delete(FIVE.getLast());
+    fixture.idle();
 
-    assertThat(rig.segments().isFull()).isFalse();
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(kept);
+    assertThat(fixture.segments().isFull()).isFalse();
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(kept);
   }
 
   @Test
   void onADeviceFilledToTheLastByteRaftGoesOnAndDeletionsFreeSpace() {
-    List<Batch> kept = rig.fill(FIVE, 600, 500);
-    rig.fillToTheLastByte();
+    List<Batch> kept = fixture.fill(FIVE, 600, 500);
+    fixture.fillToTheLastByte();
 
-    writeLedger(2_000);
-    assertThat(rig.segments().isFull()).isTrue();
-    FIVE.subList(1, 5).forEach(rig.segments()::delete);
-    rig.idle();
+    writeRaftLog(2_000);
+    assertThat(fixture.segments().isFull()).isTrue();
+    FIVE.subList(1, 5).forEach(fixture.segments()::delete);
+    fixture.idle();
 
-    assertThat(rig.segments().isFull()).isFalse();
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(kept);
+    assertThat(fixture.segments().isFull()).isFalse();
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(kept);
   }
 
   @Test
   void aNewBrokersRaftGoesOnInTheCoreOfTheReserve() {
-    rig.idle();
-    rig.fillToTheLastByte();
+    fixture.idle();
+    fixture.fillToTheLastByte();
 
-    writeLedger(2_000);
+    writeRaftLog(2_000);
 
-    rig.cutPowerAndRestart();
-    assertThat(rig.raftLogs().takeRecovered().get(VnodeId.ROOT)).endsWith(ledger);
+    fixture.cutPowerAndRestart();
+    assertThat(fixture.raftLogs().takeRecovered().get(VnodeId.ROOT)).endsWith(lastRecord);
   }
 
   @Test
   void itStartsAgainAndAgainOnADeviceThatIsKeptFull() {
-    List<Batch> batches = rig.fill(List.of(FIRST), 200, 500);
-    rig.idle();
+    List<Batch> batches = fixture.fill(List.of(FIRST), 200, 500);
+    fixture.idle();
 
     for (int life = 0; life < 20; life++) {
-      rig.machine.cutPower();
-      rig.fillToTheLastByte();
-      rig.start();
-      rig.segments().fence(segment(9, life));
-      rig.flush();
+      fixture.machine.cutPower();
+      fixture.fillToTheLastByte();
+      fixture.start();
+      fixture.segments().fence(segment(9, life));
+      fixture.flush();
     }
 
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(batches);
   }
 
   @Test
   void withEvenTheReserveSpentWritesWaitAndThenGoThrough() {
-    List<Batch> batches = new ArrayList<>(rig.fill(List.of(FIRST), 20, 500));
+    List<Batch> batches = new ArrayList<>(fixture.fill(List.of(FIRST), 20, 500));
     var flushed = new AtomicBoolean();
-    rig.fillToTheLastByte();
+    fixture.fillToTheLastByte();
 
-    batches.add(rig.append(FIRST, 200_000));
-    rig.segments().afterFlush(() -> flushed.set(true));
-    rig.idle();
+    batches.add(fixture.append(FIRST, 200_000));
+    fixture.segments().afterFlush(() -> flushed.set(true));
+    fixture.idle();
     assertThat(flushed).isFalse();
-    assertThat(rig.segments().flushDelay()).isGreaterThan(Duration.ofSeconds(5));
-    assertThat(rig.machine.disk().readAll("reserve").orElseThrow().length())
+    assertThat(fixture.segments().flushDelay()).isGreaterThan(Duration.ofSeconds(5));
+    assertThat(fixture.machine.disk().readAll("reserve").orElseThrow().length())
         .as("what the journal leaves for the files that a start writes")
         .isGreaterThanOrEqualTo(8 << 10);
 
     drive.removeLimit();
-    rig.idle();
+    fixture.idle();
     assertThat(flushed).isTrue();
-    assertThat(rig.segments().isFull()).isFalse();
-    assertThat(rig.segments().flushDelay()).isLessThan(Duration.ofMillis(100));
-    rig.cutPowerAndRestart();
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+    assertThat(fixture.segments().isFull()).isFalse();
+    assertThat(fixture.segments().flushDelay()).isLessThan(Duration.ofMillis(100));
+    fixture.cutPowerAndRestart();
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(batches);
   }
 
   @Test
-  void aSortThatFoundNoRoomIsMadeOnceThereIsSome() {
-    rig.fill(List.of(FIRST), 1, 500);
+  void aSortThatFoundNoSpaceIsMadeOnceThereIsSome() {
+    fixture.fill(List.of(FIRST), 1, 500);
     drive.limitTo(0);
-    rig.idle();
-    assertThat(rig.files(FileKind.SORTED)).isEmpty();
+    fixture.idle();
+    assertThat(fixture.files(FileKind.SORTED)).isEmpty();
 
     drive.removeLimit();
-    rig.idle();
+    fixture.idle();
 
-    assertThat(rig.files(FileKind.SORTED)).hasSize(1);
-    assertThat(rig.segments().isFull()).isFalse();
+    assertThat(fixture.files(FileKind.SORTED)).hasSize(1);
+    assertThat(fixture.segments().isFull()).isFalse();
   }
 
   @Test
-  void roomIsKeptToRewriteTheLargestFile() {
-    rig.fill(FIVE, 1, 200_000);
-    rig.idle();
+  void spaceIsKeptToRewriteTheLargestFile() {
+    fixture.fill(FIVE, 1, 200_000);
+    fixture.idle();
 
     drive.limitTo(drive.usedBytes() + 900_000);
-    rig.idle();
+    fixture.idle();
 
-    assertThat(rig.segments().isFull()).isTrue();
+    assertThat(fixture.segments().isFull()).isTrue();
   }
 
   @Test
-  void aDiskWithLittleRoomMakesNoLargeFiles() {
+  void aDiskWithLittleSpaceMakesNoLargeFiles() {
     drive.limitTo(1 << 20);
 
-    rig.fill(LongStream.range(0, 40).mapToObj(number -> segment(1, number)).toList(), 50, 100);
-    rig.idle();
+    fixture.fill(LongStream.range(0, 40).mapToObj(number -> segment(1, number)).toList(), 50, 100);
+    fixture.idle();
 
-    assertThat(rig.files(FileKind.SORTED)).allMatch(file -> drive.sizeOf(file) < 64 << 10);
+    assertThat(fixture.files(FileKind.SORTED)).allMatch(file -> drive.sizeOf(file) < 64 << 10);
   }
 
   @Test
-  void aFileThatThereIsNoRoomToRewriteDoesNotHoldUpOneThatFits() {
-    rig.fill(FIVE.subList(0, 2), 1, 600_000);
-    rig.fill(FIVE.subList(0, 2), 1, 10_000);
-    rig.cutPowerAndRestart();
-    rig.idle();
-    List<String> files = rig.files(FileKind.SORTED);
-    rig.fillToTheLastByte();
+  void aFileThatThereIsNoSpaceToRewriteDoesNotHoldUpOneThatFits() {
+    fixture.fill(FIVE.subList(0, 2), 1, 600_000);
+    fixture.fill(FIVE.subList(0, 2), 1, 10_000);
+    fixture.cutPowerAndRestart();
+    fixture.idle();
+    List<String> files = fixture.files(FileKind.SORTED);
+    fixture.fillToTheLastByte();
 
-    rig.segments().delete(FIRST);
-    rig.idle();
+    fixture.segments().delete(FIRST);
+    fixture.idle();
 
-    assertThat(rig.files(FileKind.SORTED)).contains(files.get(0)).doesNotContain(files.get(1));
+    assertThat(fixture.files(FileKind.SORTED)).contains(files.get(0)).doesNotContain(files.get(1));
   }
 
   private List<Batch> fillUp() {
     drive.limitTo(CAPACITY);
     List<Batch> first = new ArrayList<>();
     do {
-      while (!rig.segments().isFull()) {
-        first.addAll(rig.fill(FIVE, 1, 500));
+      while (!fixture.segments().isFull()) {
+        first.addAll(fixture.fill(FIVE, 1, 500));
       }
-      rig.idle();
-    } while (!rig.segments().isFull());
+      fixture.idle();
+    } while (!fixture.segments().isFull());
     return first;
   }
 
   /** Writes far more than the disk has room for, as a Raft group does that takes snapshots. */
-  private void writeLedger(int entries) {
-    rig.raftLogs().onRewriteRequested(id -> rig.raftLogs().replace(id, List.of(ledger)));
+  private void writeRaftLog(int entries) {
+    fixture
+        .raftLogs()
+        .onRewriteRequested(id -> fixture.raftLogs().replace(id, List.of(lastRecord)));
     for (int i = 0; i < entries; i++) {
-      ledger = rig.randomBytes(200);
-      rig.raftLogs().append(VnodeId.ROOT, ledger);
-      rig.flush();
-      rig.world.runFor(Duration.ofMillis(100));
+      lastRecord = fixture.randomBytes(200);
+      fixture.raftLogs().append(VnodeId.ROOT, lastRecord);
+      fixture.flush();
+      fixture.world.runFor(Duration.ofMillis(100));
     }
   }
 }

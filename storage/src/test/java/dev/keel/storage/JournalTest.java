@@ -19,110 +19,110 @@ import org.junit.jupiter.api.Test;
 
 class JournalTest {
   private static final SegmentId SEGMENT = segment(1, 1);
-  private static final VnodeId LEDGER = new VnodeId(1);
+  private static final VnodeId GROUP = new VnodeId(1);
 
-  private final StorageFixture rig = new StorageFixture(1).start();
+  private final StorageFixture fixture = new StorageFixture(1).start();
 
   @Test
   void waitingWithNothingOutstandingWritesNothing() {
-    rig.segments().fence(SEGMENT);
-    rig.idle();
-    String journal = rig.files(FileKind.JOURNAL).getLast();
-    Bytes before = rig.contents(journal);
+    fixture.segments().fence(SEGMENT);
+    fixture.idle();
+    String journal = fixture.files(FileKind.JOURNAL).getLast();
+    Bytes before = fixture.contents(journal);
 
-    rig.segments().fence(SEGMENT);
-    rig.flush();
+    fixture.segments().fence(SEGMENT);
+    fixture.flush();
 
-    assertThat(rig.contents(journal)).isEqualTo(before);
+    assertThat(fixture.contents(journal)).isEqualTo(before);
   }
 
   @Test
-  void anOldLedgerKeepsTheJournalLongUntilItsOwnerReplacesIt() {
+  void anOldRaftLogKeepsTheJournalLongUntilItsOwnerReplacesIt() {
     List<Bytes> snapshot = List.of(Bytes.utf8("snapshot"));
-    rig.raftLogs().append(LEDGER, Bytes.utf8("entry"));
-    rig.fill(List.of(SEGMENT), 400, 1_000);
-    assertThat(rig.files(FileKind.JOURNAL)).hasSizeGreaterThan(15);
+    fixture.raftLogs().append(GROUP, Bytes.utf8("entry"));
+    fixture.fill(List.of(SEGMENT), 400, 1_000);
+    assertThat(fixture.files(FileKind.JOURNAL)).hasSizeGreaterThan(15);
 
-    rig.raftLogs().onRewriteRequested(ledger -> rig.raftLogs().replace(ledger, snapshot));
-    rig.idle();
+    fixture.raftLogs().onRewriteRequested(group -> fixture.raftLogs().replace(group, snapshot));
+    fixture.idle();
 
-    assertThat(rig.files(FileKind.JOURNAL)).hasSizeLessThanOrEqualTo(2);
-    rig.cutPowerAndRestart();
-    assertThat(rig.raftLogs().takeRecovered()).isEqualTo(Map.of(LEDGER, snapshot));
+    assertThat(fixture.files(FileKind.JOURNAL)).hasSizeLessThanOrEqualTo(2);
+    fixture.cutPowerAndRestart();
+    assertThat(fixture.raftLogs().takeRecovered()).isEqualTo(Map.of(GROUP, snapshot));
   }
 
   @Test
   void aWholeUnitBehindATornOneNeverComesBack() {
-    rig.flush();
+    fixture.flush();
     // These two arrive while the journal is busy making its first file, and so share a flush.
-    Batch torn = rig.append(SEGMENT, 100);
-    rig.world.runFor(Duration.ofNanos(200_000));
-    rig.raftLogs().append(LEDGER, Bytes.utf8("behind the tear"));
-    rig.flush();
-    rig.machine.cutPower();
+    Batch torn = fixture.append(SEGMENT, 100);
+    fixture.world.runFor(Duration.ofNanos(200_000));
+    fixture.raftLogs().append(GROUP, Bytes.utf8("behind the tear"));
+    fixture.flush();
+    fixture.machine.cutPower();
     // A group that is torn never reaches the watermark.
-    rig.lose(FlushWatermarkFile.FILE);
-    rig.flipBitOf(torn.records(), FileKind.JOURNAL);
+    fixture.lose(FlushWatermarkFile.FILE);
+    fixture.flipBitOf(torn.records(), FileKind.JOURNAL);
 
-    rig.start();
-    assertThat(rig.segments().end(SEGMENT)).isZero();
-    assertThat(rig.raftLogs().takeRecovered()).isEmpty();
-    Batch sameSize = rig.append(SEGMENT, 100);
-    rig.flush();
-    rig.cutPowerAndRestart();
+    fixture.start();
+    assertThat(fixture.segments().end(SEGMENT)).isZero();
+    assertThat(fixture.raftLogs().takeRecovered()).isEmpty();
+    Batch sameSize = fixture.append(SEGMENT, 100);
+    fixture.flush();
+    fixture.cutPowerAndRestart();
 
-    assertThat(rig.readOn(SEGMENT, 0)).containsExactly(sameSize);
-    assertThat(rig.raftLogs().takeRecovered()).isEmpty();
+    assertThat(fixture.readOn(SEGMENT, 0)).containsExactly(sameSize);
+    assertThat(fixture.raftLogs().takeRecovered()).isEmpty();
   }
 
   @Test
   void damageBeforeALaterFlushRefusesTheStart() {
-    Batch first = rig.fill(List.of(SEGMENT), 2, 100).getFirst();
-    rig.machine.cutPower();
+    Batch first = fixture.fill(List.of(SEGMENT), 2, 100).getFirst();
+    fixture.machine.cutPower();
 
-    assertStartIsRefusedOver(rig.flipBitOf(first.records(), FileKind.JOURNAL));
+    assertStartIsRefusedOver(fixture.flipBitOf(first.records(), FileKind.JOURNAL));
   }
 
   @Test
   void damageInTheLastWriteOfAnIdleBrokerRefusesTheStart() {
     Bytes vote = Bytes.utf8("a vote");
-    rig.raftLogs().append(LEDGER, vote);
-    rig.idle();
-    rig.machine.cutPower();
+    fixture.raftLogs().append(GROUP, vote);
+    fixture.idle();
+    fixture.machine.cutPower();
 
-    assertStartIsRefusedOver(rig.flipBitOf(vote, FileKind.JOURNAL));
+    assertStartIsRefusedOver(fixture.flipBitOf(vote, FileKind.JOURNAL));
   }
 
   @Test
   void damageAtTheEndOfAnEarlierFileRefusesTheStart() {
-    Batch last = rig.fill(List.of(SEGMENT), 1, 100).getFirst();
-    rig.cutPowerAndRestart();
-    rig.fill(List.of(SEGMENT), 1, 100);
-    rig.machine.cutPower();
+    Batch last = fixture.fill(List.of(SEGMENT), 1, 100).getFirst();
+    fixture.cutPowerAndRestart();
+    fixture.fill(List.of(SEGMENT), 1, 100);
+    fixture.machine.cutPower();
 
-    assertStartIsRefusedOver(rig.flipBitOf(last.records(), FileKind.JOURNAL));
+    assertStartIsRefusedOver(fixture.flipBitOf(last.records(), FileKind.JOURNAL));
   }
 
   @Test
   void aDamagedCheckpointRefusesTheStart() {
-    rig.segments().fence(SEGMENT);
-    rig.idle();
-    rig.machine.cutPower();
-    String checkpoint = rig.files(FileKind.CHECKPOINT).getFirst();
-    rig.flipBit(checkpoint, 60);
+    fixture.segments().fence(SEGMENT);
+    fixture.idle();
+    fixture.machine.cutPower();
+    String checkpoint = fixture.files(FileKind.CHECKPOINT).getFirst();
+    fixture.flipBit(checkpoint, 60);
 
     assertStartIsRefusedOver(checkpoint);
   }
 
   @Test
-  void soDoesOneThatIsCutShortAtAnyByte() {
-    rig.segments().fence(SEGMENT);
-    rig.idle();
-    String checkpoint = rig.files(FileKind.CHECKPOINT).getFirst();
+  void aCheckpointTruncatedAtAnyByteRefusesTheStart() {
+    fixture.segments().fence(SEGMENT);
+    fixture.idle();
+    String checkpoint = fixture.files(FileKind.CHECKPOINT).getFirst();
 
     for (int length = 60; length >= 0; length--) {
-      rig.machine.cutPower();
-      try (DiskFile file = rig.machine.disk().open(checkpoint)) {
+      fixture.machine.cutPower();
+      try (DiskFile file = fixture.machine.disk().open(checkpoint)) {
         file.truncate(length);
         file.flush();
       }
@@ -132,42 +132,42 @@ class JournalTest {
 
   @Test
   void aLostCheckpointRefusesTheStartAndDeletesNothing() {
-    rig.fill(List.of(SEGMENT), 100, 1_000);
-    rig.idle();
-    rig.machine.cutPower();
-    rig.machine.disk().delete(rig.files(FileKind.CHECKPOINT).getFirst());
-    List<String> files = rig.machine.disk().list();
+    fixture.fill(List.of(SEGMENT), 100, 1_000);
+    fixture.idle();
+    fixture.machine.cutPower();
+    fixture.machine.disk().delete(fixture.files(FileKind.CHECKPOINT).getFirst());
+    List<String> files = fixture.machine.disk().list();
 
-    assertThatThrownBy(rig::start).hasCauseInstanceOf(DamageException.class);
-    assertThat(rig.machine.disk().list()).isEqualTo(files);
+    assertThatThrownBy(fixture::start).hasCauseInstanceOf(DamageException.class);
+    assertThat(fixture.machine.disk().list()).isEqualTo(files);
   }
 
   @Test
   void whatARestartShowsAfterAFailedFlushOutlivesAPowerCut() {
-    rig.machine.onCrash(failedFlush -> {});
+    fixture.machine.onCrash(failedFlush -> {});
     for (int trial = 0; trial < 20; trial++) {
-      rig.idle();
-      rig.machine.drive().failNextFlush();
-      rig.append(SEGMENT, 2_000);
-      rig.world.runUntil(() -> !rig.machine.isRunning());
-      long shown = rig.start().segments().end(SEGMENT);
+      fixture.idle();
+      fixture.machine.drive().failNextFlush();
+      fixture.append(SEGMENT, 2_000);
+      fixture.world.runUntil(() -> !fixture.machine.isRunning());
+      long shown = fixture.start().segments().end(SEGMENT);
 
-      rig.cutPowerAndRestart();
+      fixture.cutPowerAndRestart();
 
-      assertThat(rig.segments().end(SEGMENT)).isEqualTo(shown);
+      assertThat(fixture.segments().end(SEGMENT)).isEqualTo(shown);
     }
   }
 
   @Test
   void filesThatAreNotStoragesAreLeftAlone() {
-    rig.machine.disk().replace("identity", Bytes.utf8("mine"));
-    rig.cutPowerAndRestart();
+    fixture.machine.disk().replace("identity", Bytes.utf8("mine"));
+    fixture.cutPowerAndRestart();
 
-    assertThat(rig.contents("identity").toUtf8()).isEqualTo("mine");
+    assertThat(fixture.contents("identity").toUtf8()).isEqualTo("mine");
   }
 
   private void assertStartIsRefusedOver(String file) {
-    assertThatThrownBy(rig::start)
+    assertThatThrownBy(fixture::start)
         .cause()
         .isInstanceOf(DamageException.class)
         .hasMessageStartingWith("The file " + file + " in the data directory ");

@@ -14,24 +14,24 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-/** Full disks whose ledgers, or whose checkpoint, are several times the size of the headroom. */
+/** Full disks whose Raft logs, or whose checkpoint, are several times the size of the headroom. */
 class LargeMetadataTest {
   private static final int VNODES = 64;
   private static final int SNAPSHOT_BYTES = 32 << 10;
   private static final int BULK_BYTES = 4 << 20;
   private static final SegmentId BULK = segment(1, 1);
 
-  private final StorageFixture rig = StorageFixture.unscrubbed(1).reserving().start();
-  private final Drive drive = rig.machine.drive();
+  private final StorageFixture fixture = StorageFixture.unscrubbed(1).reserving().start();
+  private final Drive drive = fixture.machine.drive();
   private int asked;
 
   @Test
-  void recordsStopWhileThereIsRoomToWriteEveryLedgerAgain() {
+  void recordsStopWhileThereIsSpaceToWriteEveryRaftLogAgain() {
     drive.limitTo(12 << 20);
     takeSnapshots();
 
-    while (!rig.segments().isFull()) {
-      rig.fill(List.of(BULK), 1, 10_000);
+    while (!fixture.segments().isFull()) {
+      fixture.fill(List.of(BULK), 1, 10_000);
     }
 
     assertThat((12 << 20) - drive.usedBytes() + drive.sizeOf("reserve"))
@@ -41,7 +41,7 @@ class LargeMetadataTest {
   }
 
   @Test
-  void theReserveHoldsThatRoomAgainstOtherUsersOfTheDevice() {
+  void theReserveHoldsThatSpaceAgainstOtherUsersOfTheDevice() {
     fillUp();
 
     for (int vnode = 0; vnode < VNODES; vnode++) {
@@ -58,18 +58,18 @@ class LargeMetadataTest {
 
     for (int i = 0; i < 1_000; i++) {
       snapshot(new VnodeId(VNODES - 1));
-      rig.flush();
+      fixture.flush();
     }
 
     assertADeletionFreesSpace();
   }
 
   @Test
-  void ledgersAreRewrittenInLessRoomThanTheyTake() {
+  void raftLogsAreRewrittenInLessSpaceThanTheyTake() {
     fillUp();
-    rig.machine.cutPower();
+    fixture.machine.cutPower();
     drive.truncate("reserve", VNODES * SNAPSHOT_BYTES / 4);
-    rig.fillToTheLastByte();
+    fixture.fillToTheLastByte();
     restart();
 
     commit(300);
@@ -78,16 +78,16 @@ class LargeMetadataTest {
   }
 
   @Test
-  void restartsWhileTheLedgersAreBeingRewrittenUseUpNoRoom() {
+  void restartsWhileTheRaftLogsAreBeingRewrittenUseUpNoSpace() {
     fillUp();
 
     for (int life = 0; life < 20; life++) {
       int before = asked;
       while (asked < before + VNODES / 2) {
-        rig.raftLogs().append(new VnodeId(0), rig.randomBytes(10_000));
-        rig.flush();
+        fixture.raftLogs().append(new VnodeId(0), fixture.randomBytes(10_000));
+        fixture.flush();
       }
-      rig.machine.kill();
+      fixture.machine.kill();
       restart();
     }
 
@@ -95,35 +95,35 @@ class LargeMetadataTest {
   }
 
   @Test
-  void noJournalFileTakesInManyLedgers() {
+  void noJournalFileTakesInManyRaftLogs() {
     for (int vnode = 0; vnode < VNODES; vnode++) {
       snapshot(new VnodeId(vnode));
-      rig.flush();
+      fixture.flush();
     }
 
-    assertThat(rig.files(FileKind.JOURNAL))
+    assertThat(fixture.files(FileKind.JOURNAL))
         .allMatch(file -> drive.sizeOf(file) < 2 * SNAPSHOT_BYTES);
   }
 
   @Test
   void aSnapshotTwiceAsLargeAsItsLogStillFits() {
-    rig.fill(List.of(BULK), BULK_BYTES / 10_000, 10_000);
-    rig.raftLogs().append(new VnodeId(0), rig.randomBytes(1 << 20));
-    rig.idle();
-    rig.fillToTheLastByte();
-    List<Bytes> snapshot = List.of(rig.randomBytes(2 << 20));
-    rig.raftLogs().onRewriteRequested(vnode -> rig.raftLogs().replace(vnode, snapshot));
+    fixture.fill(List.of(BULK), BULK_BYTES / 10_000, 10_000);
+    fixture.raftLogs().append(new VnodeId(0), fixture.randomBytes(1 << 20));
+    fixture.idle();
+    fixture.fillToTheLastByte();
+    List<Bytes> snapshot = List.of(fixture.randomBytes(2 << 20));
+    fixture.raftLogs().onRewriteRequested(vnode -> fixture.raftLogs().replace(vnode, snapshot));
 
     for (int i = 0; i < 3; i++) {
-      rig.raftLogs().replace(new VnodeId(0), snapshot);
-      rig.idle();
+      fixture.raftLogs().replace(new VnodeId(0), snapshot);
+      fixture.idle();
     }
 
     assertADeletionFreesSpace();
   }
 
   @Test
-  void ledgersLongerThanTheJournalAreNotRewrittenWithoutEnd() {
+  void raftLogsLongerThanTheJournalAreNotRewrittenWithoutEnd() {
     takeSnapshots();
 
     commit(100);
@@ -133,41 +133,42 @@ class LargeMetadataTest {
 
   @Test
   void aCheckpointLargerThanTheHeadroomCanStillBeWritten() {
-    rig.fill(List.of(BULK), BULK_BYTES / 10_000, 10_000);
+    fixture.fill(List.of(BULK), BULK_BYTES / 10_000, 10_000);
     for (int number = 0; number < 20_000; number++) {
-      rig.segments().fence(segment(2, number));
+      fixture.segments().fence(segment(2, number));
     }
-    rig.idle();
-    rig.cutPowerAndRestart();
-    rig.idle();
-    rig.fillToTheLastByte();
+    fixture.idle();
+    fixture.cutPowerAndRestart();
+    fixture.idle();
+    fixture.fillToTheLastByte();
 
     assertADeletionFreesSpace();
   }
 
   private void fillUp() {
-    rig.fill(List.of(BULK), BULK_BYTES / 10_000, 10_000);
+    fixture.fill(List.of(BULK), BULK_BYTES / 10_000, 10_000);
     takeSnapshots();
-    rig.idle();
-    rig.fillToTheLastByte();
+    fixture.idle();
+    fixture.fillToTheLastByte();
   }
 
   private void takeSnapshots() {
     answerRequests();
     for (int vnode = 0; vnode < VNODES; vnode++) {
       snapshot(new VnodeId(vnode));
-      rig.flush();
-      rig.world.runFor(ofMillis(100));
+      fixture.flush();
+      fixture.world.runFor(ofMillis(100));
     }
   }
 
   private void restart() {
-    rig.start();
+    fixture.start();
     answerRequests();
   }
 
   private void answerRequests() {
-    rig.raftLogs()
+    fixture
+        .raftLogs()
         .onRewriteRequested(
             vnode -> {
               asked++;
@@ -176,25 +177,25 @@ class LargeMetadataTest {
   }
 
   private void snapshot(VnodeId vnode) {
-    rig.raftLogs().replace(vnode, List.of(rig.randomBytes(SNAPSHOT_BYTES)));
+    fixture.raftLogs().replace(vnode, List.of(fixture.randomBytes(SNAPSHOT_BYTES)));
   }
 
   private void commit(int entries) {
     for (int i = 0; i < entries; i++) {
-      rig.raftLogs().append(new VnodeId(i % VNODES), rig.randomBytes(5_000));
-      rig.world.runFor(ofMillis(100));
+      fixture.raftLogs().append(new VnodeId(i % VNODES), fixture.randomBytes(5_000));
+      fixture.world.runFor(ofMillis(100));
     }
   }
 
   private void assertADeletionFreesSpace() {
     var flushed = new AtomicBoolean();
-    rig.segments().delete(BULK);
-    rig.segments().afterFlush(() -> flushed.set(true));
-    for (int second = 0; second < 60 && !rig.files(FileKind.SORTED).isEmpty(); second++) {
-      rig.world.runFor(ofSeconds(1));
+    fixture.segments().delete(BULK);
+    fixture.segments().afterFlush(() -> flushed.set(true));
+    for (int second = 0; second < 60 && !fixture.files(FileKind.SORTED).isEmpty(); second++) {
+      fixture.world.runFor(ofSeconds(1));
     }
 
     assertThat(flushed).isTrue();
-    assertThat(rig.files(FileKind.SORTED)).isEmpty();
+    assertThat(fixture.files(FileKind.SORTED)).isEmpty();
   }
 }

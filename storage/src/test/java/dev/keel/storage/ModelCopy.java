@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What {@link SegmentStore} promises of one segment, said as plainly as possible. */
+/** A simple reference model of what {@link SegmentStore} promises of one segment. */
 final class ModelCopy {
   final List<Batch> batches = new ArrayList<>();
   boolean fenced;

@@ -16,66 +16,66 @@ final class RaftLogWorkload {
   /** Holds the number of the last turn, which says how many turns survived a crash. */
   private static final VnodeId TURNS = new VnodeId(99);
 
-  private final StorageFixture rig;
+  private final StorageFixture fixture;
   private final RandomGenerator random;
   private final TurnHistory<Map<VnodeId, List<Bytes>>> history = new TurnHistory<>(HashMap::new);
 
-  RaftLogWorkload(StorageFixture rig) {
-    this.rig = rig;
-    this.random = rig.world.random();
+  RaftLogWorkload(StorageFixture fixture) {
+    this.fixture = fixture;
+    this.random = fixture.world.random();
   }
 
   void turn() {
     inTurn(
         () -> {
           for (int left = random.nextInt(4); left > 0; left--) {
-            VnodeId ledger = new VnodeId(random.nextInt(random.nextInt(6) + 1));
+            VnodeId group = new VnodeId(random.nextInt(random.nextInt(6) + 1));
             if (random.nextInt(20) == 0) {
-              replace(ledger);
+              replace(group);
             } else {
-              append(ledger);
+              append(group);
             }
           }
         });
   }
 
   void checkRecovered() {
-    Map<VnodeId, List<Bytes>> recovered = new HashMap<>(rig.raftLogs().takeRecovered());
+    Map<VnodeId, List<Bytes>> recovered = new HashMap<>(fixture.raftLogs().takeRecovered());
     List<Bytes> turns = recovered.remove(TURNS);
     history.keep(turns == null ? 0 : Integer.parseInt(turns.getFirst().toUtf8()));
     assertThat(recovered).isEqualTo(history.model());
-    rig.raftLogs()
-        .onRewriteRequested(
-            ledger -> inTurn(ledger.equals(TURNS) ? () -> {} : () -> replace(ledger)));
+    fixture
+        .raftLogs()
+        .onRewriteRequested(group -> inTurn(group.equals(TURNS) ? () -> {} : () -> replace(group)));
   }
 
   private void inTurn(Runnable writes) {
     int turn = history.beginTurn();
     writes.run();
-    rig.control()
+    fixture
+        .control()
         .defer(
             () -> {
-              rig.raftLogs().replace(TURNS, List.of(Bytes.utf8(Integer.toString(turn))));
-              rig.raftLogs().afterFlush(() -> history.onFlushed(turn));
+              fixture.raftLogs().replace(TURNS, List.of(Bytes.utf8(Integer.toString(turn))));
+              fixture.raftLogs().afterFlush(() -> history.onFlushed(turn));
             });
   }
 
-  private void append(VnodeId ledger) {
+  private void append(VnodeId group) {
     Bytes record = someRecord();
-    rig.raftLogs().append(ledger, record);
-    history.apply(model -> model.computeIfAbsent(ledger, id -> new ArrayList<>()).add(record));
+    fixture.raftLogs().append(group, record);
+    history.apply(model -> model.computeIfAbsent(group, id -> new ArrayList<>()).add(record));
   }
 
-  private void replace(VnodeId ledger) {
+  private void replace(VnodeId group) {
     List<Bytes> records = Stream.generate(this::someRecord).limit(random.nextInt(3)).toList();
-    rig.raftLogs().replace(ledger, records);
+    fixture.raftLogs().replace(group, records);
     history.apply(
         model ->
-            model.compute(
-                ledger, (id, old) -> records.isEmpty() ? null : new ArrayList<>(records)));
+            model.compute(group, (id, old) -> records.isEmpty() ? null : new ArrayList<>(records)));
   }
 
   private Bytes someRecord() {
-    return rig.randomBytes(random.nextInt(400));
+    return fixture.randomBytes(random.nextInt(400));
   }
 }

@@ -23,7 +23,7 @@ class RetainedJournalFileTest {
   private static final SegmentId SECOND = segment(1, 1);
   private static final SegmentId QUIET = segment(2, 0);
 
-  private final StorageFixture rig = new StorageFixture(1).start();
+  private final StorageFixture fixture = new StorageFixture(1).start();
   private final Map<SegmentId, List<Batch>> written = new LinkedHashMap<>();
 
   @BeforeEach
@@ -32,20 +32,21 @@ class RetainedJournalFileTest {
       append(FIRST, round % 10 == 0 ? 50 : 3_000);
       append(QUIET, 20);
       append(SECOND, 3_000);
-      rig.flush();
-      rig.world.runFor(Duration.ofMillis(5));
+      fixture.flush();
+      fixture.world.runFor(Duration.ofMillis(5));
     }
-    rig.idle();
+    fixture.idle();
   }
 
   @Test
   void theyAreNotWrittenAgainAndAreReadInOrderWithTheSmallOnes() {
-    rig.cutPowerAndRestart();
-    rig.idle();
+    fixture.cutPowerAndRestart();
+    fixture.idle();
 
     assertThat(bytesIn(FileKind.SORTED)).isLessThan(100_000);
-    assertThat(rig.diskBytes()).isBetween(570_000L, 700_000L);
-    written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
+    assertThat(fixture.diskBytes()).isBetween(570_000L, 700_000L);
+    written.forEach(
+        (segment, batches) -> assertThat(fixture.readOn(segment, 0)).isEqualTo(batches));
   }
 
   @Test
@@ -73,44 +74,47 @@ class RetainedJournalFileTest {
 
   @Test
   void theirFilesAreNotReusedByTheJournal() {
-    rig.cutPowerAndRestart();
-    rig.fill(List.of(segment(3, 0)), 300, 1_000);
-    rig.idle();
+    fixture.cutPowerAndRestart();
+    fixture.fill(List.of(segment(3, 0)), 300, 1_000);
+    fixture.idle();
 
-    written.forEach((segment, batches) -> assertThat(rig.readOn(segment, 0)).isEqualTo(batches));
+    written.forEach(
+        (segment, batches) -> assertThat(fixture.readOn(segment, 0)).isEqualTo(batches));
   }
 
   @Test
   void theirSpaceComesBackWhenTheyAreDeleted() {
-    rig.segments().delete(SECOND);
-    rig.idle();
-    assertThat(rig.diskBytes()).isLessThan(350_000);
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(written.get(FIRST));
+    fixture.segments().delete(SECOND);
+    fixture.idle();
+    assertThat(fixture.diskBytes()).isLessThan(350_000);
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(written.get(FIRST));
 
-    rig.segments().delete(FIRST);
-    rig.idle();
-    assertThat(rig.diskBytes()).isLessThan(15_000);
-    assertThat(rig.readOn(QUIET, 0)).isEqualTo(written.get(QUIET));
+    fixture.segments().delete(FIRST);
+    fixture.idle();
+    assertThat(fixture.diskBytes()).isLessThan(15_000);
+    assertThat(fixture.readOn(QUIET, 0)).isEqualTo(written.get(QUIET));
   }
 
   @ParameterizedTest
-  @EnumSource(ScrubTest.Harm.class)
-  void harmToThemIsFoundByTheScrubNeverServedAndGoneOnceMended(ScrubTest.Harm harm) {
-    String file = rig.files(FileKind.JOURNAL).get(5);
-    harm.befall(rig, file, 5_000);
-    rig.world.runFor(Duration.ofSeconds(10));
+  @EnumSource(ScrubTest.Corruption.class)
+  void damageToThemIsFoundByTheScrubNeverServedAndGoneOnceRepaired(
+      ScrubTest.Corruption corruption) {
+    String file = fixture.files(FileKind.JOURNAL).get(5);
+    corruption.befall(fixture, file, 5_000);
+    fixture.world.runFor(Duration.ofSeconds(10));
 
-    assertThat(written.keySet()).anyMatch(rig::isDamaged);
-    assertThat(rig.isDamaged(QUIET)).isFalse();
-    rig.assertMends(file, written);
+    assertThat(written.keySet()).anyMatch(fixture::isDamaged);
+    assertThat(fixture.isDamaged(QUIET)).isFalse();
+    fixture.assertRepairs(file, written);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"TRUNCATE", "DELETE"})
-  void aFileThatIsSeenToHaveLostThemIsNotKeptForMemoryStillHasThem(ScrubTest.Harm harm) {
+  void aFileThatIsSeenToHaveLostThemIsNotKeptForMemoryStillHasThem(
+      ScrubTest.Corruption corruption) {
     StorageFixture fresh = StorageFixture.unscrubbed(1).start();
     List<Batch> batches = new ArrayList<>(fresh.fill(List.of(FIRST), 1, 20_000));
-    harm.befall(fresh, FileKind.JOURNAL.fileName(0), 5_000);
+    corruption.befall(fresh, FileKind.JOURNAL.fileName(0), 5_000);
 
     batches.addAll(fresh.fill(List.of(FIRST), 5, 20_000));
     fresh.idle();
@@ -142,10 +146,12 @@ class RetainedJournalFileTest {
   }
 
   private void append(SegmentId segment, int bytes) {
-    written.computeIfAbsent(segment, absent -> new ArrayList<>()).add(rig.append(segment, bytes));
+    written
+        .computeIfAbsent(segment, absent -> new ArrayList<>())
+        .add(fixture.append(segment, bytes));
   }
 
   private long bytesIn(FileKind kind) {
-    return rig.files(kind).stream().mapToLong(rig.machine.drive()::sizeOf).sum();
+    return fixture.files(kind).stream().mapToLong(fixture.machine.drive()::sizeOf).sum();
   }
 }

@@ -25,73 +25,73 @@ class ScrubTest {
       LongStream.range(0, 6).mapToObj(number -> segment(1, number)).toList();
   private static final Bytes SNAPSHOT = Bytes.utf8("a snapshot that only the journal holds");
 
-  enum Harm {
+  enum Corruption {
     FLIP,
     TRUNCATE,
     DELETE;
 
-    void befall(StorageFixture rig, String file, long offset) {
+    void befall(StorageFixture fixture, String file, long offset) {
       switch (this) {
-        case FLIP -> rig.machine.drive().flipBit(file, offset);
-        case TRUNCATE -> rig.machine.drive().truncate(file, offset);
-        case DELETE -> rig.lose(file);
+        case FLIP -> fixture.machine.drive().flipBit(file, offset);
+        case TRUNCATE -> fixture.machine.drive().truncate(file, offset);
+        case DELETE -> fixture.lose(file);
       }
     }
   }
 
-  private final StorageFixture rig = new StorageFixture(1).start();
+  private final StorageFixture fixture = new StorageFixture(1).start();
 
   /** The file has a header, twelve blocks, three pages and a root. */
   @ParameterizedTest
-  @EnumSource(Harm.class)
-  void harmAnywhereInASortedFileIsFoundAndNeverServedAndGoneOnceMended(Harm harm) {
-    rig.fill(SIX, 4, 200);
-    rig.idle();
+  @EnumSource(Corruption.class)
+  void damageAnywhereInASortedFileIsFoundAndNeverServedAndGoneOnceRepaired(Corruption corruption) {
+    fixture.fill(SIX, 4, 200);
+    fixture.idle();
     Map<SegmentId, List<Batch>> written = new LinkedHashMap<>();
-    SIX.forEach(segment -> written.put(segment, rig.readOn(segment, 0)));
-    String file = rig.files(FileKind.SORTED).getFirst();
-    Drive.Copy sound = rig.machine.drive().copy();
-    long size = harm == Harm.DELETE ? 1 : rig.machine.drive().sizeOf(file);
+    SIX.forEach(segment -> written.put(segment, fixture.readOn(segment, 0)));
+    String file = fixture.files(FileKind.SORTED).getFirst();
+    Drive.Copy sound = fixture.machine.drive().copy();
+    long size = corruption == Corruption.DELETE ? 1 : fixture.machine.drive().sizeOf(file);
 
     for (long offset = 0; offset < size; offset += 7) {
-      rig.machine.drive().restore(sound);
-      harm.befall(rig, file, offset);
-      rig.start().idle();
-      assertThat(SIX).as("damage at %d", offset).anyMatch(rig::isDamaged);
-      rig.assertMends(file, written);
+      fixture.machine.drive().restore(sound);
+      corruption.befall(fixture, file, offset);
+      fixture.start().idle();
+      assertThat(SIX).as("damage at %d", offset).anyMatch(fixture::isDamaged);
+      fixture.assertRepairs(file, written);
     }
   }
 
   @Test
   void aBrokerThatRestartsLongBeforeAPassEndsStillComesToEveryFile() {
     List<SegmentId> segments = LongStream.range(0, 20).mapToObj(n -> segment(1, n)).toList();
-    segments.forEach(segment -> rig.fill(List.of(segment), 1, 20_000));
-    rig.idle();
-    rig.machine.kill();
-    rig.files(FileKind.SORTED).forEach(file -> rig.machine.drive().flipBit(file, 100));
+    segments.forEach(segment -> fixture.fill(List.of(segment), 1, 20_000));
+    fixture.idle();
+    fixture.machine.kill();
+    fixture.files(FileKind.SORTED).forEach(file -> fixture.machine.drive().flipBit(file, 100));
     Duration brief = Duration.ofMillis(100);
 
-    rig.start().world.runFor(brief);
-    long foundAtFirst = segments.stream().filter(rig::isDamaged).count();
+    fixture.start().world.runFor(brief);
+    long foundAtFirst = segments.stream().filter(fixture::isDamaged).count();
     for (int life = 0; life < 50; life++) {
-      rig.cutPowerAndRestart();
-      rig.world.runFor(brief);
+      fixture.cutPowerAndRestart();
+      fixture.world.runFor(brief);
     }
 
     assertThat(foundAtFirst).as("what the scrub's pace allows").isBetween(1L, 7L);
-    assertThat(segments).allMatch(rig::isDamaged);
+    assertThat(segments).allMatch(fixture::isDamaged);
   }
 
   @ParameterizedTest
-  @EnumSource(Harm.class)
-  void harmToTheJournalIsMendedFromMemoryBeforeARestartMeetsIt(Harm harm) {
-    List<Batch> batches = writeLedgerAndRecords();
+  @EnumSource(Corruption.class)
+  void damageToTheJournalIsRepairedFromMemoryBeforeARestartMeetsIt(Corruption corruption) {
+    List<Batch> batches = writeRaftLogAndRecords();
 
-    for (int round = 0; round < (harm == Harm.DELETE ? 1 : 30); round++) {
-      String file = rig.files(FileKind.JOURNAL).getFirst();
-      harm.befall(rig, file, round * 4L);
-      rig.idle();
-      assertThat(rig.files(FileKind.JOURNAL)).doesNotContain(file);
+    for (int round = 0; round < (corruption == Corruption.DELETE ? 1 : 30); round++) {
+      String file = fixture.files(FileKind.JOURNAL).getFirst();
+      corruption.befall(fixture, file, round * 4L);
+      fixture.idle();
+      assertThat(fixture.files(FileKind.JOURNAL)).doesNotContain(file);
     }
 
     assertRecovers(batches);
@@ -99,63 +99,68 @@ class ScrubTest {
 
   @Test
   void damageInAUnitLargerThanTheScrubsStepIsFound() {
-    List<Batch> batches = new ArrayList<>(writeLedgerAndRecords());
-    batches.addAll(rig.fill(List.of(FIRST), 1, 10_000));
-    rig.idle();
+    List<Batch> batches = new ArrayList<>(writeRaftLogAndRecords());
+    batches.addAll(fixture.fill(List.of(FIRST), 1, 10_000));
+    fixture.idle();
 
-    rig.flipBitOf(batches.getLast().records().slice(9_000, 100), FileKind.JOURNAL);
-    rig.idle();
+    fixture.flipBitOf(batches.getLast().records().slice(9_000, 100), FileKind.JOURNAL);
+    fixture.idle();
 
     assertRecovers(batches);
   }
 
   @Test
   void damageToTheHeaderOfTheJournalsNextFileIsFound() {
-    List<Batch> batches = new ArrayList<>(writeLedgerAndRecords());
-    batches.addAll(rig.fill(List.of(FIRST), 1, 9_000));
-    rig.idle();
-    assertThat(rig.files(FileKind.JOURNAL)).hasSize(2);
+    List<Batch> batches = new ArrayList<>(writeRaftLogAndRecords());
+    batches.addAll(fixture.fill(List.of(FIRST), 1, 9_000));
+    fixture.idle();
+    assertThat(fixture.files(FileKind.JOURNAL)).hasSize(2);
 
-    rig.flipBit(rig.files(FileKind.JOURNAL).getLast(), 10);
-    rig.idle();
+    fixture.flipBit(fixture.files(FileKind.JOURNAL).getLast(), 10);
+    fixture.idle();
 
     assertRecovers(batches);
   }
 
   @ParameterizedTest
-  @EnumSource(Harm.class)
-  void harmToTheCheckpointIsMendedFromMemory(Harm harm) {
-    List<Batch> batches = writeLedgerAndRecords();
+  @EnumSource(Corruption.class)
+  void damageToTheCheckpointIsRepairedFromMemory(Corruption corruption) {
+    List<Batch> batches = writeRaftLogAndRecords();
 
-    harm.befall(rig, FileKind.CHECKPOINT.fileName(0), 40);
-    rig.idle();
+    corruption.befall(fixture, FileKind.CHECKPOINT.fileName(0), 40);
+    fixture.idle();
 
     assertRecovers(batches);
   }
 
   @Test
   void aSoundJournalIsLeftAlone() {
-    writeLedgerAndRecords();
-    rig.fill(List.of(FIRST), 20, 1_000);
-    rig.idle();
-    List<String> files = rig.files(FileKind.JOURNAL);
+    writeRaftLogAndRecords();
+    fixture.fill(List.of(FIRST), 20, 1_000);
+    fixture.idle();
+    List<String> files = fixture.files(FileKind.JOURNAL);
 
-    rig.idle();
+    fixture.idle();
 
-    assertThat(rig.files(FileKind.JOURNAL)).isEqualTo(files).contains(FileKind.JOURNAL.fileName(0));
+    assertThat(fixture.files(FileKind.JOURNAL))
+        .isEqualTo(files)
+        .contains(FileKind.JOURNAL.fileName(0));
   }
 
-  private List<Batch> writeLedgerAndRecords() {
-    rig.raftLogs().onRewriteRequested(ledger -> rig.raftLogs().replace(ledger, List.of(SNAPSHOT)));
-    rig.raftLogs().append(VnodeId.ROOT, SNAPSHOT);
-    List<Batch> batches = rig.fill(List.of(FIRST), 3, 100);
-    rig.idle();
+  private List<Batch> writeRaftLogAndRecords() {
+    fixture
+        .raftLogs()
+        .onRewriteRequested(group -> fixture.raftLogs().replace(group, List.of(SNAPSHOT)));
+    fixture.raftLogs().append(VnodeId.ROOT, SNAPSHOT);
+    List<Batch> batches = fixture.fill(List.of(FIRST), 3, 100);
+    fixture.idle();
     return batches;
   }
 
   private void assertRecovers(List<Batch> batches) {
-    rig.cutPowerAndRestart();
-    assertThat(rig.raftLogs().takeRecovered()).isEqualTo(Map.of(VnodeId.ROOT, List.of(SNAPSHOT)));
-    assertThat(rig.readOn(FIRST, 0)).isEqualTo(batches);
+    fixture.cutPowerAndRestart();
+    assertThat(fixture.raftLogs().takeRecovered())
+        .isEqualTo(Map.of(VnodeId.ROOT, List.of(SNAPSHOT)));
+    assertThat(fixture.readOn(FIRST, 0)).isEqualTo(batches);
   }
 }

@@ -24,7 +24,7 @@ final class SegmentWorkload {
   private static final int TOPICS = 3;
   private static final int SEGMENTS_IN_USE = 6;
 
-  private final StorageFixture rig;
+  private final StorageFixture fixture;
   private final int batchesPerLargeOne;
   private final RandomGenerator random;
   private final TurnHistory<Map<SegmentId, ModelCopy>> history =
@@ -32,10 +32,10 @@ final class SegmentWorkload {
   private int turns;
   private int unanswered;
 
-  SegmentWorkload(StorageFixture rig, int batchesPerLargeOne) {
+  SegmentWorkload(StorageFixture fixture, int batchesPerLargeOne) {
     this.batchesPerLargeOne = batchesPerLargeOne;
-    this.rig = rig;
-    this.random = rig.world.random();
+    this.fixture = fixture;
+    this.random = fixture.world.random();
   }
 
   void turn() {
@@ -44,11 +44,12 @@ final class SegmentWorkload {
     for (int left = random.nextInt(8); left > 0; left--) {
       act(someSegment());
     }
-    rig.data()
+    fixture
+        .data()
         .defer(
             () -> {
-              rig.append(TURNS, 1);
-              rig.segments().afterFlush(() -> history.onFlushed(turn));
+              fixture.append(TURNS, 1);
+              fixture.segments().afterFlush(() -> history.onFlushed(turn));
             });
   }
 
@@ -59,8 +60,8 @@ final class SegmentWorkload {
   void checkRecovered() {
     unanswered = 0;
     List<SegmentId> everUsed = List.copyOf(history.model().keySet());
-    history.keep(Math.toIntExact(rig.segments().end(TURNS)));
-    everUsed.forEach(this::checkTally);
+    history.keep(Math.toIntExact(fixture.segments().end(TURNS)));
+    everUsed.forEach(this::checkSummary);
   }
 
   void checkAllRecords() {
@@ -69,7 +70,7 @@ final class SegmentWorkload {
         .forEach(
             (segment, copy) -> {
               long start = copy.batches.isEmpty() ? 0 : copy.batches.getFirst().position();
-              assertThat(rig.readOn(segment, start)).isEqualTo(copy.batches);
+              assertThat(fixture.readOn(segment, start)).isEqualTo(copy.batches);
             });
   }
 
@@ -80,7 +81,7 @@ final class SegmentWorkload {
   }
 
   private void act(SegmentId segment) {
-    SegmentStore store = rig.segments();
+    SegmentStore store = fixture.segments();
     int dice = random.nextInt(1000);
     if (dice < 700) {
       Batch batch = nextBatch(copy(segment).summary());
@@ -105,7 +106,7 @@ final class SegmentWorkload {
     } else {
       checkSeek(segment);
     }
-    checkTally(segment);
+    checkSummary(segment);
   }
 
   private Batch nextBatch(CopySummary summary) {
@@ -115,7 +116,8 @@ final class SegmentWorkload {
         summary.lastTimestampMillis() + random.nextInt(3),
         new ProducerId(random.nextInt(3)),
         random.nextLong(),
-        rig.randomBytes(random.nextInt(random.nextInt(batchesPerLargeOne) == 0 ? 20_000 : 300)));
+        fixture.randomBytes(
+            random.nextInt(random.nextInt(batchesPerLargeOne) == 0 ? 20_000 : 300)));
   }
 
   private void checkRead(SegmentId segment) {
@@ -137,7 +139,7 @@ final class SegmentWorkload {
             }
           }
         };
-    rig.segments().read(segment, from, until, random.nextInt(4_000), check);
+    fixture.segments().read(segment, from, until, random.nextInt(4_000), check);
   }
 
   private void checkSeek(SegmentId segment) {
@@ -149,13 +151,13 @@ final class SegmentWorkload {
           unanswered--;
           assertThat(result).isEqualTo(expected);
         };
-    rig.segments().seek(segment, timestampMillis, check);
+    fixture.segments().seek(segment, timestampMillis, check);
   }
 
-  private void checkTally(SegmentId segment) {
-    assertThat(rig.segments().summary(segment)).isEqualTo(copy(segment).summary());
-    assertThat(rig.segments().end(segment)).isEqualTo(copy(segment).summary().end());
-    assertThat(rig.segments().isFenced(segment)).isEqualTo(copy(segment).fenced);
+  private void checkSummary(SegmentId segment) {
+    assertThat(fixture.segments().summary(segment)).isEqualTo(copy(segment).summary());
+    assertThat(fixture.segments().end(segment)).isEqualTo(copy(segment).summary().end());
+    assertThat(fixture.segments().isFenced(segment)).isEqualTo(copy(segment).fenced);
   }
 
   private ModelCopy copy(SegmentId segment) {

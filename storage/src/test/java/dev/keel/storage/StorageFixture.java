@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Storage with tiny sizes, on one simulated machine. */
+/** The storage engine with tiny sizes, on one simulated machine. */
 final class StorageFixture {
   final World world;
   final Machine machine;
@@ -44,7 +44,7 @@ final class StorageFixture {
     machine = world.addMachine("broker");
   }
 
-  /** One whose scrub never comes, so that only reads and merges meet damage. */
+  /** A fixture that never scrubs, so that only reads and compactions find damage. */
   static StorageFixture unscrubbed(long seed) {
     return new StorageFixture(seed, StorageSettings.TINY.withScrubBytesPerSecond(1));
   }
@@ -116,7 +116,7 @@ final class StorageFixture {
     return requireNonNull(running).data();
   }
 
-  /** Appends one record, stamped with its position. */
+  /** Appends one record, timestamped with its position. */
   Batch append(SegmentId segment, int bytes) {
     long position = segments().end(segment);
     var batch = new Batch(position, 1, position, new ProducerId(7), position, randomBytes(bytes));
@@ -136,21 +136,23 @@ final class StorageFixture {
     return first;
   }
 
-  /** Does what a replica does about damage, with {@code batches} for the other replicas. */
-  void mend(SegmentId segment, List<Batch> batches) {
+  /**
+   * Repairs a damaged copy as a replica does, with {@code batches} in place of the other replicas.
+   */
+  void repair(SegmentId segment, List<Batch> batches) {
     batches.stream()
         .filter(batch -> batch.position() >= segments().end(segment))
         .forEach(batch -> segments().append(segment, batch));
     flush();
   }
 
-  /** Checks that damage to a file is never served, and that mending gets rid of it. */
-  void assertMends(String file, Map<SegmentId, List<Batch>> written) {
+  /** Checks that damage to a file is never served, and that repair gets rid of it. */
+  void assertRepairs(String file, Map<SegmentId, List<Batch>> written) {
     written.forEach(
         (segment, batches) -> {
           List<Batch> served = readOn(segment, 0);
           assertThat(served).isEqualTo(batches.subList(0, served.size()));
-          mend(segment, batches);
+          repair(segment, batches);
         });
     idle();
     assertThat(machine.disk().list()).doesNotContain(file);

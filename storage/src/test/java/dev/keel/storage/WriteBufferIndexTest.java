@@ -16,17 +16,17 @@ import org.junit.jupiter.api.Test;
 
 /** Thousands of batches in memory, of segments that are busy, quiet and all but silent. */
 class WriteBufferIndexTest {
-  private final StorageFixture rig = new StorageFixture(1, StorageSettings.DEFAULT).start();
+  private final StorageFixture fixture = new StorageFixture(1, StorageSettings.DEFAULT).start();
   private final Map<SegmentId, List<Batch>> written = new LinkedHashMap<>();
 
   @BeforeEach
   void append() {
-    RandomGenerator random = rig.world.random();
+    RandomGenerator random = fixture.world.random();
     for (int i = 0; i < 3_000; i++) {
       SegmentId segment = segment(1, Integer.numberOfTrailingZeros(random.nextInt()));
       written
           .computeIfAbsent(segment, absent -> new ArrayList<>())
-          .add(rig.append(segment, random.nextInt(200)));
+          .add(fixture.append(segment, random.nextInt(200)));
     }
   }
 
@@ -37,7 +37,7 @@ class WriteBufferIndexTest {
           for (int from = 0; from < batches.size(); from++) {
             int until = Math.min(from + 300, batches.size());
             List<Result<List<Batch>>> answers = new ArrayList<>();
-            rig.segments().read(segment, from, until, 1 << 20, answers::add);
+            fixture.segments().read(segment, from, until, 1 << 20, answers::add);
             assertThat(answers).containsExactly(Result.ok(batches.subList(from, until)));
           }
         });
@@ -49,7 +49,7 @@ class WriteBufferIndexTest {
         (segment, batches) -> {
           for (Batch batch : batches) {
             List<Result<Long>> answers = new ArrayList<>();
-            rig.segments().seek(segment, batch.timestampMillis(), answers::add);
+            fixture.segments().seek(segment, batch.timestampMillis(), answers::add);
             assertThat(answers).containsExactly(Result.ok(batch.position()));
           }
         });

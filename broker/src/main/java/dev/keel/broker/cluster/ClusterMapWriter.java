@@ -18,7 +18,9 @@ import dev.keel.protocol.result.Failure;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** The root's leader, where this broker is it: every change of the map goes through here. */
+/**
+ * Proposes changes of the cluster map to the root group, while this broker is the root's leader.
+ */
 final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 
@@ -62,8 +64,8 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   /**
-   * A name passes to a new disk only if gossip does not hold the old one to be up, and it does not
-   * answer at its address either: a leader that has just started may not have heard of it yet.
+   * A broker id passes to a new disk only if the old disk is not up in gossip, and does not answer
+   * a ping either: a leader that has just started may not have heard of it yet.
    */
   void register(Broker broker, Callback<ClusterMap> done) {
     ClusterMap map = mapStore.current();
@@ -96,7 +98,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
     if (leadership == null) {
       done.fail(notLeader());
     } else if (state.map() == null) {
-      // Nothing has been committed, so the saved map is still the founding one.
+      // Nothing has been committed, so the saved map is still the initial one.
       leadership.propose(
           new RootCommand.Initialize(map),
           done.delegateFailure(begun -> propose(begun, command, done)));

@@ -21,8 +21,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the map and the beliefs into snapshots, and announces at most one in a turn. Nothing votes
- * or answers until it has a view, so none is announced until the disk is cleared.
+ * Combines the cluster map and the member list into immutable {@link ClusterView}s, and publishes
+ * at most one in a turn. Nothing votes or answers without a view, so none is published until the
+ * startup rollback check has passed.
  */
 final class ClusterViewPublisher {
   private final MemberList members;

@@ -54,7 +54,11 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** This broker's part in a cluster. Make it and use it on the control loop only. */
+/**
+ * The broker's entry point to cluster membership: it wires together gossip, failure detection, the
+ * cluster map and bootstrap, and handles their requests. Make it and use it on the control loop
+ * only.
+ */
 public final class Membership {
   private static final Duration ROUND = Duration.ofMillis(200);
 
@@ -96,8 +100,10 @@ public final class Membership {
   /**
    * Begins to gossip.
    *
-   * @param onWrongCluster hears, once, that the seeds are of another cluster than the data
-   * @param onRollback hears, once, that a peer remembers more than the disk holds
+   * @param onWrongCluster is called once if the seeds belong to another cluster than the data
+   *     directory
+   * @param onRollback is called once if a peer has seen a flush watermark that the disk no longer
+   *     reaches
    */
   public Membership(
       Loop loop,
@@ -153,14 +159,14 @@ public final class Membership {
   }
 
   /**
-   * Adds a listener, in the turn that made this. Once the disk is cleared it hears the view, and
-   * each later one, at the end of a turn.
+   * Adds a listener, in the turn that made this. Once the startup rollback check has passed, the
+   * listener gets the view, and each later one, at the end of a turn.
    */
   public void onChange(Consumer<ClusterView> listener) {
     viewPublisher.onChange(listener);
   }
 
-  /** The control plane's links, which find each disk wherever gossip last saw it. */
+  /** The control plane's connections, which find each disk wherever gossip last saw it. */
   public ConnectionPool connections() {
     return connections;
   }
@@ -169,15 +175,16 @@ public final class Membership {
     return proof;
   }
 
-  /** Spreads what one of this broker's replicas knows of its leader. */
+  /** Gossips what one of this broker's Raft replicas knows of its leader. */
   public void leaderIs(LeaderHint hint) {
     members.hear(hint);
   }
 
-  /** Tells the cluster how fit this broker is. */
+  /** Gossips this broker's fitness. */
   public void declare(BrokerCondition condition) {
     declared = condition;
-    // The few that a broker in a minority does reach may reach everyone, and can take its work.
+    // A broker in a minority is degraded: the few that it reaches may reach everyone, and can take
+    // its work.
     members.declare(condition.withDegraded(condition.degraded() || minorityDetector.inMinority()));
   }
 
@@ -225,7 +232,7 @@ public final class Membership {
 
   private void runRound() {
     members.endRound();
-    // Until there is a cluster, the dead are what stops a rival one: they may have founded it.
+    // Until there is a cluster, dead members are kept: one of them may have initialized it.
     if (mapStore.cluster() != null) {
       members.forgetTheLongDead();
     }
@@ -234,7 +241,7 @@ public final class Membership {
     sampler.runRound();
     antiEntropy.runRound();
     rollbackCheck.askRemainingPeers();
-    // An old disk must not take its name back from its successor.
+    // A rolled-back disk must not take its broker id back from its successor.
     if (rollbackCheck.hasPassed()) {
       registration.registerIfNeeded();
     }
@@ -268,7 +275,10 @@ public final class Membership {
     return Optional.ofNullable(view()).flatMap(view -> view.addressOf(disk));
   }
 
-  /** A boot rises with each start, so as an incarnation it overrules all said of earlier ones. */
+  /**
+   * The boot number rises with each start, so as a SWIM incarnation it overrides all gossip about
+   * earlier boots.
+   */
   private static MemberState firstMemberState(DiskIdentity identity, Addresses addresses) {
     var broker = new Broker(identity.broker(), identity.disk(), addresses.address());
     Boot boot = identity.boot();

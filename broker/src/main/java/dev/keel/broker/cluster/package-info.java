@@ -1,6 +1,6 @@
 /**
- * How a broker knows who else there is, and whether it may answer: SWIM gossip, the founding of a
- * cluster, and the root group's roster. The rest of the broker sees {@link
+ * Cluster membership: which brokers exist, and whether this one may serve. It combines gossip and
+ * failure detection with the cluster map and bootstrap. The rest of the broker sees {@link
  * dev.keel.broker.cluster.Membership}, which lives on the control loop.
  */
 @NullMarked

@@ -10,7 +10,10 @@ import dev.keel.storage.format.DamageException;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One run's claim on a broker's directory. Every call blocks. */
+/**
+ * Opens a broker's data directory at startup: loads or creates its identity, starts a new boot, and
+ * quarantines damaged or rolled-back files. Every call blocks.
+ */
 public final class DataDirectory {
   private final Disk disk;
   private final boolean isNew;
@@ -23,13 +26,13 @@ public final class DataDirectory {
   }
 
   /**
-   * Loads the identity, or makes one if the directory is empty or has been disowned. This must come
-   * before anything else puts a file there.
+   * Loads the identity, or makes one if the directory is empty or is marked for quarantine. This
+   * must come before anything else puts a file there.
    *
    * @throws KeelException with a plain sentence, if the directory is not this broker's to use
    */
   public static DataDirectory claim(Disk disk, BrokerId broker, RandomGenerator random) {
-    // After a kill, the names that are about to be trusted may not be durable yet.
+    // After a kill, the directory entries that the start relies on may not be durable yet.
     disk.flushDirectory();
     QuarantinedFiles quarantinedFiles = new QuarantinedFiles(disk);
     DiskIdentity last = lastIdentity(disk, quarantinedFiles);
@@ -51,14 +54,14 @@ public final class DataDirectory {
     return new DataDirectory(disk, fresh, true);
   }
 
-  /** Who this run is, once it has {@linkplain #begin begun}. */
+  /** This boot's identity, once it has {@linkplain #begin begun}. */
   public DiskIdentity identity() {
     return identity;
   }
 
   /**
-   * Durably notes where the last run ended, and begins a new boot. Nothing may be added to the
-   * journal before this.
+   * Durably records the last boot's final watermark, and begins a new boot. Nothing may be added to
+   * the journal before this.
    *
    * @throws DamageException if the journal holds fewer units than it did at an earlier start
    */
@@ -74,7 +77,8 @@ public final class DataDirectory {
   }
 
   /**
-   * Gives up the identity for good. The run must then end, and the next start sets the files aside.
+   * Gives up the identity permanently. This boot must then end, and the next start quarantines the
+   * files.
    */
   public void quarantine(String reason) {
     new QuarantinedFiles(disk).writeMarker(reason);
@@ -90,7 +94,7 @@ public final class DataDirectory {
   }
 
   private static void requireEmpty(Disk disk) {
-    // A crash in the very first start may have left a draft of the identity itself.
+    // A crash in the very first start may have left a temporary identity file.
     if (!disk.list().stream()
         .allMatch(
             name ->

@@ -13,11 +13,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whose data a directory holds, and the runs that have made it.
+ * The identity file of a data directory: its disk id, its broker id, and its history of boots.
  *
- * @param boot the run that is using it
+ * @param boot the boot that is using the directory
  * @param map the last that this broker adopted, or null if it has not been in a cluster yet
- * @param past how far the journal had got after each earlier run, oldest first
+ * @param past the flush watermark at the end of each earlier boot, oldest first
  */
 public record DiskIdentity(
     DiskId disk, BrokerId broker, Boot boot, @Nullable ClusterMap map, List<FlushWatermark> past) {
@@ -31,14 +31,14 @@ public record DiskIdentity(
         new DiskId(random.nextLong()), broker, bootAfter(new Boot(0), random), map, List.of());
   }
 
-  /** Whether it was made by this very run, so that nobody can remember more of it. */
+  /** Whether this boot created the identity, so that no peer can have seen an earlier watermark. */
   public boolean isNew() {
     return past.isEmpty();
   }
 
   /**
-   * Whether this disk has lost something that a peer saw flushed. A mark is held against where its
-   * own run ended, so a restored copy cannot hide by writing on until it has as many units.
+   * Whether this disk has lost writes that a peer saw flushed. A watermark is compared with the end
+   * of its own boot, so a restored backup cannot hide by writing on until it has as many units.
    */
   public boolean isBehind(FlushWatermark seen) {
     if (seen.boot().equals(boot)) {
@@ -66,7 +66,7 @@ public record DiskIdentity(
     return FILE.readIfIntact(directory).isPresent();
   }
 
-  /** The identity of the next run, which has found {@code units} in the journal. */
+  /** The identity of the next boot, which has found {@code units} in the journal. */
   DiskIdentity next(long units, RandomGenerator random) {
     List<FlushWatermark> ends =
         Stream.concat(past.stream(), Stream.of(new FlushWatermark(disk, boot, units)))

@@ -2,7 +2,10 @@ package dev.keel.broker.identity;
 
 import dev.keel.storage.format.DamageException;
 
-/** The start has found its disk unsound. The next one, in a new process or host, sets it aside. */
+/**
+ * The start has found the disk damaged. The next start, in a new process or host, quarantines its
+ * files.
+ */
 public final class DiskQuarantinedException extends RuntimeException {
   public DiskQuarantinedException(DamageException cause) {
     super(cause.getMessage(), cause);

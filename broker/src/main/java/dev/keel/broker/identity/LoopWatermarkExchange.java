@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's share in telling and hearing marks. It belongs to that loop. */
+/**
+ * Supplies this broker's flush watermark to one loop's connections, and collects the peers'
+ * watermarks that they receive. It belongs to that loop.
+ */
 final class LoopWatermarkExchange implements WatermarkExchange {
   private final DiskIdentity identity;
   private final LongSupplier journalUnits;
@@ -31,14 +34,14 @@ final class LoopWatermarkExchange implements WatermarkExchange {
     received.add(watermark);
   }
 
-  /** From now on it tells of at least this many units. */
+  /** From now on, the watermark that is sent is at least this many units. */
   void raise(long units) {
     if (own == null || own.units() < units) {
       own = new FlushWatermark(identity.disk(), identity.boot(), units);
     }
   }
 
-  /** What was heard since the last call. */
+  /** The watermarks received since the last call. */
   List<FlushWatermark> takeReceived() {
     List<FlushWatermark> taken = received.all();
     received.clear();

@@ -8,13 +8,14 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * The highest marks seen of other disks. A new boot does not displace the one before it, whose mark
- * may be the very proof that the new one began from an old copy.
+ * The highest flush watermarks seen from other disks, for each of their last few boots. A new boot
+ * does not displace the one before it, whose watermark may prove that the new one started from a
+ * rolled-back disk.
  */
 final class PeerWatermarks {
   private static final int BOOTS_PER_DISK = 3;
 
-  /** Disks that have left the roster are remembered too, since their copies may yet turn up. */
+  /** Disks that have left the roster are remembered too, since their backups may yet be started. */
   private static final int MAX_DISKS = 2048;
 
   private final SequencedMap<DiskId, List<FlushWatermark>> byDisk = new LinkedHashMap<>();
@@ -23,7 +24,7 @@ final class PeerWatermarks {
     return List.copyOf(byDisk.getOrDefault(disk, List.of()));
   }
 
-  /** Takes a mark, and says whether it was news. */
+  /** Adds a watermark, and says whether it was new or higher. */
   boolean add(FlushWatermark watermark) {
     List<FlushWatermark> boots = byDisk.getOrDefault(watermark.disk(), new ArrayList<>());
     for (FlushWatermark known : boots) {

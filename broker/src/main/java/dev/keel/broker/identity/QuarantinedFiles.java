@@ -10,11 +10,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where the files of a disowned identity go. They stay in the directory, as {@code
- * aside-1.identity} and so on, until an operator deletes them.
+ * Quarantines the files of a damaged or rolled-back disk by renaming them. They stay in the
+ * directory, as {@code aside-1.identity} and so on, until an operator deletes them.
  *
- * <p>A note with the reason is written first and moved last. A start that finds one does all the
- * rest again, so a crash at any step leaves nothing half set aside in use.
+ * <p>A marker file with the reason is written first and moved last. A start that finds the marker
+ * repeats the other steps, so a crash never leaves a half-quarantined disk in use.
  */
 final class QuarantinedFiles {
   private static final String MARKER = "disowned";
@@ -31,7 +31,7 @@ final class QuarantinedFiles {
     return file.startsWith(PREFIX);
   }
 
-  /** It is the name that counts, so a full disk may cut the reason short. */
+  /** Only the marker's existence matters, so a full disk may truncate the reason. */
   void writeMarker(String reason) {
     try (DiskFile marker = disk.open(MARKER)) {
       marker.truncate(0);

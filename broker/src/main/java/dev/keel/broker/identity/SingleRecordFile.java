@@ -24,7 +24,7 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
     return disk.readAll(name).map(this::decode);
   }
 
-  /** The same, but a damaged file is as good as none. */
+  /** Like {@link #read}, but a damaged file counts as missing. */
   Optional<T> readIfIntact(Disk disk) {
     try {
       return read(disk);
@@ -38,7 +38,7 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
     disk.replace(name, encode(value));
   }
 
-  /** This is cheaper, and a power cut may leave neither. */
+  /** Cheaper than {@link #replace}, but a power cut may leave neither record. */
   void overwrite(Disk disk, T value) {
     Bytes contents = encode(value);
     try (DiskFile file = disk.open(name)) {

@@ -9,9 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where a broker keeps the marks that it has seen: two files, overwritten in turn. A save then
- * costs one flush and takes no new room, and a power cut can tear only one of them. Every call
- * blocks.
+ * Stores the peers' flush watermarks in two files, overwritten in turn. A save then costs one fsync
+ * and takes no new space, and a power cut can tear only one of them. Every call blocks.
  */
 public final class WatermarkFiles {
   record Saved(long saves, List<FlushWatermark> watermarks) {}
@@ -24,7 +23,10 @@ public final class WatermarkFiles {
   private final Disk disk;
   private Saved last;
 
-  /** To lose marks is only to be a worse witness for a while, so damage is passed over. */
+  /**
+   * Ignores a damaged file, since lost watermarks only weaken the peers' rollback checks for a
+   * while.
+   */
   public WatermarkFiles(Disk disk) {
     this.disk = disk;
     this.last =
@@ -38,7 +40,7 @@ public final class WatermarkFiles {
     return last.watermarks();
   }
 
-  /** Says whether there was room. */
+  /** Says whether there was space. */
   boolean save(List<FlushWatermark> watermarks) {
     Saved next = new Saved(last.saves() + 1, watermarks);
     try {

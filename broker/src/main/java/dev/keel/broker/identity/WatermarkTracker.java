@@ -11,11 +11,11 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Remembers how far other brokers' journals have got, and lets them know of this one's. Any thread
- * may make it, and it then belongs to the control loop.
+ * Sends this broker's flush watermark to its peers and remembers theirs, for the startup rollback
+ * check. Any thread may make it, and it then belongs to the control loop.
  *
- * <p>The marks have files of their own. In the journal they would move this broker's mark, and an
- * idle cluster would never stop writing.
+ * <p>The peers' watermarks have files of their own. Saving them in the journal would raise this
+ * broker's watermark, and an idle cluster would never stop writing.
  */
 public final class WatermarkTracker {
   private static final Duration COLLECTION_PERIOD = Duration.ofMillis(200);
@@ -36,7 +36,7 @@ public final class WatermarkTracker {
   private boolean unsaved;
   private boolean saving;
 
-  /** It blocks, to read what earlier runs saw. {@code diskLoop} may block too. */
+  /** Blocks, to read the watermarks that earlier boots saved. {@code diskLoop} may block too. */
   public WatermarkTracker(
       DiskIdentity identity, Disk disk, Loop diskLoop, LoopProgress control, LoopProgress data) {
     this.files = new WatermarkFiles(disk);
@@ -59,8 +59,9 @@ public final class WatermarkTracker {
   }
 
   /**
-   * Comes before this run's first answer. A run that is never cleared tells nothing, or starting it
-   * again and again would crowd the marks that accuse it out of its peers' memories.
+   * Call this before the boot's first answer. A boot that has not passed the rollback check sends
+   * no watermark, or repeated restarts would evict from its peers the watermarks that prove the
+   * rollback.
    */
   public void beginPublishing() {
     publishing = true;
@@ -68,7 +69,7 @@ public final class WatermarkTracker {
     data.loop().execute(() -> onData.raise(0));
   }
 
-  /** Gives all that either loop has heard of a disk so far. */
+  /** Gives the watermarks that either loop has received from a disk so far. */
   public void watermarksOf(DiskId peer, Consumer<List<FlushWatermark>> done) {
     collect(() -> done.accept(peerWatermarks.of(peer)));
   }
@@ -91,7 +92,10 @@ public final class WatermarkTracker {
             });
   }
 
-  /** Gossip then carries the data loop's last flush, which it may have had nobody to tell of. */
+  /**
+   * Also lets gossip carry the data loop's latest watermark, which that loop may have had no peer
+   * to send to.
+   */
   private void merge(List<FlushWatermark> receivedOnData, long dataUnits) {
     receivedOnData.forEach(this::remember);
     onControl.takeReceived().forEach(this::remember);

@@ -1,7 +1,7 @@
 /**
- * Identity belongs to the disk, and only to a disk that holds all that it ever flushed. This is how
- * a broker claims its directory, tells peers how far its journal has got, remembers what they tell
- * it, and gives up an identity that its disk can no longer answer for.
+ * A broker's identity belongs to its disk, and only while the disk holds all that it ever flushed.
+ * This package opens the data directory, exchanges flush watermarks with peers, and quarantines a
+ * disk that has lost writes.
  */
 @NullMarked
 package dev.keel.broker.identity;

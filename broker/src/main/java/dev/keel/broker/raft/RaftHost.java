@@ -36,13 +36,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one disk's replicas of many Raft groups. It is made and used on the control loop, and is the
- * only user of its {@link RaftLogStore}.
+ * Multi-Raft: runs this broker's replicas of many Raft groups. It is made and used on the control
+ * loop, and is the only user of its {@link RaftLogStore}.
  */
 public final class RaftHost {
   /**
-   * Each handover pauses a group for an election, so only a few unhurried ones begin together. They
-   * start with one, since the heir may be a process that has never led.
+   * Each leadership transfer pauses a group for an election, so only a few non-urgent ones begin in
+   * one tick. The limit ramps up from one, since the target may be a process that has never led.
    */
   private static final int MAX_TRANSFERS_AT_ONCE = 4;
 
@@ -70,10 +70,11 @@ public final class RaftHost {
   }
 
   /**
-   * Takes in a group's latest lineup, which must be on disk already. If this disk's tenure has
-   * ended, its replica is stopped and its ledger deleted.
+   * Applies a group's latest replica set, which must be on disk already. If this disk's incarnation
+   * has ended, its replica is stopped and its Raft log deleted.
    *
-   * @return whether the lineup gives this disk a replica that is yet to be {@link #start started}
+   * @return whether the replica set gives this disk a replica that is yet to be {@link #start
+   *     started}
    */
   public boolean update(VnodeId group, ReplicaSet replicaSet) {
     Optional<ReplicaIncarnation> incarnation = replicaSet.incarnationOf(self);
@@ -93,9 +94,9 @@ public final class RaftHost {
   }
 
   /**
-   * Starts this disk's replica of a group, from its ledger if it has one of this tenure. A snapshot
-   * is restored before this returns, and later entries are applied once they are known to be
-   * committed.
+   * Starts this disk's replica of a group, from its Raft log if it has one of this incarnation. A
+   * snapshot is restored before this returns, and later entries are applied once they are known to
+   * be committed.
    */
   public <C, R> void start(
       VnodeId group,
@@ -156,8 +157,8 @@ public final class RaftHost {
   }
 
   /**
-   * The peer's connection has closed or gone silent, so each group that it led holds an election.
-   * If the other replicas still hear from it, they refuse, and nothing changes.
+   * The peer's connection has closed or timed out, so each group that it led holds an election. If
+   * the other replicas still hear from it, they refuse the pre-vote, and nothing changes.
    */
   public void suspect(DiskId peer) {
     replicas.values().forEach(replica -> replica.suspect(peer));

@@ -24,9 +24,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This disk's part in one group. MicroRaft works as soon as a message or a timer asks it to. What
- * follows from that work, for the network and for the listener, is settled once, when the turn
- * ends.
+ * This broker's replica of one Raft group. MicroRaft handles each message and timer at once. The
+ * results, which are outgoing messages and calls to the listener, are processed once, at the end of
+ * the turn.
  */
 final class RaftReplica<C, R> {
   private final RaftContext context;
@@ -71,12 +71,15 @@ final class RaftReplica<C, R> {
     return replicaSetView;
   }
 
-  /** Its term of office, if it is in one. */
+  /** The leader state, if this replica leads the current term. */
   Optional<LeaderState<C, R>> leaderState() {
     return Optional.ofNullable(leaderState).filter(LeaderState::isCurrent);
   }
 
-  /** What was meant for another tenure of this disk, or comes from one that is over, is ignored. */
+  /**
+   * What was meant for another incarnation of this disk, or comes from one that is over, is
+   * ignored.
+   */
   void receive(DiskId sender, RaftEnvelope envelope) {
     ReplicaIncarnation from = new ReplicaIncarnation(sender, envelope.fromSince());
     if (envelope.toSince() == replicaSetView.self().since()
@@ -118,7 +121,7 @@ final class RaftReplica<C, R> {
     node.rewriteLog();
   }
 
-  /** Says whether this replica has now begun an unhurried handover. */
+  /** Says whether this replica has now begun a non-urgent leadership transfer. */
   boolean tick(boolean mayBegin) {
     if (leaderState == null || !leaderState.isCurrent() || !leaderState.tick(mayBegin)) {
       return false;

@@ -18,8 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What the root's leader does unasked, for one term. In each round it works out what the map should
- * be, and proposes that as one change.
+ * The cluster's control loop, which runs on the root's leader for one term. In each round it
+ * computes the next cluster map, with lost brokers and replica moves, and proposes it as one
+ * change.
  */
 final class ClusterController {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterController.class);

@@ -14,11 +14,12 @@ import java.util.Optional;
 import java.util.Queue;
 
 /**
- * Evens out how many vnodes each broker is first in, by reordering their replicas. A broker with
- * too many may share no vnode with one that has too few, so a leadership is passed along a chain.
+ * Balances preferred leaders across brokers by reordering vnodes' replica sets. A broker with too
+ * many may share no vnode with one that has too few, so leaderships are shifted along a path of
+ * brokers.
  */
 final class LeaderBalancer {
-  /** A vnode whose first place could pass from one broker to the next in a chain. */
+  /** A vnode whose leadership could shift from one broker to the next on a path. */
   private record Edge(VnodeId vnode, DiskId from) {}
 
   private final ReplicaPlan plan;
@@ -36,9 +37,9 @@ final class LeaderBalancer {
   }
 
   /**
-   * Passes one on, since all of a vnode's groups feel its handover, and many at once make a
-   * stampede. That comes to an end, as each chain takes one from a broker for one that had at least
-   * two fewer.
+   * Shifts along one path only, since a leadership transfer disturbs all of a vnode's consumer
+   * groups. Balancing converges, as each path moves a leadership to a broker that had at least two
+   * fewer.
    */
   void balanceOne() {
     int fewest = led.values().stream().mapToInt(List::size).min().orElse(0);
@@ -54,7 +55,7 @@ final class LeaderBalancer {
     }
   }
 
-  /** Looks for the nearest of the brokers that lead the fewest, among those that chains reach. */
+  /** Searches breadth-first for the nearest of the reachable brokers that lead the fewest. */
   private boolean shiftOneFrom(DiskId start) {
     Map<DiskId, Edge> reached = new LinkedHashMap<>();
     Queue<DiskId> frontier = new ArrayDeque<>(List.of(start));

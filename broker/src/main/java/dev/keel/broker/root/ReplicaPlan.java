@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The next map's lineups while they are being planned, and what they will ask of each broker. */
+/** The next map's replica sets while they are being planned, and each broker's resulting load. */
 final class ReplicaPlan {
   private final ClusterMap map;
   private final ClusterView view;
@@ -68,7 +68,7 @@ final class ReplicaPlan {
     return isFit(disk) && replicaSet.incarnationOf(disk).isEmpty();
   }
 
-  /** A limping disk is better for a group than a missing replica. One that is stopping is not. */
+  /** A degraded disk is better for a group than a missing replica. One that is stopping is not. */
   boolean mayJoinAsLastResort(ReplicaSet replicaSet, DiskId disk) {
     BrokerLiveness seen = view.liveness().get(disk);
     boolean staying = seen != null && seen.up() && !seen.condition().stopping();
@@ -86,7 +86,9 @@ final class ReplicaPlan {
     return 2 * disks.stream().filter(view::isUp).count() > disks.size();
   }
 
-  /** Whether a group is in such good order that it may make a move that it does not need. */
+  /**
+   * Whether a group has no move under way and only fit replicas, so that it may move for balance.
+   */
   boolean isStable(VnodeId group) {
     return replicaSet(group).move() == null
         && replicaSet(group).disks().stream().allMatch(this::isFit);
@@ -128,7 +130,8 @@ final class ReplicaPlan {
   }
 
   /**
-   * Gives the first place of one that has gone to whoever took over, or its stand-in would get it.
+   * When the preferred leader is gone, prefers the replica that now leads, so that the replacement
+   * does not take over.
    */
   void keepLeader(VnodeId group, DiskId gone) {
     if (isFirst(group, gone)) {
@@ -142,7 +145,10 @@ final class ReplicaPlan {
     replicaSets.put(group, replicaSet(group).ledBy(leader));
   }
 
-  /** A newcomer that is up but unfit may never catch up. It is kept only for want of another. */
+  /**
+   * Calls off a move to an unfit broker, which may never catch up, unless that broker is up and
+   * there is no alternative.
+   */
   private ReplicaSet withoutStalledMove(ReplicaSet replicaSet) {
     ReplicaMove move = replicaSet.move();
     DiskId in = move == null ? null : move.in();
@@ -155,7 +161,7 @@ final class ReplicaPlan {
         : replicaSet.with(move.cancel());
   }
 
-  /** A move that cannot go on, for want of a majority, keeps no other from its newcomer. */
+  /** A move that is stuck without a majority does not count against its target's limit. */
   private void count(VnodeId group) {
     ReplicaSet replicaSet = replicaSet(group);
     ReplicaMove move = replicaSet.move();

@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>Once nothing moves, so are leaderships, one at a time.
  * </ol>
  *
- * <p>A replica goes to a full disk, and a repair to a limping one, only as a last resort. It goes
+ * <p>A replica goes to a full disk, and a repair to a degraded one, only as a last resort. It goes
  * to the broker with the smallest share, and among equals to one that has the group's other
  * replicas as partners already. It leaves a healthy broker only for one that has at least two
- * fewer, so every such move is a gain and the planning comes to rest. A move leaves the leader
- * where it is if it can, since each change of leader is felt by clients.
+ * fewer, so every such move is a gain and the planning converges. A move leaves the leader where it
+ * is if it can, since each change of leader is felt by clients.
  */
 final class ReplicaPlanner {
   /** How many replicas may be on their way to one broker. It bounds the rate of copying. */
@@ -117,7 +117,9 @@ final class ReplicaPlanner {
                 .thenComparingLong(disk -> plan.newPartners(group, disk, out)));
   }
 
-  /** Only the poorest brokers receive, or a replica might have to move twice. */
+  /**
+   * Only the brokers with the fewest replicas receive one, or a replica might have to move twice.
+   */
   private void balanceReplicas() {
     int largest = plan.serving().stream().mapToInt(plan::share).max().orElse(0);
     for (int shifts = 0; shifts < MAX_CONCURRENT_BALANCING_MOVES; shifts++) {

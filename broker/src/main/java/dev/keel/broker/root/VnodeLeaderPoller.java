@@ -21,7 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** What the root's leader asks of the groups' leaders, and what they have answered. */
+/**
+ * Sends the controller's replica moves to the groups' leaders, and polls them for finished moves
+ * and for lost brokers that no segment still needs.
+ */
 final class VnodeLeaderPoller {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
@@ -40,7 +43,7 @@ final class VnodeLeaderPoller {
     this.router = router;
   }
 
-  /** Tells each group that has a move to make of it, and hears how far it has come. */
+  /** Sends each pending move to its group's leader, and records the moves that have ended. */
   void requestMoves(ClusterMap map) {
     map.replicaSets()
         .forEach(
@@ -52,7 +55,9 @@ final class VnodeLeaderPoller {
             });
   }
 
-  /** Asks every vnode about the lost brokers that no longer have a replica of any. */
+  /**
+   * Asks every vnode whether it still needs the lost brokers that no longer hold a Raft replica.
+   */
   void pollLostBrokers(ClusterMap map) {
     Collection<ReplicaSet> replicaSets = map.replicaSets().values();
     List<DiskId> idle =
@@ -80,7 +85,7 @@ final class VnodeLeaderPoller {
         });
   }
 
-  /** The map without the moves that have ended, and without the lost whom nothing needs. */
+  /** The map without the moves that have ended, and without the lost brokers that nothing needs. */
   ClusterMap applyTo(ClusterMap map) {
     Map<VnodeId, ReplicaSet> ended = new HashMap<>();
     map.replicaSets()

@@ -1,7 +1,7 @@
 /**
- * How the cluster heals, as the root's leader sees to it. It takes brokers that stay down for lost,
- * plans where replicas and leaders should be, and orders each group to make its moves. All that it
- * decides is in the map, so the next leader carries on from there.
+ * The cluster controller, which runs on the root's leader. It declares brokers lost when they stay
+ * down, plans where replicas and leaders should be, and asks each group to make its moves. All that
+ * it decides is in the cluster map, so the next leader carries on from there.
  */
 @NullMarked
 package dev.keel.broker.root;

@@ -87,7 +87,7 @@ class BrokerRegistrationTest {
   }
 
   @SeededTest
-  void aDiskThatIsNotClearedCannotTakeItsNameBack(long seed) {
+  void aDiskThatHasNotPassedTheRollbackCheckCannotTakeItsNameBack(long seed) {
     var world = new World(seed);
     List<MembershipNode> nodes = MembershipCluster.form(world, "a", 5);
     MembershipNode root = nodes.getFirst();

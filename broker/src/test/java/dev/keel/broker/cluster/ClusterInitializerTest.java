@@ -52,7 +52,7 @@ class ClusterInitializerTest {
   }
 
   @Test
-  void brokersNeverFoundAClusterByThemselves() {
+  void brokersNeverInitializeAClusterByThemselves() {
     var world = new World(1);
     List<MembershipNode> nodes = MembershipCluster.start(world, "a", 3);
     world.runFor(Duration.ofMinutes(1));
@@ -79,7 +79,7 @@ class ClusterInitializerTest {
   }
 
   @Test
-  void twoBrokersOfOneNameCannotBothBeFounders() {
+  void twoBrokersOfOneNameCannotBothBeInitialBrokers() {
     var world = new World(1);
     MembershipNode first = MembershipCluster.start(world, "a", 3).getFirst();
     new MembershipNode(world, "twin", "a1").start(first);
@@ -121,15 +121,15 @@ class ClusterInitializerTest {
   }
 
   @SeededTest
-  void aFounderThatIsCutOffBeforeItCanTellAnyoneStillHasNoRival(long seed) {
+  void anInitializerThatIsCutOffBeforeItCanTellAnyoneStillHasNoRival(long seed) {
     var world = new World(seed);
     List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 4));
-    MembershipNode founder = nodes.getFirst();
+    MembershipNode initializer = nodes.getFirst();
     List<MembershipNode> others = nodes.subList(1, 4);
     world.runFor(MOMENT);
-    founder.send(INIT);
-    world.runUntil(founder::isFormed);
-    world.partition(List.of(founder.machine), MembershipCluster.machines(others));
+    initializer.send(INIT);
+    world.runUntil(initializer::isFormed);
+    world.partition(List.of(initializer.machine), MembershipCluster.machines(others));
     world.runFor(WHILE);
 
     others.forEach(other -> assertThat(failureOf(other.ask(INIT)).isTransient()).isTrue());
@@ -139,24 +139,24 @@ class ClusterInitializerTest {
   }
 
   @Test
-  void aFounderThatIsCutOffIsRememberedForLongerThanTheDead() {
+  void anInitializerThatIsCutOffIsRememberedForLongerThanTheDead() {
     var world = new World(1);
     List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 4));
-    MembershipNode founder = nodes.getFirst();
+    MembershipNode initializer = nodes.getFirst();
     world.runFor(MOMENT);
-    founder.send(INIT);
-    world.runUntil(founder::isFormed);
-    founder.machine.cutPower();
+    initializer.send(INIT);
+    world.runUntil(initializer::isFormed);
+    initializer.machine.cutPower();
 
     world.runFor(Duration.ofMinutes(70));
     nodes.getLast().ask(INIT);
-    founder.start(nodes.getLast());
+    initializer.start(nodes.getLast());
 
     assertThat(clustersOf(nodes)).hasSize(1);
   }
 
   @SeededTest
-  void theTwoSidesOfAPartitionDoNotEachFoundACluster(long seed) {
+  void theTwoSidesOfAPartitionDoNotEachInitializeACluster(long seed) {
     var world = new World(seed);
     List<MembershipNode> nodes = MembershipCluster.start(world, "a", 7);
     world.runFor(MOMENT);
@@ -174,7 +174,7 @@ class ClusterInitializerTest {
   }
 
   @SeededTest
-  void newcomersThatMeetEachOtherFirstDoNotFoundARivalToTheirSeed(long seed) {
+  void newcomersThatMeetEachOtherFirstDoNotInitializeARivalToTheirSeed(long seed) {
     var world = new World(seed);
     MembershipNode member = MembershipCluster.form(world, "a", 3).getFirst();
     List<MembershipNode> newcomers =
@@ -191,15 +191,15 @@ class ClusterInitializerTest {
   }
 
   @SeededTest
-  void aPowerCutAtTheFounderLeavesOneClusterOrNone(long seed) {
+  void aPowerCutAtTheInitializerLeavesOneClusterOrNone(long seed) {
     var world = new World(seed);
     List<MembershipNode> nodes = byDisk(MembershipCluster.start(world, "a", 3));
-    MembershipNode founder = nodes.getFirst();
+    MembershipNode initializer = nodes.getFirst();
     world.runFor(MOMENT);
-    founder.send(INIT);
+    initializer.send(INIT);
     world.runFor(Duration.ofNanos(world.random().nextLong(5_000_000)));
-    founder.machine.cutPower();
-    founder.start(nodes.getLast());
+    initializer.machine.cutPower();
+    initializer.start(nodes.getLast());
     world.runFor(WHILE);
     nodes.getLast().ask(INIT);
     world.runUntil(() -> allSeeEachOther(nodes), WHILE);

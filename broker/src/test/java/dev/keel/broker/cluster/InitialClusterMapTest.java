@@ -21,11 +21,11 @@ import net.jqwik.api.constraints.IntRange;
 
 class InitialClusterMapTest {
   private static ClusterMap found(int brokers, int vnodes) {
-    List<Broker> founders =
+    List<Broker> initialBrokers =
         IntStream.range(0, brokers)
             .mapToObj(i -> new Broker(new BrokerId("b" + i), new DiskId(i), new Address("h", 1)))
             .toList();
-    return InitialClusterMap.of(new ClusterId(1), founders, vnodes, 1);
+    return InitialClusterMap.of(new ClusterId(1), initialBrokers, vnodes, 1);
   }
 
   @Property(tries = 300)
@@ -50,7 +50,7 @@ class InitialClusterMapTest {
   }
 
   @Property(tries = 100)
-  void aBrokersVnodesHaveTwoHeirsWhoShareThemEvenly(
+  void aBrokersVnodesHaveTwoSuccessorsWhoShareThemEvenly(
       @ForAll @IntRange(min = 3, max = 32) int brokers) {
     ClusterMap map = found(brokers, 4 * brokers);
 

@@ -30,7 +30,7 @@ class MemberListTest {
   }
 
   @Test
-  void wordOfADeathIsOnlyASuspicionUntilItHasGoneUnrefuted() {
+  void gossipOfADeathIsOnlyASuspicionUntilItHasGoneUnrefuted() {
     members.hear(OTHER);
     members.hear(OTHER.with(Health.DEAD));
     assertThat(members.of(OTHER.disk())).isEqualTo(OTHER.with(Health.SUSPECT));
@@ -41,7 +41,7 @@ class MemberListTest {
   }
 
   @Test
-  void theLongDeadAreForgottenAndHearsayDoesNotBringThemBack() {
+  void theLongDeadAreForgottenAndGossipDoesNotBringThemBack() {
     members.hear(OTHER.with(Health.SUSPECT));
     endRounds(20_000);
     members.forgetTheLongDead();

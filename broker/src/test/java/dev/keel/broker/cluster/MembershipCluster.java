@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The steps that stories about membership share. */
+/** The steps that membership tests share. */
 final class MembershipCluster {
   static final ClusterRequest.Init INIT = new ClusterRequest.Init(0, 64, 1 << 20);
   static final Duration MOMENT = Duration.ofMillis(300);

@@ -42,21 +42,21 @@ class DataDirectoryTest {
     machine.drive().restore(backup);
 
     assertThat(start(5).boot()).isNotEqualTo(forgotten.boot());
-    assertThat(start(1000).isBehind(markOf(forgotten, 6))).isTrue();
+    assertThat(start(1000).isBehind(watermarkOf(forgotten, 6))).isTrue();
   }
 
   @Test
-  void aMarkIsHeldAgainstTheEndOfItsOwnRun() {
+  void aWatermarkIsHeldAgainstTheEndOfItsOwnBoot() {
     DiskIdentity first = start(0);
     start(10);
     DiskIdentity third = start(1000);
 
-    assertThat(third.isBehind(markOf(first, 10))).isFalse();
-    assertThat(third.isBehind(markOf(first, 11))).isTrue();
+    assertThat(third.isBehind(watermarkOf(first, 10))).isFalse();
+    assertThat(third.isBehind(watermarkOf(first, 11))).isTrue();
   }
 
   @Test
-  void aMarkOfARunTooOldToRememberAccusesNobody() {
+  void aWatermarkOfABootTooOldToRememberProvesNoRollback() {
     DiskIdentity first = start(0);
     DiskIdentity last = first;
     for (int run = 1; run < 300; run++) {
@@ -64,7 +64,7 @@ class DataDirectoryTest {
     }
 
     assertThat(last.past()).hasSizeLessThan(299);
-    assertThat(last.isBehind(markOf(first, 10))).isFalse();
+    assertThat(last.isBehind(watermarkOf(first, 10))).isFalse();
   }
 
   @Test
@@ -99,7 +99,7 @@ class DataDirectoryTest {
   }
 
   @Test
-  void everyFlippedByteAndEveryTruncationOfTheIdentitySetsTheFilesAside() {
+  void everyFlippedByteAndEveryTruncationOfTheIdentityQuarantinesTheFiles() {
     DiskId old = start(0).disk();
     disk.replace("data", Bytes.utf8("old"));
     var sound = machine.drive().copy();
@@ -125,15 +125,15 @@ class DataDirectoryTest {
   }
 
   @Test
-  void aPowerCutAtAnyStepOfSettingAsideLosesNoFileAndLeavesNoneInUse() {
+  void aPowerCutAtAnyStepOfAQuarantineLosesNoFileAndLeavesNoneInUse() {
     DiskId old = start(0).disk();
     disk.replace("data", Bytes.utf8("old"));
     Bytes identity = disk.readAll("identity").orElseThrow();
     DataDirectory.claim(disk, ONE, world.random()).quarantine("It is old.");
-    var disowned = machine.drive().copy();
+    var quarantined = machine.drive().copy();
 
     for (int trial = 0; trial < 1000; trial++) {
-      machine.drive().restore(disowned);
+      machine.drive().restore(quarantined);
       machine.start().newLoop("main").execute(() -> start(0));
       world.runFor(Duration.ofNanos(world.random().nextLong(6_000_000)));
       machine.cutPower();
@@ -144,7 +144,7 @@ class DataDirectoryTest {
   }
 
   @Test
-  void aSecondSettingAsideKeepsTheFirst() {
+  void aSecondQuarantineKeepsTheFirst() {
     start(0);
     for (String contents : List.of("first", "second")) {
       disk.replace("data", Bytes.utf8(contents));
@@ -170,7 +170,7 @@ class DataDirectoryTest {
     assertThat(disk.readAll("aside-1.data")).contains(Bytes.utf8("old"));
   }
 
-  private static FlushWatermark markOf(DiskIdentity run, long units) {
+  private static FlushWatermark watermarkOf(DiskIdentity run, long units) {
     return new FlushWatermark(run.disk(), run.boot(), units);
   }
 }

@@ -16,7 +16,7 @@ class CatchUpTest {
   private final RaftCluster cluster = RaftCluster.of(2).startAll();
   private final World world = cluster.world;
   private final RaftMachine leader = cluster.preferred(BUSY);
-  private final RaftMachine laggard = cluster.sites.get(2);
+  private final RaftMachine laggard = cluster.nodes.get(2);
 
   @Test
   void aReplicaThatMissedManyEntriesInstallsASnapshotAndKeepsIt() {
@@ -25,13 +25,13 @@ class CatchUpTest {
 
     cluster.start(laggard);
     cluster.converge(BUSY);
-    assertThat(laggard.seat(BUSY).notebook().restores()).isEqualTo(1);
+    assertThat(laggard.replica(BUSY).stateMachine().restores()).isEqualTo(1);
 
     world.runFor(ofMillis(200));
-    cluster.sites.forEach(site -> site.machine().cutPower());
+    cluster.nodes.forEach(node -> node.machine().cutPower());
     cluster.start(laggard);
     world.runFor(ofMillis(10));
-    assertThat(laggard.seat(BUSY).notebook().ids()).hasSizeGreaterThan(1_990);
+    assertThat(laggard.replica(BUSY).stateMachine().ids()).hasSizeGreaterThan(1_990);
   }
 
   @Test
@@ -42,7 +42,7 @@ class CatchUpTest {
     cluster.start(laggard);
     cluster.converge(BUSY);
 
-    assertThat(laggard.seat(BUSY).notebook().restores()).isEqualTo(1);
+    assertThat(laggard.replica(BUSY).stateMachine().restores()).isEqualTo(1);
   }
 
   @Test
@@ -54,7 +54,7 @@ class CatchUpTest {
     cluster.start(laggard);
     cluster.converge(BUSY);
 
-    assertThat(laggard.seat(BUSY).notebook().restores()).isEqualTo(1);
+    assertThat(laggard.replica(BUSY).stateMachine().restores()).isEqualTo(1);
   }
 
   @Test
@@ -65,7 +65,7 @@ class CatchUpTest {
 
     cluster.start(laggard);
 
-    world.runUntil(() -> laggard.seat(BUSY).notebook().ids().size() == 1_000, ofMillis(500));
+    world.runUntil(() -> laggard.replica(BUSY).stateMachine().ids().size() == 1_000, ofMillis(500));
   }
 
   @Test
@@ -76,7 +76,7 @@ class CatchUpTest {
     world.runFor(ofSeconds(5));
 
     assertThat(bytesOn(leader.machine().disk())).isLessThan(2_000 * 4_000 / 3);
-    cluster.sites.forEach(site -> site.machine().cutPower());
+    cluster.nodes.forEach(node -> node.machine().cutPower());
     cluster.startAll().groups.forEach(cluster::converge);
   }
 
@@ -91,7 +91,7 @@ class CatchUpTest {
   }
 
   @Test
-  void aLedgerWhoseGroupIsNotYetStartedIsKept() {
+  void aRaftLogWhoseGroupIsNotYetStartedIsKept() {
     cluster.commit(IDLE, 3, 0);
     cluster.converge(IDLE);
     world.runFor(ofMillis(100));
@@ -103,8 +103,9 @@ class CatchUpTest {
     world.runFor(ofSeconds(5));
     assertThat(bytesOn(laggard.machine().disk())).isLessThan(2_000 * 4_000 / 3);
 
-    cluster.sites.forEach(site -> site.machine().cutPower());
-    // With the other copies gone or down, the notes can come only from the ledger that was kept.
+    cluster.nodes.forEach(node -> node.machine().cutPower());
+    // With the other copies gone or down, the commands can come only from the Raft log that was
+    // kept.
     leader.machine().wipe();
     cluster.start(leader);
     cluster.start(laggard);

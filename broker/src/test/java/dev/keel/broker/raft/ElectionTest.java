@@ -20,15 +20,15 @@ class ElectionTest {
 
   private final RaftCluster cluster = RaftCluster.of(12);
   private final World world = cluster.world;
-  private final RaftMachine first = cluster.sites.get(0);
-  private final RaftMachine second = cluster.sites.get(1);
-  private final RaftMachine third = cluster.sites.get(2);
+  private final RaftMachine first = cluster.nodes.get(0);
+  private final RaftMachine second = cluster.nodes.get(1);
+  private final RaftMachine third = cluster.nodes.get(2);
 
   @Test
-  void preferredReplicasWinAtFoundingThoughTheyStartApart() {
-    for (RaftMachine site : cluster.sites.reversed()) {
+  void preferredReplicasWinAtInitializationThoughTheyStartApart() {
+    for (RaftMachine node : cluster.nodes.reversed()) {
       world.runFor(ofMillis(300));
-      cluster.start(site);
+      cluster.start(node);
     }
 
     world.runUntil(cluster::allAreLedByPreferred, ofMillis(300));
@@ -40,16 +40,16 @@ class ElectionTest {
   void preferredReplicasWinAfterAPowerCutOfAll() {
     cluster.startAll().groups.forEach(group -> cluster.commit(group, 3, 0));
     cluster.groups.forEach(cluster::converge);
-    cluster.sites.forEach(site -> site.machine().cutPower());
+    cluster.nodes.forEach(node -> node.machine().cutPower());
 
-    cluster.sites.forEach(cluster::start);
+    cluster.nodes.forEach(cluster::start);
     world.runUntil(cluster::allAreLedByPreferred, ofMillis(300));
 
-    assertThat(first.seat(GROUP).notebook().ids()).hasSize(3);
+    assertThat(first.replica(GROUP).stateMachine().ids()).hasSize(3);
   }
 
   @Test
-  void aGroupIsFoundedWithoutItsPreferredReplica() {
+  void aGroupIsInitializedWithoutItsPreferredReplica() {
     cluster.start(second);
     cluster.start(third);
 
@@ -80,7 +80,7 @@ class ElectionTest {
   }
 
   @Test
-  void silenceElectsSoonAfterHalfASecond() {
+  void missedHeartbeatsElectSoonAfterHalfASecond() {
     cluster.startAll();
 
     first.machine().cutPower();
@@ -104,11 +104,11 @@ class ElectionTest {
   @Test
   void aFollowerThatWakesBlamesNobody() {
     RaftCluster one = RaftCluster.of(1).startAll();
-    RaftMachine follower = one.sites.get(1);
+    RaftMachine follower = one.nodes.get(1);
     follower.machine().pause();
     one.world.runFor(ofSeconds(8));
 
-    one.transport.hold(parcel -> parcel.message() instanceof RaftRpc.RequestPreVote);
+    one.transport.hold(packet -> packet.message() instanceof RaftRpc.RequestPreVote);
     follower.machine().resume();
     one.world.runFor(ofSeconds(2));
 
@@ -117,10 +117,10 @@ class ElectionTest {
 
   @Test
   void aStallOfEveryBrokerChangesNoLeader() {
-    cluster.startAll().sites.forEach(site -> site.machine().pause());
+    cluster.startAll().nodes.forEach(node -> node.machine().pause());
     world.runFor(ofSeconds(5));
 
-    cluster.sites.forEach(site -> site.machine().resume());
+    cluster.nodes.forEach(node -> node.machine().resume());
     world.runFor(ofSeconds(2));
 
     assertThat(cluster.allAreLedByPreferred()).isTrue();
@@ -129,7 +129,7 @@ class ElectionTest {
 
   @Test
   void aLeaderThatCanSendButNotHearIsReplaced() {
-    cluster.startAll().transport.hold(parcel -> parcel.to().equals(first.disk()));
+    cluster.startAll().transport.hold(packet -> packet.to().equals(first.disk()));
 
     world.runUntil(() -> cluster.allAreLedWithout(first), ofMillis(1_500));
   }
@@ -137,17 +137,17 @@ class ElectionTest {
   @Test
   void aLeaderWhoseDiskIsStuckIsReplaced() {
     cluster.startAll();
-    first.ledgers().stick();
+    first.raftLogs().stick();
 
-    RecordingCallback<Integer> note = first.seat(GROUP).propose();
+    RecordingCallback<Integer> command = first.replica(GROUP).propose();
     world.runUntil(() -> second.leads(GROUP) || third.leads(GROUP), ofMillis(1_500));
 
-    assertThat(note.failure().outcome()).isEqualTo(Outcome.UNKNOWN);
+    assertThat(command.failure().outcome()).isEqualTo(Outcome.UNKNOWN);
   }
 
   @Test
   void slowDisksEverywhereStillElectAndKeepALeader() {
-    cluster.startAll().sites.forEach(site -> site.ledgers().slowBy(ofMillis(700)));
+    cluster.startAll().nodes.forEach(node -> node.raftLogs().slowBy(ofMillis(700)));
 
     cluster.kill(first);
     cluster.commit(GROUP, 10, 0);
@@ -159,29 +159,29 @@ class ElectionTest {
   void leadersReturnToThePreferredReplicaAndNoProposalIsLeftInDoubt() {
     cluster.startAll().kill(first);
     world.runUntil(cluster::allAreLed);
-    ReplicaProbe standIn = cluster.leader(GROUP).orElseThrow().seat(GROUP);
-    List<RecordingCallback<Integer>> notes = new ArrayList<>();
+    ReplicaProbe standIn = cluster.leader(GROUP).orElseThrow().replica(GROUP);
+    List<RecordingCallback<Integer>> commands = new ArrayList<>();
 
     cluster.start(first);
     for (int millis = 0; millis < 5_000 && !cluster.allAreLedByPreferred(); millis++) {
-      notes.add(standIn.propose());
+      commands.add(standIn.propose());
       world.runFor(ofMillis(1));
     }
-    cluster.await(notes.getLast());
+    cluster.await(commands.getLast());
 
     assertThat(cluster.allAreLedByPreferred()).isTrue();
-    assertThat(notes.subList(0, 2_500)).allMatch(RecordingCallback::isOk);
-    assertThat(notes).allMatch(note -> note.isOk() || note.failure().isRefusal());
-    assertThat(requireNonNull(notes.getLast().failure().redirect()).leader())
+    assertThat(commands.subList(0, 2_500)).allMatch(RecordingCallback::isOk);
+    assertThat(commands).allMatch(command -> command.isOk() || command.failure().isRefusal());
+    assertThat(requireNonNull(commands.getLast().failure().redirect()).leader())
         .isEqualTo(first.disk());
   }
 
   @Test
-  void proposalsThatWereHeldForAFailedHandoverGoAhead() {
+  void proposalsThatWereHeldForAFailedTransferGoAhead() {
     cluster.startAll().kill(first);
     cluster.commit(GROUP, 1, 0);
     cluster.transport.hold(
-        parcel -> parcel.group().equals(GROUP) && parcel.message() instanceof RaftRpc.TimeoutNow);
+        packet -> packet.group().equals(GROUP) && packet.message() instanceof RaftRpc.TimeoutNow);
     cluster.start(first);
     world.runUntil(() -> !cluster.transport.takeHeld().isEmpty());
 

@@ -20,18 +20,18 @@ import java.util.function.Predicate;
 
 /** Carries Raft messages as badly as {@link RaftTransport} allows, or as a story wants. */
 final class FaultyRaftTransport {
-  record Parcel(DiskId from, DiskId to, VnodeId group, Bytes bytes) {
+  record Packet(DiskId from, DiskId to, VnodeId group, Bytes bytes) {
     RaftRpc message() {
       return RaftEnvelope.CODEC.decode(bytes).message();
     }
   }
 
   private final World world;
-  private final Map<DiskId, RaftMachine> sites = new HashMap<>();
-  private final List<Parcel> held = new ArrayList<>();
+  private final Map<DiskId, RaftMachine> nodes = new HashMap<>();
+  private final List<Packet> held = new ArrayList<>();
   private final Set<DiskId> unfit = new HashSet<>();
-  private final Set<DiskId> strained = new HashSet<>();
-  private Predicate<Parcel> holding = parcel -> false;
+  private final Set<DiskId> slow = new HashSet<>();
+  private Predicate<Packet> holding = packet -> false;
   private Duration latency = Duration.ofMillis(1);
   private int troublePercent;
   private long messages;
@@ -42,28 +42,28 @@ final class FaultyRaftTransport {
   }
 
   /** Stands in for gossip, which here reaches everyone at once. */
-  void strain(RaftMachine site) {
-    strained.add(site.disk());
+  void markSlow(RaftMachine node) {
+    slow.add(node.disk());
   }
 
-  boolean isStrained(DiskId disk) {
-    return strained.contains(disk);
+  boolean isSlow(DiskId disk) {
+    return slow.contains(disk);
   }
 
   boolean isFit(DiskId disk) {
     return !unfit.contains(disk);
   }
 
-  void setFit(RaftMachine site, boolean fit) {
+  void setFit(RaftMachine node, boolean fit) {
     if (fit) {
-      unfit.remove(site.disk());
+      unfit.remove(node.disk());
     } else {
-      unfit.add(site.disk());
+      unfit.add(node.disk());
     }
   }
 
-  void attach(RaftMachine site) {
-    sites.put(site.disk(), site);
+  void attach(RaftMachine node) {
+    nodes.put(node.disk(), node);
   }
 
   void setLatency(Duration oneWay) {
@@ -76,20 +76,20 @@ final class FaultyRaftTransport {
   }
 
   /** Keeps back the messages that match, from now on, in place of those that were kept back. */
-  void hold(Predicate<Parcel> which) {
+  void hold(Predicate<Packet> which) {
     holding = which;
   }
 
-  void isolate(RaftMachine site) {
-    hold(parcel -> parcel.from().equals(site.disk()) || parcel.to().equals(site.disk()));
+  void isolate(RaftMachine node) {
+    hold(packet -> packet.from().equals(node.disk()) || packet.to().equals(node.disk()));
   }
 
   void heal() {
-    hold(parcel -> false);
+    hold(packet -> false);
   }
 
-  List<Parcel> takeHeld() {
-    List<Parcel> taken = List.copyOf(held);
+  List<Packet> takeHeld() {
+    List<Packet> taken = List.copyOf(held);
     held.clear();
     return taken;
   }
@@ -103,23 +103,23 @@ final class FaultyRaftTransport {
   }
 
   void send(DiskId from, DiskId to, VnodeId group, Bytes bytes) {
-    Parcel parcel = new Parcel(from, to, group, bytes);
+    Packet packet = new Packet(from, to, group, bytes);
     messages++;
     longestBytes = Math.max(longestBytes, bytes.length());
-    if (holding.test(parcel)) {
-      held.add(parcel);
+    if (holding.test(packet)) {
+      held.add(packet);
       return;
     }
     if (world.random().nextInt(100) >= troublePercent) {
-      world.after(latency, () -> deliver(parcel));
+      world.after(latency, () -> deliver(packet));
     }
     if (world.random().nextInt(100) < troublePercent) {
-      world.after(Duration.ofMillis(world.random().nextInt(1_000)), () -> deliver(parcel));
+      world.after(Duration.ofMillis(world.random().nextInt(1_000)), () -> deliver(packet));
     }
   }
 
-  void deliver(Parcel parcel) {
-    requireNonNull(sites.get(parcel.to()))
-        .tell(raft -> raft.receive(parcel.from(), parcel.group(), parcel.bytes()));
+  void deliver(Packet packet) {
+    requireNonNull(nodes.get(packet.to()))
+        .tell(raft -> raft.receive(packet.from(), packet.group(), packet.bytes()));
   }
 }

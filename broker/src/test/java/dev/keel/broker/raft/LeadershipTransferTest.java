@@ -10,15 +10,15 @@ import dev.keel.simulator.World;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Leadership keeps away from brokers that are stopping or limping. Durations are simulated. */
+/** Leadership keeps away from brokers that are stopping or degraded. Durations are simulated. */
 class LeadershipTransferTest {
   private static final VnodeId GROUP = new VnodeId(0);
 
   private final RaftCluster cluster = RaftCluster.of(60).startAll();
   private final World world = cluster.world;
-  private final RaftMachine first = cluster.sites.get(0);
-  private final RaftMachine second = cluster.sites.get(1);
-  private final RaftMachine third = cluster.sites.get(2);
+  private final RaftMachine first = cluster.nodes.get(0);
+  private final RaftMachine second = cluster.nodes.get(1);
+  private final RaftMachine third = cluster.nodes.get(2);
 
   @BeforeEach
   void settle() {
@@ -37,11 +37,11 @@ class LeadershipTransferTest {
   }
 
   @Test
-  void aStrainedBrokerHasItsGroupsBackLateButInTheEnd() {
+  void aSlowBrokerHasItsGroupsBackLateButInTheEnd() {
     cluster.transport.setFit(first, false);
     world.runUntil(() -> cluster.allAreLedWithout(first), ofMillis(200));
     cluster.transport.setFit(first, true);
-    cluster.transport.strain(first);
+    cluster.transport.markSlow(first);
 
     world.runFor(ofSeconds(20));
 
@@ -50,12 +50,12 @@ class LeadershipTransferTest {
   }
 
   @Test
-  void aBusyLeaderWithASlowDiskStillHandsOver() {
-    first.ledgers().slowBy(ofMillis(300));
+  void aBusyLeaderWithASlowDiskStillTransfersLeadership() {
+    first.raftLogs().slowBy(ofMillis(300));
     cluster.transport.setFit(first, false);
 
     for (int millis = 0; millis < 1_000 && first.leads(GROUP); millis += 10) {
-      first.seat(GROUP).propose();
+      first.replica(GROUP).propose();
       world.runFor(ofMillis(10));
     }
 
@@ -63,10 +63,10 @@ class LeadershipTransferTest {
   }
 
   @Test
-  void anHeirThatDoesNotTakeOverIsPassedBy() {
+  void aTargetThatDoesNotTakeOverIsPassedBy() {
     cluster.transport.hold(
-        parcel ->
-            parcel.to().equals(second.disk()) && parcel.message() instanceof RaftRpc.TimeoutNow);
+        packet ->
+            packet.to().equals(second.disk()) && packet.message() instanceof RaftRpc.TimeoutNow);
 
     cluster.transport.setFit(first, false);
 
@@ -75,7 +75,7 @@ class LeadershipTransferTest {
 
   @Test
   void whenAllAreUnfitLeadersStayAndTheDeadAreStillReplaced() {
-    cluster.sites.forEach(site -> cluster.transport.setFit(site, false));
+    cluster.nodes.forEach(node -> cluster.transport.setFit(node, false));
     world.runFor(ofSeconds(5));
     assertThat(cluster.history(GROUP).leaders()).hasSize(1);
 
@@ -96,7 +96,7 @@ class LeadershipTransferTest {
   }
 
   @Test
-  void anUnfitReplicaLeadsIfOnlyItCanAndThenHandsOver() {
+  void anUnfitReplicaLeadsIfOnlyItCanAndThenTransfersLeadership() {
     cluster.transport.setFit(second, false);
     cluster.transport.isolate(third);
     cluster.commit(GROUP, 1, 0);

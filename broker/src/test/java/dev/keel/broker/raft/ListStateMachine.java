@@ -11,10 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A state machine that lists the notes it was given, and answers each with its place in the list.
+ * A state machine that lists the commands it was given, and answers each with its place in the
+ * list.
  */
 final class ListStateMachine implements StateMachine<ListCommand, Integer> {
-  /** A note that breaks the state machine. */
+  /** A command that breaks the state machine. */
   static final long POISON = -1;
 
   private static final int IDS_PER_PAGE = 500;
@@ -38,10 +39,10 @@ final class ListStateMachine implements StateMachine<ListCommand, Integer> {
   }
 
   @Override
-  public Result<Integer> apply(ListCommand note, Term term) {
-    check(note.id() != POISON, "no note is poisoned");
-    check(note.term().equals(term), "a command is applied in the term that proposed it");
-    write(note.id());
+  public Result<Integer> apply(ListCommand command, Term term) {
+    check(command.id() != POISON, "no note is poisoned");
+    check(command.term().equals(term), "a command is applied in the term that proposed it");
+    write(command.id());
     return Result.ok(ids.size());
   }
 

@@ -20,79 +20,79 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sites that at first all replicate the same groups. Group {@code n} prefers site {@code n}, in
+ * Nodes that at first all replicate the same groups. Group {@code n} prefers node {@code n}, in
  * rotation.
  */
 final class RaftCluster {
   final World world;
   final FaultyRaftTransport transport;
-  final List<RaftMachine> sites = new ArrayList<>();
+  final List<RaftMachine> nodes = new ArrayList<>();
   final List<VnodeId> groups = new ArrayList<>();
   final Map<VnodeId, ReplicaSet> replicaSets = new LinkedHashMap<>();
   private final StorageSettings settings;
   private long epoch;
   private final List<RaftHistory> histories = new ArrayList<>();
 
-  RaftCluster(long seed, int siteCount, int groupCount, StorageSettings settings) {
+  RaftCluster(long seed, int nodeCount, int groupCount, StorageSettings settings) {
     world = new World(seed);
     transport = new FaultyRaftTransport(world);
     this.settings = settings;
-    for (int i = 0; i < siteCount; i++) {
-      addSite();
+    for (int i = 0; i < nodeCount; i++) {
+      addNode();
     }
     for (int i = 0; i < groupCount; i++) {
       groups.add(new VnodeId(i));
       histories.add(new RaftHistory());
-      List<DiskId> replicas = new ArrayList<>(sites.stream().map(RaftMachine::disk).toList());
+      List<DiskId> replicas = new ArrayList<>(nodes.stream().map(RaftMachine::disk).toList());
       Collections.rotate(replicas, -i);
       replicaSets.put(groups.getLast(), ReplicaSet.initial(replicas));
     }
   }
 
-  /** Three sites, not yet started. */
+  /** Three nodes, not yet started. */
   static RaftCluster of(int groupCount) {
     return new RaftCluster(1, 3, groupCount, StorageSettings.TINY);
   }
 
-  /** A site that is in no group, and is not started. */
-  RaftMachine addSite() {
-    RaftMachine site =
+  /** A node that is in no group, and is not started. */
+  RaftMachine addNode() {
+    RaftMachine node =
         new RaftMachine(
-            world.addMachine("site" + sites.size()),
-            new DiskId(100 + sites.size()),
+            world.addMachine("site" + nodes.size()),
+            new DiskId(100 + nodes.size()),
             transport,
             settings);
-    sites.add(site);
-    transport.attach(site);
-    return site;
+    nodes.add(node);
+    transport.attach(node);
+    return node;
   }
 
   RaftCluster startAll() {
-    sites.forEach(this::start);
+    nodes.forEach(this::start);
     world.runUntil(this::allAreLed);
     return this;
   }
 
-  void start(RaftMachine site) {
-    site.boot();
-    groups.forEach(group -> join(site, group));
-    for (RaftMachine peer : others(site)) {
+  void start(RaftMachine node) {
+    node.boot();
+    groups.forEach(group -> join(node, group));
+    for (RaftMachine peer : others(node)) {
       if (peer.machine().isRunning()) {
-        peer.tell(raft -> raft.reachable(site.disk()));
-        site.tell(raft -> raft.reachable(peer.disk()));
+        peer.tell(raft -> raft.reachable(node.disk()));
+        node.tell(raft -> raft.reachable(peer.disk()));
       }
     }
   }
 
-  void join(RaftMachine site, VnodeId group) {
-    site.learn(group, site.saved(group).orElse(replicaSet(group)), history(group));
+  void join(RaftMachine node, VnodeId group) {
+    node.learn(group, node.saved(group).orElse(replicaSet(group)), history(group));
   }
 
   ReplicaSet replicaSet(VnodeId group) {
     return requireNonNull(replicaSets.get(group));
   }
 
-  /** Orders a move, as the root would. No site knows of it yet. */
+  /** Orders a move, as the root would. No node knows of it yet. */
   void plan(VnodeId group, @Nullable RaftMachine in, @Nullable RaftMachine out) {
     ReplicaMove move =
         new ReplicaMove(
@@ -105,16 +105,16 @@ final class RaftCluster {
         group, replicaSet(group).with(requireNonNull(replicaSet(group).move()).cancel()));
   }
 
-  /** Gives a site the latest map, if it is running. */
-  void inform(RaftMachine site) {
-    if (site.machine().isRunning()) {
-      groups.forEach(group -> site.learn(group, replicaSet(group), history(group)));
+  /** Gives a node the latest map, if it is running. */
+  void inform(RaftMachine node) {
+    if (node.machine().isRunning()) {
+      groups.forEach(group -> node.learn(group, replicaSet(group), history(group)));
     }
   }
 
-  /** Tells a site of a move, and takes note if it answers that the move has ended. */
-  void order(RaftMachine site, VnodeId group, ReplicaMove move) {
-    site.tell(
+  /** Tells a node of a move, and records it if it answers that the move has ended. */
+  void order(RaftMachine node, VnodeId group, ReplicaMove move) {
+    node.tell(
         raft -> {
           ReplicaSet replicaSet = replicaSet(group);
           if (raft.moveReplica(group, move) instanceof Result.Ok<ReplicaMove.Stage>(var stage)
@@ -128,38 +128,38 @@ final class RaftCluster {
 
   /** Has a group finish its move, with everyone told of the map before and after. */
   void finishMove(VnodeId group) {
-    sites.forEach(this::inform);
+    nodes.forEach(this::inform);
     orderUntilEnded(group);
-    sites.forEach(this::inform);
+    nodes.forEach(this::inform);
   }
 
   void orderUntilEnded(VnodeId group) {
     for (int tries = 0; replicaSet(group).move() != null; tries++) {
       assertThat(tries).as("tries to finish a move").isLessThan(200);
       ReplicaMove move = requireNonNull(replicaSet(group).move());
-      sites.forEach(site -> order(site, group, move));
+      nodes.forEach(node -> order(node, group, move));
       world.runFor(Duration.ofMillis(50));
     }
   }
 
   /** Whether the group's leader finds all its voters there. */
-  boolean isWhole(VnodeId group) {
+  boolean hasAllVoters(VnodeId group) {
     RecordingCallback<Boolean> whole = new RecordingCallback<>();
     leader(group).orElseThrow().tell(raft -> raft.checkVoters(group, whole));
     return await(whole).value();
   }
 
   /** Kills the process. Its peers see their connections close, each at a moment of its own. */
-  void kill(RaftMachine site) {
-    site.machine().kill();
-    for (RaftMachine peer : others(site)) {
+  void kill(RaftMachine node) {
+    node.machine().kill();
+    for (RaftMachine peer : others(node)) {
       Duration delay = Duration.ofMillis(world.random().nextInt(2, 5));
-      world.after(delay, () -> peer.tell(raft -> raft.suspect(site.disk())));
+      world.after(delay, () -> peer.tell(raft -> raft.suspect(node.disk())));
     }
   }
 
-  List<RaftMachine> others(RaftMachine site) {
-    return sites.stream().filter(other -> !other.equals(site)).toList();
+  List<RaftMachine> others(RaftMachine node) {
+    return nodes.stream().filter(other -> !other.equals(node)).toList();
   }
 
   RaftMachine preferred(VnodeId group) {
@@ -167,18 +167,18 @@ final class RaftCluster {
   }
 
   RaftMachine withDisk(DiskId disk) {
-    return sites.stream().filter(site -> site.disk().equals(disk)).findFirst().orElseThrow();
+    return nodes.stream().filter(node -> node.disk().equals(disk)).findFirst().orElseThrow();
   }
 
   RaftHistory history(VnodeId group) {
     return histories.get(group.value());
   }
 
-  /** The site that leads in the latest term that anyone has led, if it still does. */
+  /** The node that leads in the latest term that anyone has led, if it still does. */
   Optional<RaftMachine> leader(VnodeId group) {
     List<DiskId> leaders = history(group).leaders();
-    return sites.stream()
-        .filter(site -> site.leads(group) && site.disk().equals(leaders.getLast()))
+    return nodes.stream()
+        .filter(node -> node.leads(group) && node.disk().equals(leaders.getLast()))
         .findFirst();
   }
 
@@ -188,7 +188,7 @@ final class RaftCluster {
 
   boolean allAreLedWithout(RaftMachine absent) {
     return groups.stream()
-        .allMatch(group -> leader(group).filter(site -> !site.equals(absent)).isPresent());
+        .allMatch(group -> leader(group).filter(node -> !node.equals(absent)).isPresent());
   }
 
   boolean allAreLedByPreferred() {
@@ -200,23 +200,23 @@ final class RaftCluster {
     return answer;
   }
 
-  /** Commits notes of the given size, each in an entry of its own. */
+  /** Commits commands of the given size, each in an entry of its own. */
   void commit(VnodeId group, int count, int bytes) {
     world.runUntil(() -> leader(group).isPresent());
-    ReplicaProbe seat = leader(group).orElseThrow().seat(group);
+    ReplicaProbe replica = leader(group).orElseThrow().replica(group);
     for (int i = 0; i < count; i++) {
-      assertThat(await(seat.proposeOfSize(bytes)).isOk()).isTrue();
+      assertThat(await(replica.proposeOfSize(bytes)).isOk()).isTrue();
     }
   }
 
-  /** Runs until every running replica has applied every note that was acknowledged. */
+  /** Runs until every running replica has applied every command that was acknowledged. */
   void converge(VnodeId group) {
     int acknowledged = history(group).acknowledged();
     world.runUntil(
         () ->
             replicaSet(group).disks().stream()
                 .map(this::withDisk)
-                .filter(site -> site.machine().isRunning())
-                .allMatch(site -> site.seat(group).notebook().ids().size() >= acknowledged));
+                .filter(node -> node.machine().isRunning())
+                .allMatch(node -> node.replica(group).stateMachine().ids().size() >= acknowledged));
   }
 }

@@ -18,11 +18,11 @@ final class RaftHistory {
   private final List<Long> applied = new ArrayList<>();
   private final Set<Long> appliedOrRefused = new HashSet<>();
   private final NavigableMap<Long, DiskId> leaders = new TreeMap<>();
-  private long notes;
+  private long commands;
   private int acknowledged;
 
   long nextId() {
-    return ++notes;
+    return ++commands;
   }
 
   void led(Term term, DiskId leader) {
@@ -57,7 +57,7 @@ final class RaftHistory {
     }
   }
 
-  /** How long the list was when its last acknowledged note was added. */
+  /** How long the list was when its last acknowledged command was added. */
   int acknowledged() {
     return acknowledged;
   }

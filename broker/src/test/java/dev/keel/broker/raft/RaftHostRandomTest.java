@@ -30,7 +30,7 @@ class RaftHostRandomTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyPromiseHoldsAndLeadersReturnHome(long seed) {
-    RaftCluster cluster = suffer(seed);
+    RaftCluster cluster = runWithFaults(seed);
 
     heal(cluster);
 
@@ -44,10 +44,10 @@ class RaftHostRandomTest {
   @MethodSource("fewerSeeds")
   void everyPromiseHoldsWhileReplicasMove(long seed) {
     RaftCluster cluster = new RaftCluster(seed, 3, 2, StorageSettings.TINY);
-    cluster.addSite();
-    cluster.addSite();
+    cluster.addNode();
+    cluster.addNode();
     RandomController root = new RandomController(cluster.startAll());
-    suffer(cluster, root::act);
+    runWithFaults(cluster, root::act);
     endFaults(cluster);
     root.finish();
     heal(cluster);
@@ -55,31 +55,31 @@ class RaftHostRandomTest {
     for (VnodeId group : cluster.groups) {
       cluster.commit(group, 1, 0);
       cluster.converge(group);
-      assertThat(cluster.isWhole(group)).isTrue();
+      assertThat(cluster.hasAllVoters(group)).isTrue();
     }
-    for (RaftMachine site : cluster.sites) {
-      assertThat(site.ledgersOnDisk())
-          .allMatch(group -> cluster.replicaSet(group).disks().contains(site.disk()));
+    for (RaftMachine node : cluster.nodes) {
+      assertThat(node.raftLogsOnDisk())
+          .allMatch(group -> cluster.replicaSet(group).disks().contains(node.disk()));
     }
   }
 
   @Test
   void aSeedAlwaysGivesTheSameTrace() {
-    assertThat(suffer(1).world.traceHash())
-        .isEqualTo(suffer(1).world.traceHash())
-        .isNotEqualTo(suffer(3).world.traceHash());
+    assertThat(runWithFaults(1).world.traceHash())
+        .isEqualTo(runWithFaults(1).world.traceHash())
+        .isNotEqualTo(runWithFaults(3).world.traceHash());
   }
 
-  private static RaftCluster suffer(long seed) {
+  private static RaftCluster runWithFaults(long seed) {
     RaftCluster cluster =
         new RaftCluster(seed, seed % 4 == 0 ? 5 : 3, 3, StorageSettings.TINY).startAll();
-    return suffer(cluster, () -> {});
+    return runWithFaults(cluster, () -> {});
   }
 
-  private static RaftCluster suffer(RaftCluster cluster, Runnable atEachStep) {
+  private static RaftCluster runWithFaults(RaftCluster cluster, Runnable atEachStep) {
     RandomGenerator random = cluster.world.random();
     for (int fault = 0; fault < FAULTS; fault++) {
-      strike(cluster, random);
+      injectFault(cluster, random);
       for (int step = random.nextInt(random.nextInt(10) == 0 ? 800 : 100); step > 0; step--) {
         use(cluster, random);
         atEachStep.run();
@@ -91,41 +91,41 @@ class RaftHostRandomTest {
 
   private static void use(RaftCluster cluster, RandomGenerator random) {
     VnodeId group = pick(cluster.groups, random);
-    for (RaftMachine site : cluster.sites) {
-      if (site.leads(group)) {
+    for (RaftMachine node : cluster.nodes) {
+      if (node.leads(group)) {
         if (random.nextBoolean()) {
-          site.seat(group).confirm();
+          node.replica(group).confirm();
         } else {
-          site.seat(group).proposeOfSize(random.nextInt(20) == 0 ? 200_000 : 10);
+          node.replica(group).proposeOfSize(random.nextInt(20) == 0 ? 200_000 : 10);
         }
       }
     }
   }
 
-  private static void strike(RaftCluster cluster, RandomGenerator random) {
-    RaftMachine site = pick(cluster.sites, random);
-    RaftMachine other = pick(cluster.others(site), random);
+  private static void injectFault(RaftCluster cluster, RandomGenerator random) {
+    RaftMachine node = pick(cluster.nodes, random);
+    RaftMachine other = pick(cluster.others(node), random);
     FaultyRaftTransport transport = cluster.transport;
     switch (random.nextInt(16)) {
-      case 0 -> cluster.kill(site);
-      case 1 -> site.machine().cutPower();
+      case 0 -> cluster.kill(node);
+      case 1 -> node.machine().cutPower();
       case 2 -> {
-        cluster.sites.forEach(each -> each.machine().cutPower());
+        cluster.nodes.forEach(each -> each.machine().cutPower());
         reviveAll(cluster);
       }
-      case 3 -> site.machine().pause();
-      case 4 -> transport.isolate(site);
+      case 3 -> node.machine().pause();
+      case 4 -> transport.isolate(node);
       case 5 ->
           transport.hold(
-              parcel -> parcel.from().equals(site.disk()) && parcel.to().equals(other.disk()));
+              packet -> packet.from().equals(node.disk()) && packet.to().equals(other.disk()));
       case 6 -> transport.setTrouble(random.nextInt(30));
-      case 7 -> other.tell(raft -> raft.suspect(site.disk()));
-      case 8 -> cluster.others(site).forEach(peer -> peer.tell(raft -> raft.suspect(site.disk())));
-      case 9 -> site.ledgers().stick();
+      case 7 -> other.tell(raft -> raft.suspect(node.disk()));
+      case 8 -> cluster.others(node).forEach(peer -> peer.tell(raft -> raft.suspect(node.disk())));
+      case 9 -> node.raftLogs().stick();
       case 10, 11 -> {
         transport.heal();
         transport.takeHeld().stream()
-            .filter(parcel -> random.nextBoolean())
+            .filter(packet -> random.nextBoolean())
             .forEach(transport::deliver);
       }
       default -> reviveAll(cluster);
@@ -133,12 +133,12 @@ class RaftHostRandomTest {
   }
 
   private static void reviveAll(RaftCluster cluster) {
-    for (RaftMachine site : cluster.sites) {
-      if (!site.machine().isRunning()) {
-        cluster.start(site);
+    for (RaftMachine node : cluster.nodes) {
+      if (!node.machine().isRunning()) {
+        cluster.start(node);
       }
-      site.machine().resume();
-      site.ledgers().free();
+      node.machine().resume();
+      node.raftLogs().free();
     }
   }
 

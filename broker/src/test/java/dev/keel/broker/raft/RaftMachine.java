@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A simulated machine that runs a {@link RaftHost} on real storage. */
 final class RaftMachine {
   private record Running(
-      Loop loop, StallingRaftLogStore ledgers, RaftHost raft, Map<VnodeId, ReplicaProbe> seats) {}
+      Loop loop, StallingRaftLogStore raftLogs, RaftHost raft, Map<VnodeId, ReplicaProbe> probes) {}
 
   private final Machine machine;
   private final DiskId disk;
@@ -43,34 +43,35 @@ final class RaftMachine {
     Loop loop = host.newLoop("control");
     Storage storage =
         Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, units -> {});
-    var ledgers = new StallingRaftLogStore(storage.raftLogs(), loop);
+    var raftLogs = new StallingRaftLogStore(storage.raftLogs(), loop);
     var raft =
         new RaftHost(
             loop,
             disk,
-            ledgers,
+            raftLogs,
             (to, group, bytes) -> transport.send(disk, to, group, bytes),
             transport::isFit,
-            transport::isStrained);
-    process = new Running(loop, ledgers, raft, new HashMap<>());
+            transport::isSlow);
+    process = new Running(loop, raftLogs, raft, new HashMap<>());
   }
 
-  /** Saves a lineup, as a broker saves the map, and then acts on it. */
+  /** Saves a replica set, as a broker saves the map, and then acts on it. */
   void learn(VnodeId group, ReplicaSet replicaSet, RaftHistory history) {
     ReplicaSet old = savedMap.put(group, replicaSet);
     if (replicaSet.incarnationOf(disk).isEmpty()
         || old == null
         || !old.incarnationOf(disk).equals(replicaSet.incarnationOf(disk))) {
-      process().seats().remove(group);
+      process().probes().remove(group);
     }
-    ReplicaProbe seat =
+    ReplicaProbe replica =
         process()
-            .seats()
+            .probes()
             .computeIfAbsent(group, unused -> new ReplicaProbe(disk, process().loop(), history));
     tell(
         raft -> {
           if (raft.update(group, replicaSet)) {
-            raft.start(group, replicaSet, Codec.of(ListCommand.class), seat.notebook(), seat);
+            raft.start(
+                group, replicaSet, Codec.of(ListCommand.class), replica.stateMachine(), replica);
           }
         });
   }
@@ -79,12 +80,12 @@ final class RaftMachine {
     return Optional.ofNullable(savedMap.get(group));
   }
 
-  /** Restarts the process, only to see which ledgers the disk holds. */
-  Set<VnodeId> ledgersOnDisk() {
+  /** Restarts the process, only to see which Raft logs the disk holds. */
+  Set<VnodeId> raftLogsOnDisk() {
     machine.kill();
     Host host = machine.start();
     Loop loop = host.newLoop("control");
-    return Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, mark -> {})
+    return Storage.open(host, machine.disk(), loop, host.newLoop("data"), settings, units -> {})
         .raftLogs()
         .takeRecovered()
         .keySet();
@@ -99,15 +100,17 @@ final class RaftMachine {
   }
 
   boolean leads(VnodeId group) {
-    return machine.isRunning() && process().seats().containsKey(group) && seat(group).isLeading();
+    return machine.isRunning()
+        && process().probes().containsKey(group)
+        && replica(group).isLeading();
   }
 
-  ReplicaProbe seat(VnodeId group) {
-    return requireNonNull(process().seats().get(group));
+  ReplicaProbe replica(VnodeId group) {
+    return requireNonNull(process().probes().get(group));
   }
 
-  StallingRaftLogStore ledgers() {
-    return process().ledgers();
+  StallingRaftLogStore raftLogs() {
+    return process().raftLogs();
   }
 
   Machine machine() {

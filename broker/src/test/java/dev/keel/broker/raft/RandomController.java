@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Does at random all that the root may: it orders moves and calls them off, repeats old orders, and
- * lets each site hear of the map when it will. It changes who is fit as well.
+ * lets each node hear of the map when it will. It changes who is fit as well.
  */
 final class RandomController {
   private record Order(VnodeId group, ReplicaMove move) {}
@@ -27,9 +27,9 @@ final class RandomController {
     ReplicaMove move = cluster.replicaSet(group).move();
     int dice = random.nextInt(100);
     if (dice < 8) {
-      cluster.inform(pick(cluster.sites));
+      cluster.inform(pick(cluster.nodes));
     } else if (dice < 9) {
-      cluster.transport.setFit(pick(cluster.sites), random.nextInt(4) > 0);
+      cluster.transport.setFit(pick(cluster.nodes), random.nextInt(4) > 0);
     } else if (dice < 12 && !given.isEmpty()) {
       give(pick(given));
     } else if (move == null) {
@@ -43,14 +43,14 @@ final class RandomController {
   }
 
   void finish() {
-    cluster.sites.forEach(site -> cluster.transport.setFit(site, true));
+    cluster.nodes.forEach(node -> cluster.transport.setFit(node, true));
     cluster.groups.forEach(cluster::finishMove);
   }
 
   private void plan(VnodeId group) {
     List<RaftMachine> in =
         cluster.replicaSet(group).disks().stream().map(cluster::withDisk).toList();
-    List<RaftMachine> out = cluster.sites.stream().filter(site -> !in.contains(site)).toList();
+    List<RaftMachine> out = cluster.nodes.stream().filter(node -> !in.contains(node)).toList();
     if (out.isEmpty() || (in.size() > 3 && random.nextBoolean())) {
       cluster.plan(group, null, pick(in));
     } else {
@@ -59,7 +59,7 @@ final class RandomController {
   }
 
   private void give(Order order) {
-    cluster.sites.forEach(site -> cluster.order(site, order.group(), order.move()));
+    cluster.nodes.forEach(node -> cluster.order(node, order.group(), order.move()));
   }
 
   private <T> T pick(List<T> choices) {

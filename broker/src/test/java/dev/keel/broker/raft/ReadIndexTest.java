@@ -20,20 +20,20 @@ class ReadIndexTest {
   private final World world = cluster.world;
   private final FaultyRaftTransport transport = cluster.transport;
   private final RaftMachine leader = cluster.preferred(GROUP);
-  private final ReplicaProbe seat = leader.seat(GROUP);
+  private final ReplicaProbe replica = leader.replica(GROUP);
 
   @Test
   void aDelayedReplyToAnOldRoundCannotConfirmANewOne() {
-    transport.hold(parcel -> parcel.to().equals(leader.disk()));
-    RecordingCallback<Term> old = seat.confirm();
+    transport.hold(packet -> packet.to().equals(leader.disk()));
+    RecordingCallback<Term> old = replica.confirm();
     world.runFor(ofMillis(20));
-    List<FaultyRaftTransport.Parcel> oldReplies = transport.takeHeld();
+    List<FaultyRaftTransport.Packet> oldReplies = transport.takeHeld();
 
-    RecordingCallback<Term> duringOldRound = seat.confirm();
+    RecordingCallback<Term> duringOldRound = replica.confirm();
     world.runFor(ofMillis(1));
     oldReplies.forEach(transport::deliver);
     cluster.await(old);
-    RecordingCallback<Term> afterOldRound = seat.confirm();
+    RecordingCallback<Term> afterOldRound = replica.confirm();
     world.runFor(ofMillis(1));
     oldReplies.forEach(transport::deliver);
 
@@ -44,51 +44,51 @@ class ReadIndexTest {
 
   @Test
   void aWokenLeaderConfirmsNothing() {
-    assertThat(cluster.await(seat.confirm()).isOk()).isTrue();
+    assertThat(cluster.await(replica.confirm()).isOk()).isTrue();
     leader.machine().pause();
     transport.isolate(leader);
     world.runFor(ofSeconds(8));
     cluster.commit(GROUP, 1, 0);
 
-    RecordingCallback<Term> queuedAtIt = seat.confirm();
-    RecordingCallback<Integer> note = seat.propose();
+    RecordingCallback<Term> queuedAtIt = replica.confirm();
+    RecordingCallback<Integer> command = replica.propose();
     transport.heal();
     leader.machine().resume();
 
     assertThat(cluster.await(queuedAtIt).failure().isRefusal()).isTrue();
-    assertThat(cluster.await(note).isOk()).isFalse();
-    assertThat(cluster.await(seat.confirm()).failure().isRefusal()).isTrue();
+    assertThat(cluster.await(command).isOk()).isFalse();
+    assertThat(cluster.await(replica.confirm()).failure().isRefusal()).isTrue();
   }
 
   @Test
   void confirmingWaitsForNoDisk() {
-    cluster.sites.forEach(site -> site.ledgers().stick());
-    RecordingCallback<Integer> note = seat.propose();
+    cluster.nodes.forEach(node -> node.raftLogs().stick());
+    RecordingCallback<Integer> command = replica.propose();
     world.runFor(ofMillis(5));
 
     for (int i = 0; i < 10; i++) {
-      world.runUntil(seat.confirm()::isOk, ofMillis(3));
+      world.runUntil(replica.confirm()::isOk, ofMillis(3));
     }
 
-    assertThat(note.isGiven()).isFalse();
+    assertThat(command.isGiven()).isFalse();
   }
 
   @Test
-  void aPowerCutJustAfterAReceiptCommitsNothingAndRevivesNoOldLeader() {
-    RaftMachine heir = cluster.sites.get(1);
-    RaftMachine witness = cluster.sites.get(2);
+  void aPowerCutJustAfterATermOnlyAckCommitsNothingAndRevivesNoOldLeader() {
+    RaftMachine target = cluster.nodes.get(1);
+    RaftMachine follower = cluster.nodes.get(2);
     leader.machine().pause();
     transport.isolate(leader);
-    world.runUntil(() -> heir.leads(GROUP));
-    witness.ledgers().stick();
-    RecordingCallback<Integer> unflushed = heir.seat(GROUP).propose();
+    world.runUntil(() -> target.leads(GROUP));
+    follower.raftLogs().stick();
+    RecordingCallback<Integer> unflushed = target.replica(GROUP).propose();
     world.runFor(ofSeconds(1));
-    assertThat(cluster.await(heir.seat(GROUP).confirm()).isOk()).isTrue();
+    assertThat(cluster.await(target.replica(GROUP).confirm()).isOk()).isTrue();
 
-    witness.machine().cutPower();
-    transport.isolate(heir);
-    cluster.start(witness);
-    RecordingCallback<Term> stale = seat.confirm();
+    follower.machine().cutPower();
+    transport.isolate(target);
+    cluster.start(follower);
+    RecordingCallback<Term> stale = replica.confirm();
     leader.machine().resume();
 
     assertThat(cluster.await(stale).failure().isRefusal()).isTrue();
@@ -100,7 +100,7 @@ class ReadIndexTest {
     world.runFor(ofMillis(30));
     long before = transport.messages();
 
-    List<RecordingCallback<Term>> answers = Stream.generate(seat::confirm).limit(1_000).toList();
+    List<RecordingCallback<Term>> answers = Stream.generate(replica::confirm).limit(1_000).toList();
     cluster.await(answers.getLast());
 
     assertThat(answers).allMatch(RecordingCallback::isOk);
@@ -111,14 +111,14 @@ class ReadIndexTest {
   void aProposalThatMeetsARoundDoesNotWaitForAHeartbeat() {
     cluster.commit(GROUP, 1, 0);
     world.runFor(ofMillis(150));
-    seat.confirm();
+    replica.confirm();
     world.runFor(ofMillis(1));
 
     transport.hold(
-        parcel ->
-            parcel.message() instanceof RaftRpc.AppendEntries append
+        packet ->
+            packet.message() instanceof RaftRpc.AppendEntries append
                 && !append.entries().isEmpty());
-    seat.propose();
+    replica.propose();
 
     world.runUntil(() -> !transport.takeHeld().isEmpty(), ofMillis(3));
   }

@@ -16,16 +16,16 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A group's replicas change. */
+/** Raft membership changes: replicas are added, promoted and removed. */
 class ReconfigurationTest {
   private static final VnodeId GROUP = new VnodeId(0);
 
   private final RaftCluster cluster = RaftCluster.of(1);
   private final World world = cluster.world;
-  private final RaftMachine first = cluster.sites.get(0);
-  private final RaftMachine second = cluster.sites.get(1);
-  private final RaftMachine third = cluster.sites.get(2);
-  private final RaftMachine spare = cluster.addSite();
+  private final RaftMachine first = cluster.nodes.get(0);
+  private final RaftMachine second = cluster.nodes.get(1);
+  private final RaftMachine third = cluster.nodes.get(2);
+  private final RaftMachine spare = cluster.addNode();
 
   @BeforeEach
   void begin() {
@@ -36,12 +36,12 @@ class ReconfigurationTest {
   void aNewcomerCatchesUpFromASnapshotAndThenCounts() {
     cluster.commit(GROUP, 2_500, 0);
     cluster.kill(third);
-    assertThat(cluster.isWhole(GROUP)).isFalse();
+    assertThat(cluster.hasAllVoters(GROUP)).isFalse();
 
     move(spare, third);
 
-    assertThat(spare.seat(GROUP).notebook().restores()).isEqualTo(1);
-    assertThat(cluster.isWhole(GROUP)).isTrue();
+    assertThat(spare.replica(GROUP).stateMachine().restores()).isEqualTo(1);
+    assertThat(cluster.hasAllVoters(GROUP)).isTrue();
     cluster.kill(first);
     cluster.commit(GROUP, 1, 0);
   }
@@ -58,12 +58,12 @@ class ReconfigurationTest {
   }
 
   @Test
-  void aLeaderThatIsToLeaveHandsOverToTheNewcomerInItsPlace() {
+  void aLeaderThatIsToLeaveTransfersLeadershipToTheNewcomerInItsPlace() {
     move(spare, first);
 
     assertThat(cluster.history(GROUP).leaders()).containsExactly(first.disk(), spare.disk());
     world.runFor(ofMillis(100));
-    assertThat(first.ledgersOnDisk()).isEmpty();
+    assertThat(first.raftLogsOnDisk()).isEmpty();
   }
 
   @Test
@@ -76,7 +76,7 @@ class ReconfigurationTest {
     cluster.transport.heal();
     world.runFor(ofSeconds(2));
 
-    assertThat(cluster.isWhole(GROUP)).isTrue();
+    assertThat(cluster.hasAllVoters(GROUP)).isTrue();
   }
 
   @Test
@@ -90,18 +90,18 @@ class ReconfigurationTest {
     cluster.transport.heal();
     cluster.order(first, GROUP, move);
     world.runFor(ofSeconds(1));
-    cluster.sites.forEach(cluster::inform);
+    cluster.nodes.forEach(cluster::inform);
 
     assertThat(cluster.replicaSet(GROUP).disks())
         .containsExactly(first.disk(), second.disk(), third.disk());
-    assertThat(cluster.isWhole(GROUP)).isTrue();
+    assertThat(cluster.hasAllVoters(GROUP)).isTrue();
   }
 
   @Test
   void aMoveIsNotReportedMadeUntilItsLastStepIsCommitted() {
     cluster.transport.hold(
-        parcel ->
-            parcel.message() instanceof RaftRpc.AppendEntries append
+        packet ->
+            packet.message() instanceof RaftRpc.AppendEntries append
                 && append.entries().stream()
                     .anyMatch(
                         entry ->
@@ -121,7 +121,7 @@ class ReconfigurationTest {
     cluster.kill(spare);
     order(spare, third);
     cluster.commit(GROUP, 2_500, 0);
-    cluster.sites.forEach(site -> site.machine().cutPower());
+    cluster.nodes.forEach(node -> node.machine().cutPower());
 
     List.of(first, second, third).forEach(cluster::start);
     cluster.start(spare);
@@ -129,27 +129,27 @@ class ReconfigurationTest {
     world.runFor(ofSeconds(2));
     cluster.kill(third);
 
-    assertThat(cluster.isWhole(GROUP)).isTrue();
+    assertThat(cluster.hasAllVoters(GROUP)).isTrue();
   }
 
   @Test
-  void aLedgerWhoseDeletionACrashUndidIsDeletedAtTheNextStart() {
-    third.ledgers().stick();
+  void aRaftLogWhoseDeletionACrashUndidIsDeletedAtTheNextStart() {
+    third.raftLogs().stick();
     move(spare, third);
     third.machine().cutPower();
 
     cluster.start(third);
     world.runFor(ofMillis(100));
 
-    assertThat(third.ledgersOnDisk()).isEmpty();
+    assertThat(third.raftLogsOnDisk()).isEmpty();
   }
 
   @Test
   void aDiskThatJoinsAgainIsNotTakenForItsFormerSelf() {
-    cluster.transport.hold(parcel -> parcel.from().equals(third.disk()));
+    cluster.transport.hold(packet -> packet.from().equals(third.disk()));
     cluster.commit(GROUP, 3, 0);
     move(spare, third);
-    List<FaultyRaftTransport.Parcel> oldAcks = cluster.transport.takeHeld();
+    List<FaultyRaftTransport.Packet> oldAcks = cluster.transport.takeHeld();
     cluster.transport.isolate(third);
     order(third, second);
     world.runFor(ofMillis(50));
@@ -160,7 +160,7 @@ class ReconfigurationTest {
     cluster.finishMove(GROUP);
 
     cluster.converge(GROUP);
-    assertThat(cluster.isWhole(GROUP)).isTrue();
+    assertThat(cluster.hasAllVoters(GROUP)).isTrue();
   }
 
   @Test
@@ -182,15 +182,15 @@ class ReconfigurationTest {
     world.runFor(ofMillis(100));
 
     assertThat(cluster.history(GROUP).latestTerm()).isEqualTo(term);
-    assertThat(third.ledgersOnDisk()).isEmpty();
+    assertThat(third.raftLogsOnDisk()).isEmpty();
   }
 
   @Test
   void aLearnerKeepsNoLeaderInOffice() {
     cluster.transport.hold(
-        parcel ->
-            parcel.to().equals(spare.disk())
-                && parcel.message() instanceof RaftRpc.AppendEntries append
+        packet ->
+            packet.to().equals(spare.disk())
+                && packet.message() instanceof RaftRpc.AppendEntries append
                 && !append.entries().isEmpty());
     order(spare, third);
     world.runFor(ofMillis(50));
@@ -203,16 +203,16 @@ class ReconfigurationTest {
 
   @Test
   void aVoterThatHasJustDiedIsNotCountedAsThere() {
-    assertThat(cluster.isWhole(GROUP)).isTrue();
+    assertThat(cluster.hasAllVoters(GROUP)).isTrue();
 
     third.machine().cutPower();
 
-    assertThat(cluster.isWhole(GROUP)).isFalse();
+    assertThat(cluster.hasAllVoters(GROUP)).isFalse();
   }
 
   private ReplicaMove order(RaftMachine in, RaftMachine out) {
     cluster.plan(GROUP, in, out);
-    cluster.sites.forEach(cluster::inform);
+    cluster.nodes.forEach(cluster::inform);
     ReplicaMove move = requireNonNull(cluster.replicaSet(GROUP).move());
     cluster.order(cluster.leader(GROUP).orElseThrow(), GROUP, move);
     return move;

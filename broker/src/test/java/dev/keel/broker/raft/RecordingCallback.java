@@ -7,7 +7,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import org.jspecify.annotations.Nullable;
 
-/** A callback that a story can look at. */
+/** A callback that records its result for a test. */
 final class RecordingCallback<T> implements Callback<T> {
   private @Nullable Result<T> result;
 

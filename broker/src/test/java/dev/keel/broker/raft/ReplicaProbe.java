@@ -20,7 +20,7 @@ final class ReplicaProbe implements RoleListener<ListCommand, Integer> {
   private final DiskId disk;
   private final Loop loop;
   private final RaftHistory history;
-  private final ListStateMachine notebook;
+  private final ListStateMachine stateMachine;
   private @Nullable Leadership<ListCommand, Integer> latest;
   private @Nullable LeaderHint hint;
   private boolean leading;
@@ -30,7 +30,7 @@ final class ReplicaProbe implements RoleListener<ListCommand, Integer> {
     this.disk = disk;
     this.loop = loop;
     this.history = history;
-    this.notebook = new ListStateMachine(history);
+    this.stateMachine = new ListStateMachine(history);
   }
 
   @Override
@@ -60,8 +60,8 @@ final class ReplicaProbe implements RoleListener<ListCommand, Integer> {
     return hint;
   }
 
-  ListStateMachine notebook() {
-    return notebook;
+  ListStateMachine stateMachine() {
+    return stateMachine;
   }
 
   RecordingCallback<Integer> propose() {
@@ -85,9 +85,11 @@ final class ReplicaProbe implements RoleListener<ListCommand, Integer> {
 
   private RecordingCallback<Integer> propose(
       Leadership<ListCommand, Integer> leadership, long id, int bytes) {
-    ListCommand note = new ListCommand(id, leadership.term(), Bytes.wrap(new byte[bytes]));
+    ListCommand command = new ListCommand(id, leadership.term(), Bytes.wrap(new byte[bytes]));
     return ask(
-        leadership, done -> leadership.propose(note, done), result -> history.answered(id, result));
+        leadership,
+        done -> leadership.propose(command, done),
+        result -> history.answered(id, result));
   }
 
   RecordingCallback<Term> confirm() {
@@ -100,7 +102,7 @@ final class ReplicaProbe implements RoleListener<ListCommand, Integer> {
         Callback.of(
             term -> {
               check(!latestTerm.isAfter(term), "a term that had a successor is not confirmed");
-              check(notebook.ids().size() >= acknowledged, "a confirmed read is up to date");
+              check(stateMachine.ids().size() >= acknowledged, "a confirmed read is up to date");
             },
             failure -> check(failure.isRefusal(), "a confirmation fails with a refusal")));
   }

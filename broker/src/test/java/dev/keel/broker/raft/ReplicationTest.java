@@ -28,107 +28,108 @@ class ReplicationTest {
   private final RaftCluster cluster = new RaftCluster(1, 3, 1, StorageSettings.DEFAULT).startAll();
   private final World world = cluster.world;
   private final RaftMachine leader = cluster.preferred(GROUP);
-  private final RaftMachine follower = cluster.sites.get(1);
-  private final ReplicaProbe seat = leader.seat(GROUP);
+  private final RaftMachine follower = cluster.nodes.get(1);
+  private final ReplicaProbe replica = leader.replica(GROUP);
 
   @Test
   void manyCommandsShareAnEntryAndKeepTheirOrder() {
     long before = cluster.transport.messages();
 
-    List<RecordingCallback<Integer>> notes = Stream.generate(seat::propose).limit(5_000).toList();
-    cluster.await(notes.getLast());
+    List<RecordingCallback<Integer>> commands =
+        Stream.generate(replica::propose).limit(5_000).toList();
+    cluster.await(commands.getLast());
 
-    assertThat(notes).allMatch(RecordingCallback::isOk);
-    assertThat(seat.notebook().ids()).hasSize(5_000).isSorted();
+    assertThat(commands).allMatch(RecordingCallback::isOk);
+    assertThat(replica.stateMachine().ids()).hasSize(5_000).isSorted();
     assertThat(cluster.transport.messages() - before).isLessThan(30);
   }
 
   @Test
   void nothingIsAnsweredBeforeTheLeaderHasFlushed() {
-    leader.ledgers().stick();
-    RecordingCallback<Integer> note = seat.propose();
+    leader.raftLogs().stick();
+    RecordingCallback<Integer> command = replica.propose();
     world.runFor(ofMillis(300));
-    assertThat(note.isGiven()).isFalse();
+    assertThat(command.isGiven()).isFalse();
 
-    leader.ledgers().free();
+    leader.raftLogs().free();
 
-    assertThat(cluster.await(note).isOk()).isTrue();
+    assertThat(cluster.await(command).isOk()).isTrue();
   }
 
   @Test
   void nothingIsAnsweredBeforeAFollowerHasFlushed() {
-    cluster.others(leader).forEach(site -> site.ledgers().stick());
-    RecordingCallback<Integer> note = seat.propose();
+    cluster.others(leader).forEach(node -> node.raftLogs().stick());
+    RecordingCallback<Integer> command = replica.propose();
     world.runFor(Duration.ofSeconds(2));
-    assertThat(note.isGiven()).isFalse();
+    assertThat(command.isGiven()).isFalse();
 
-    follower.ledgers().free();
+    follower.raftLogs().free();
 
-    assertThat(cluster.await(note).isOk()).isTrue();
+    assertThat(cluster.await(command).isOk()).isTrue();
   }
 
   @Test
   void aVoteLeavesOnlyOnceItIsFlushed() {
-    cluster.sites.get(2).ledgers().stick();
-    cluster.transport.hold(parcel -> parcel.message() instanceof RaftRpc.Vote);
+    cluster.nodes.get(2).raftLogs().stick();
+    cluster.transport.hold(packet -> packet.message() instanceof RaftRpc.Vote);
 
     cluster.kill(leader);
     world.runFor(ofMillis(200));
     assertThat(cluster.transport.takeHeld()).isEmpty();
 
-    cluster.sites.get(2).ledgers().free();
+    cluster.nodes.get(2).raftLogs().free();
     world.runUntil(() -> !cluster.transport.takeHeld().isEmpty(), ofMillis(10));
   }
 
   @Test
   void aFullQueueRefusesAndMessagesStaySmall() {
-    List<RecordingCallback<Integer>> notes =
-        Stream.generate(() -> seat.proposeOfSize(100_000)).limit(200).toList();
-    world.runUntil(() -> notes.stream().allMatch(RecordingCallback::isGiven));
+    List<RecordingCallback<Integer>> commands =
+        Stream.generate(() -> replica.proposeOfSize(100_000)).limit(200).toList();
+    world.runUntil(() -> commands.stream().allMatch(RecordingCallback::isGiven));
 
-    assertThat(notes.subList(0, 160)).allMatch(RecordingCallback::isOk);
-    assertThat(notes.getLast().failure().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(commands.subList(0, 160)).allMatch(RecordingCallback::isOk);
+    assertThat(commands.getLast().failure().code()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(cluster.transport.longestBytes()).isLessThan(2 << 20);
   }
 
   @Test
   void anOversizedCommandIsRefused() {
-    assertThat(cluster.await(seat.proposeOfSize(5 << 20)).failure().code())
+    assertThat(cluster.await(replica.proposeOfSize(5 << 20)).failure().code())
         .isEqualTo(ErrorCode.TOO_LARGE);
   }
 
   @Test
   void aDeposedLeaderTellsWhatEnteredItsLogFromWhatDidNot() {
     cluster.transport.isolate(leader);
-    List<RecordingCallback<Integer>> notes = new ArrayList<>();
+    List<RecordingCallback<Integer>> commands = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
-      notes.add(seat.propose());
+      commands.add(replica.propose());
       world.runFor(ofMillis(1));
     }
 
-    cluster.await(notes.getLast());
+    cluster.await(commands.getLast());
 
-    assertThat(notes.getFirst().failure().outcome()).isEqualTo(Outcome.UNKNOWN);
-    assertThat(notes.getLast().failure().outcome()).isEqualTo(Outcome.REFUSED);
+    assertThat(commands.getFirst().failure().outcome()).isEqualTo(Outcome.UNKNOWN);
+    assertThat(commands.getLast().failure().outcome()).isEqualTo(Outcome.REFUSED);
   }
 
   @Test
   void whatAnOldTermProposesIsRefusedEvenIfItsLeaderLeadsAgain() {
-    var timer = seat.proposeLater();
+    var timer = replica.proposeLater();
     cluster.transport.isolate(leader);
-    world.runUntil(() -> cluster.allAreLedWithout(leader) && !seat.isLeading());
+    world.runUntil(() -> cluster.allAreLedWithout(leader) && !replica.isLeading());
     cluster.transport.heal();
-    world.runUntil(seat::isLeading);
+    world.runUntil(replica::isLeading);
 
     var late = cluster.await(timer.get());
 
     assertThat(late.failure().outcome()).isEqualTo(Outcome.REFUSED);
-    assertThat(cluster.await(seat.propose()).value()).as("notes in the log").isOne();
+    assertThat(cluster.await(replica.propose()).value()).as("notes in the log").isOne();
   }
 
   @Test
   void aBrokenStateMachineStopsTheProcess() {
-    seat.propose(ListStateMachine.POISON, 0);
+    replica.propose(ListStateMachine.POISON, 0);
 
     assertThatThrownBy(() -> world.runFor(ofMillis(200)))
         .hasRootCauseMessage("Broken invariant: no note is poisoned");
@@ -145,7 +146,7 @@ class ReplicationTest {
 
     cluster.commit(GROUP, 1, 0);
 
-    assertThat(requireNonNull(seat.hint()).term()).isEqualTo(new Term(1));
+    assertThat(requireNonNull(replica.hint()).term()).isEqualTo(new Term(1));
   }
 
   @Test

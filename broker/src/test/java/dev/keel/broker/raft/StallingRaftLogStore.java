@@ -12,7 +12,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Real ledgers on a disk that can be slow or stuck. What is written while it is stuck reaches
+ * Real Raft logs on a disk that can be slow or stuck. What is written while it is stuck reaches
  * storage only once it is freed, so a crash before then loses it.
  */
 final class StallingRaftLogStore implements RaftLogStore {
@@ -80,13 +80,13 @@ final class StallingRaftLogStore implements RaftLogStore {
   }
 
   @Override
-  public void append(VnodeId ledger, Bytes record) {
-    write(() -> real.append(ledger, record));
+  public void append(VnodeId group, Bytes record) {
+    write(() -> real.append(group, record));
   }
 
   @Override
-  public void replace(VnodeId ledger, List<Bytes> records) {
-    write(() -> real.replace(ledger, records));
+  public void replace(VnodeId group, List<Bytes> records) {
+    write(() -> real.replace(group, records));
   }
 
   @Override

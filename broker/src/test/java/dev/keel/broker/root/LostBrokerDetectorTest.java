@@ -9,25 +9,25 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LostBrokerDetectorTest {
-  private final PlannerFixture board = new PlannerFixture(5, 4);
+  private final PlannerFixture fixture = new PlannerFixture(5, 4);
   private final LostBrokerDetector lostBrokers = new LostBrokerDetector(10);
-  private final DiskId absent = board.disk(0);
+  private final DiskId absent = fixture.disk(0);
 
   private void pass(int rounds) {
-    IntStream.range(0, rounds).forEach(round -> lostBrokers.endRound(board.view(false)));
+    IntStream.range(0, rounds).forEach(round -> lostBrokers.endRound(fixture.view(false)));
   }
 
   private List<DiskId> lost() {
-    return lostBrokers.lost(board.view(false));
+    return lostBrokers.lost(fixture.view(false));
   }
 
   @Test
   void onlyAnUnbrokenAbsenceCounts() {
-    board.down.add(absent);
+    fixture.down.add(absent);
     pass(10);
-    board.down.clear();
+    fixture.down.clear();
     pass(1);
-    board.down.add(absent);
+    fixture.down.add(absent);
     pass(10);
     assertThat(lost()).isEmpty();
 
@@ -37,9 +37,9 @@ class LostBrokerDetectorTest {
 
   @Test
   void aSpellInTheMinorityStartsTheCountAgain() {
-    board.down.add(absent);
+    fixture.down.add(absent);
     pass(10);
-    lostBrokers.endRound(board.view(true));
+    lostBrokers.endRound(fixture.view(true));
     pass(10);
 
     assertThat(lost()).isEmpty();
@@ -47,11 +47,11 @@ class LostBrokerDetectorTest {
 
   @Test
   void aNewLeaderKeepsABrokerForLostUntilItIsUp() {
-    board.map = board.map.withLost(List.of(absent));
-    board.down.add(absent);
+    fixture.map = fixture.map.withLost(List.of(absent));
+    fixture.down.add(absent);
     assertThat(lost()).containsExactly(absent);
 
-    board.down.clear();
+    fixture.down.clear();
     assertThat(lost()).isEmpty();
   }
 }

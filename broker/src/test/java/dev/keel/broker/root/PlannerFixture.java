@@ -26,10 +26,13 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** A cluster on paper: a map and who is up. Each move that is planned is made at once. */
+/**
+ * A cluster map and each broker's liveness, with no real brokers. Each planned move is made at
+ * once.
+ */
 final class PlannerFixture {
   final Set<DiskId> down = new HashSet<>();
-  final Set<DiskId> limping = new HashSet<>();
+  final Set<DiskId> degraded = new HashSet<>();
   final Set<DiskId> full = new HashSet<>();
   ClusterMap map;
   private int brokersEver;
@@ -116,7 +119,7 @@ final class PlannerFixture {
     for (Broker broker : map.roster()) {
       DiskId disk = broker.disk();
       BrokerCondition condition =
-          new BrokerCondition(false, false, limping.contains(disk), full.contains(disk));
+          new BrokerCondition(false, false, degraded.contains(disk), full.contains(disk));
       liveness.put(
           disk,
           new BrokerLiveness(

@@ -20,168 +20,168 @@ class ReplicaPlannerTest {
   @ParameterizedTest
   @CsvSource({"3,64", "4,64", "5,4", "6,64", "7,64", "12,64", "50,256", "400,256"})
   void aNewClusterNeedsNoMove(int brokers, int vnodes) {
-    PlannerFixture board = new PlannerFixture(brokers, vnodes);
+    PlannerFixture fixture = new PlannerFixture(brokers, vnodes);
 
-    assertThat(board.settle()).isEmpty();
-    assertEven(board);
+    assertThat(fixture.settle()).isEmpty();
+    assertEven(fixture);
   }
 
   @ParameterizedTest
   @CsvSource({"3,64", "5,64", "12,64", "50,256", "400,256"})
   void aNewDiskTakesThePlaceOfAWipedOneAndNothingElseMoves(int brokers, int vnodes) {
-    PlannerFixture board = new PlannerFixture(brokers, vnodes);
-    board.settle();
-    DiskId wiped = board.disk(1);
-    int held = board.vnodesOf(wiped).size();
+    PlannerFixture fixture = new PlannerFixture(brokers, vnodes);
+    fixture.settle();
+    DiskId wiped = fixture.disk(1);
+    int held = fixture.vnodesOf(wiped).size();
 
-    board.lose(wiped);
-    board.add();
+    fixture.lose(wiped);
+    fixture.add();
 
-    assertThat(board.settle()).hasSize(held).allMatch(move -> wiped.equals(move.out()));
-    assertEven(board);
+    assertThat(fixture.settle()).hasSize(held).allMatch(move -> wiped.equals(move.out()));
+    assertEven(fixture);
   }
 
   @ParameterizedTest
   @CsvSource({"3,64,1", "3,64,9", "6,64,6", "50,256,5", "400,256,40"})
   void addedBrokersGetTheirShareAndNoReplicaMovesTwice(int brokers, int vnodes, int added) {
-    PlannerFixture board = new PlannerFixture(brokers, vnodes);
-    List<DiskId> newcomers = Stream.generate(board::add).limit(added).toList();
+    PlannerFixture fixture = new PlannerFixture(brokers, vnodes);
+    List<DiskId> newcomers = Stream.generate(fixture::add).limit(added).toList();
 
-    List<ReplicaMove> moves = board.settle();
+    List<ReplicaMove> moves = fixture.settle();
 
-    assertEven(board);
+    assertEven(fixture);
     assertThat(moves)
-        .hasSize(newcomers.stream().mapToInt(disk -> board.vnodesOf(disk).size()).sum());
+        .hasSize(newcomers.stream().mapToInt(disk -> fixture.vnodesOf(disk).size()).sum());
   }
 
   @ParameterizedTest
   @CsvSource({"4,64", "12,64", "50,256", "400,256"})
   void sharesStayEvenThroughLossesAndAdditions(int brokers, int vnodes) {
-    PlannerFixture board = new PlannerFixture(brokers, vnodes);
+    PlannerFixture fixture = new PlannerFixture(brokers, vnodes);
     Random random = new Random(1);
     for (int turn = 0; turn < 20; turn++) {
-      board.lose(board.disk(random.nextInt(brokers)));
-      board.settle();
-      assertEven(board);
-      board.add();
-      board.settle();
-      assertEven(board);
+      fixture.lose(fixture.disk(random.nextInt(brokers)));
+      fixture.settle();
+      assertEven(fixture);
+      fixture.add();
+      fixture.settle();
+      assertEven(fixture);
     }
   }
 
   @Test
   void aRepairPrefersABrokerThatIsAPartnerAlready() {
-    PlannerFixture board = new PlannerFixture(12, 64);
+    PlannerFixture fixture = new PlannerFixture(12, 64);
 
-    board.lose(board.disk(0));
-    board.settle();
+    fixture.lose(fixture.disk(0));
+    fixture.settle();
 
-    assertThat(board.map.serving().stream().map(Broker::disk).mapToLong(board::partners))
+    assertThat(fixture.map.serving().stream().map(Broker::disk).mapToLong(fixture::partners))
         .allMatch(partners -> partners <= 7);
   }
 
   @Test
   void repairsComeFirstAndOnlyAFewAtOnce() {
-    PlannerFixture board = new PlannerFixture(3, 64);
-    DiskId lost = board.disk(0);
-    board.lose(lost);
-    board.add();
-    board.add();
+    PlannerFixture fixture = new PlannerFixture(3, 64);
+    DiskId lost = fixture.disk(0);
+    fixture.lose(lost);
+    fixture.add();
+    fixture.add();
 
-    List<ReplicaMove> moves = board.plan();
+    List<ReplicaMove> moves = fixture.plan();
 
     assertThat(moves)
         .hasSizeBetween(1, 2 * ReplicaPlanner.MAX_CONCURRENT_REPAIRS)
         .allMatch(move -> lost.equals(move.out()));
-    assertThat(board.plan()).isEqualTo(moves);
+    assertThat(fixture.plan()).isEqualTo(moves);
   }
 
   @Test
   void leadershipsArePassedOnOneAtATime() {
-    PlannerFixture board = new PlannerFixture(3, 64);
-    Map<VnodeId, ReplicaSet> replicaSets = board.map.replicaSets();
-    replicaSets.replaceAll((group, replicaSet) -> replicaSet.ledBy(board.disk(0)));
-    board.map = board.map.withReplicaSets(replicaSets);
+    PlannerFixture fixture = new PlannerFixture(3, 64);
+    Map<VnodeId, ReplicaSet> replicaSets = fixture.map.replicaSets();
+    replicaSets.replaceAll((group, replicaSet) -> replicaSet.ledBy(fixture.disk(0)));
+    fixture.map = fixture.map.withReplicaSets(replicaSets);
 
-    board.plan();
+    fixture.plan();
 
-    assertThat(board.leads(board.disk(0))).isEqualTo(63);
+    assertThat(fixture.leads(fixture.disk(0))).isEqualTo(63);
   }
 
   @Test
   void aMoveToABrokerThatGoesDownIsCalledOff() {
-    PlannerFixture board = new PlannerFixture(3, 64);
-    DiskId newcomer = board.add();
-    board.plan();
+    PlannerFixture fixture = new PlannerFixture(3, 64);
+    DiskId newcomer = fixture.add();
+    fixture.plan();
 
-    board.down.add(newcomer);
+    fixture.down.add(newcomer);
 
-    assertThat(board.plan()).isNotEmpty().allMatch(ReplicaMove::cancelled);
+    assertThat(fixture.plan()).isNotEmpty().allMatch(ReplicaMove::cancelled);
   }
 
   @Test
-  void aRepairLeavesALimpingNewcomerOnlyForAFitOne() {
-    PlannerFixture board = new PlannerFixture(3, 2);
-    board.lose(board.disk(0));
-    DiskId newcomer = board.add();
-    board.plan();
+  void aRepairLeavesADegradedNewcomerOnlyForAFitOne() {
+    PlannerFixture fixture = new PlannerFixture(3, 2);
+    fixture.lose(fixture.disk(0));
+    DiskId newcomer = fixture.add();
+    fixture.plan();
 
-    board.limping.add(newcomer);
-    assertThat(board.plan()).isNotEmpty().noneMatch(ReplicaMove::cancelled);
+    fixture.degraded.add(newcomer);
+    assertThat(fixture.plan()).isNotEmpty().noneMatch(ReplicaMove::cancelled);
 
-    board.add();
-    assertThat(board.plan()).isNotEmpty().allMatch(ReplicaMove::cancelled);
+    fixture.add();
+    assertThat(fixture.plan()).isNotEmpty().allMatch(ReplicaMove::cancelled);
   }
 
   @Test
   void aFullDiskTakesOnlyTheReplicasThatNoOtherCan() {
-    PlannerFixture board = new PlannerFixture(3, 64);
-    DiskId full = board.add();
-    board.full.add(full);
-    assertThat(board.settle()).isEmpty();
+    PlannerFixture fixture = new PlannerFixture(3, 64);
+    DiskId full = fixture.add();
+    fixture.full.add(full);
+    assertThat(fixture.settle()).isEmpty();
 
-    board.lose(board.disk(0));
-    board.add();
-    board.settle();
-    assertThat(board.vnodesOf(full)).isEmpty();
+    fixture.lose(fixture.disk(0));
+    fixture.add();
+    fixture.settle();
+    assertThat(fixture.vnodesOf(full)).isEmpty();
 
-    board.lose(board.disk(0));
-    board.settle();
-    assertThat(board.vnodesOf(full)).hasSize(64);
+    fixture.lose(fixture.disk(0));
+    fixture.settle();
+    assertThat(fixture.vnodesOf(full)).hasSize(64);
   }
 
   @Test
-  void aBrokerThatIsOnlyDownOrLimpingKeepsItsShareAndIsGivenNoMore() {
-    PlannerFixture board = new PlannerFixture(6, 64);
-    board.settle();
-    ClusterMap before = board.map;
-    board.down.add(board.disk(0));
-    board.limping.add(board.disk(3));
-    board.limping.add(board.add());
+  void aBrokerThatIsOnlyDownOrDegradedKeepsItsShareAndIsGivenNoMore() {
+    PlannerFixture fixture = new PlannerFixture(6, 64);
+    fixture.settle();
+    ClusterMap before = fixture.map;
+    fixture.down.add(fixture.disk(0));
+    fixture.degraded.add(fixture.disk(3));
+    fixture.degraded.add(fixture.add());
 
-    board.settle();
+    fixture.settle();
 
-    assertThat(board.map.replicaSets()).isEqualTo(before.replicaSets());
+    assertThat(fixture.map.replicaSets()).isEqualTo(before.replicaSets());
   }
 
   @Test
   void theRootHasFiveReplicasOnlyWhileFiveBrokersServe() {
-    PlannerFixture board = new PlannerFixture(5, 4);
-    DiskId lost = board.disk(2);
+    PlannerFixture fixture = new PlannerFixture(5, 4);
+    DiskId lost = fixture.disk(2);
 
-    board.lose(lost);
-    board.settle();
-    assertThat(board.map.root().disks()).hasSize(3).doesNotContain(lost);
+    fixture.lose(lost);
+    fixture.settle();
+    assertThat(fixture.map.root().disks()).hasSize(3).doesNotContain(lost);
 
-    board.add();
-    board.settle();
-    assertThat(board.map.root().disks()).hasSize(5);
+    fixture.add();
+    fixture.settle();
+    assertThat(fixture.map.root().disks()).hasSize(5);
   }
 
-  private static void assertEven(PlannerFixture board) {
-    assertThat(board.spreadOf(disk -> board.vnodesOf(disk).size()))
+  private static void assertEven(PlannerFixture fixture) {
+    assertThat(fixture.spreadOf(disk -> fixture.vnodesOf(disk).size()))
         .as("replicas")
         .isLessThanOrEqualTo(1);
-    assertThat(board.spreadOf(board::leads)).as("leaderships").isLessThanOrEqualTo(1);
+    assertThat(fixture.spreadOf(fixture::leads)).as("leaderships").isLessThanOrEqualTo(1);
   }
 }

@@ -1,7 +1,7 @@
 package dev.keel.storage.catalog;
 
 /**
- * A stretch of this broker's history. Appends to all segments are counted together, for the life of
- * the disk, and a span is those from {@code first} up to but not including {@code end}.
+ * A range of this broker's append numbers, from {@code first} inclusive to {@code end} exclusive.
+ * Appends to all segments share one counter, for the life of the disk.
  */
 public record AppendSpan(long first, long end) {}

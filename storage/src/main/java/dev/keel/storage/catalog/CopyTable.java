@@ -6,8 +6,9 @@ import dev.keel.protocol.segment.SegmentId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a copy by its segment, on the path of every append. The copies are the links of their own
- * chains, so a look-up touches one slot and the copy, where a map would touch four objects more.
+ * An intrusive hash table from segment to copy, used by every append. The copies are the links of
+ * its chains, so a lookup touches one slot and the copy, where a {@code HashMap} would touch four
+ * more objects.
  */
 final class CopyTable {
   /** Spreads numbers that lie close together: 2^64 divided by the golden ratio. */

@@ -8,7 +8,10 @@ import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.CopyVersionId;
 import java.nio.ByteBuffer;
 
-/** One writing of a segment's records to this disk. There is a second only after damage. */
+/**
+ * The positions and sizes of one version of a segment copy. A copy gets a second version only when
+ * it is rewritten after damage.
+ */
 public final class CopyVersion {
   public static final long NO_APPEND = -1;
 

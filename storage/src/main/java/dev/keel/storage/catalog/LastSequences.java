@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Each producer's last sequence number in a copy, in the order in which they first wrote. */
 final class LastSequences {
-  /** So few are found sooner by looking at each than through an index. */
+  /** Up to this many producers, a linear search beats an index. */
   private static final int MAX_LINEAR_SEARCH = 8;
 
   private static final long[] NONE = {};

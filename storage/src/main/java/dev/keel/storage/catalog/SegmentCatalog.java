@@ -21,9 +21,9 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * The state that a sequence of changes leads to. The data loop has one catalog, which is up to
- * date. The sorter has another, which follows behind, so that a checkpoint costs the data loop
- * nothing.
+ * The metadata of all segment copies on this broker, built by applying {@link SegmentChange}s in
+ * order. The data loop has one catalog, which is up to date. The sorter has another, which lags, so
+ * that a checkpoint costs the data loop nothing.
  */
 public final class SegmentCatalog {
   private static final SegmentCopy UNKNOWN = emptyCopy(CopyState.OPEN);
@@ -58,12 +58,12 @@ public final class SegmentCatalog {
         : UNKNOWN;
   }
 
-  /** Whether an edition's records are still wanted. One that is dead never comes back. */
+  /** Whether a version's records are still wanted. One that is dead never comes back. */
   public boolean isLive(CopyVersionId versionId) {
     return copy(versionId.segment()).has(versionId.number());
   }
 
-  /** The live editions that may have records in a hole. */
+  /** The live versions that may have records in an unreadable span. */
   public List<CopyVersionId> versionsTouchedBy(UnreadableSpan unreadableSpan) {
     List<CopyVersionId> touched = new ArrayList<>();
     forEach(
@@ -75,7 +75,7 @@ public final class SegmentCatalog {
     return touched;
   }
 
-  /** The segments whose copies have yet to be mended. */
+  /** The segments whose copies have yet to be repaired. */
   public List<SegmentId> damaged() {
     List<SegmentId> damaged = new ArrayList<>();
     forEach(
@@ -87,7 +87,7 @@ public final class SegmentCatalog {
   /**
    * Applies a change, and says whether it made any difference.
    *
-   * @param onDead is shown each edition that the change makes needless
+   * @param onDead is called with each version whose records the change makes garbage
    */
   public boolean apply(SegmentChange change, Consumer<CopyVersion> onDead) {
     return switch (change) {

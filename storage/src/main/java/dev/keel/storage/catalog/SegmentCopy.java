@@ -11,11 +11,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog's account of this broker's copy of one segment.
+ * The metadata of this broker's copy of one segment.
  *
- * <p>When a copy is found damaged, what it held becomes its remains, and it begins again, empty.
- * The remains can still be read where they are sound, by readers and by whoever mends this copy or
- * another. They go only when the new edition holds all that they did, or all that was agreed.
+ * <p>When a copy is found damaged, its records become the damaged version, and a new version starts
+ * empty. Fetches and repairs can still read the intact parts of the damaged version. That is
+ * dropped only when the new version reaches the same end, or the copy is marked complete.
  */
 public final class SegmentCopy {
   // These three are for the CopyTable.
@@ -37,7 +37,7 @@ public final class SegmentCopy {
     return copyState;
   }
 
-  /** The edition that appends go to. */
+  /** The version that appends go to. */
   public CopyVersion current() {
     return current;
   }
@@ -84,7 +84,10 @@ public final class SegmentCopy {
     }
   }
 
-  /** If it is a half-made edition that is damaged, the remains stay, for they reach further. */
+  /**
+   * If a partly repaired version is damaged in turn, the older damaged version stays, since it
+   * reaches further.
+   */
   void startNewVersion(Consumer<CopyVersion> onDead) {
     if (damagedVersion == null) {
       damagedVersion = current;

@@ -5,8 +5,8 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.CopyVersionId;
 
 /**
- * What cannot be read: whatever the editions from {@code first} to {@code last}, both included, had
- * appended during a span.
+ * The records that damage may have made unreadable: those appended during {@code span} to the copy
+ * versions from {@code first} to {@code last}, inclusive.
  */
 public record UnreadableSpan(AppendSpan span, CopyVersionId first, CopyVersionId last) {
   boolean mayTouch(TopicId topic) {

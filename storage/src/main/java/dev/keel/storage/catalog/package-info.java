@@ -1,6 +1,6 @@
 /**
- * What is known of each segment without reading its records: its tally, its fence, and when its
- * records were written.
+ * The in-memory metadata of each segment copy: its positions, its producers' sequence numbers, its
+ * fence, and when its records were appended.
  */
 @NullMarked
 package dev.keel.storage.catalog;

@@ -5,7 +5,7 @@ import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import java.nio.ByteBuffer;
 
-/** All of a batch but its records. In every kind of file it lies just before them. */
+/** A batch's metadata, which precedes its records in every kind of file. */
 public record BatchHeader(
     long position,
     int count,

@@ -9,7 +9,10 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
-/** Reads what a {@link ChunkWriter} wrote. Nothing is given out before its checksum is verified. */
+/**
+ * Reads the checksummed chunks that a {@link ChunkWriter} wrote, and verifies each before returning
+ * it.
+ */
 public final class ChunkReader {
   private ChunkReader() {}
 

@@ -5,7 +5,10 @@ import dev.keel.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** Writes chunks of any length, one after another, through a buffer of fixed size. */
+/**
+ * Writes chunks, which are byte sequences of any length that end in a CRC32C, through a buffer of
+ * fixed size.
+ */
 public final class ChunkWriter {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
 
@@ -14,7 +17,7 @@ public final class ChunkWriter {
   private final CRC32C checksum = new CRC32C();
   private long written;
 
-  /** How much of the buffer the checksum has taken in, or belongs to earlier chunks. */
+  /** How much of the buffer is already in the checksum, or belongs to earlier chunks. */
   private int checksummedBytes;
 
   /** The buffer is this writer's until it has flushed for the last time. */

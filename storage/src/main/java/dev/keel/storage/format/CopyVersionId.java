@@ -4,8 +4,8 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 
 /**
- * The name under which records are kept. A copy that is damaged is written again as a new edition,
- * and for a while the disk holds both.
+ * The key by which sorted files order records: a segment and a version number. A damaged copy is
+ * rewritten as a new version, and for a while the disk holds both.
  */
 public record CopyVersionId(SegmentId segment, int number) implements Comparable<CopyVersionId> {
 

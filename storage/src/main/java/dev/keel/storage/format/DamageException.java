@@ -3,7 +3,10 @@ package dev.keel.storage.format;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** A file does not hold what was flushed to it. The message is one plain sentence. */
+/**
+ * A file is corrupt or unreadable: it does not return what was flushed to it. The message is one
+ * plain sentence.
+ */
 public final class DamageException extends UncheckedIOException {
   private final String file;
   private final boolean certain;

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** The kinds of file. Each begins with a chunk that holds its kind, its version and one number. */
+/**
+ * The kinds of storage file, with their names and headers. A header holds a magic number, a format
+ * version and one value.
+ */
 public enum FileKind {
   JOURNAL("journal", 0x4b4a4e4c, 1),
   SORTED("sorted", 0x4b535254, 3),
@@ -29,12 +32,15 @@ public enum FileKind {
     return String.format(Locale.ROOT, "%s-%012d", prefix, number);
   }
 
-  /** The name under which a file is made, so that its real name never holds half of one. */
+  /**
+   * The name under which a file is written before it is renamed, so that a partial file never has
+   * the real name.
+   */
   public String temporaryName(long number) {
     return fileName(number) + ".new";
   }
 
-  /** Whether a name is that of a file of this kind, or of a draft of one. */
+  /** Whether a name is that of a file of this kind, finished or temporary. */
   public boolean owns(String name) {
     return name.startsWith(prefix + "-");
   }

@@ -1,6 +1,6 @@
 package dev.keel.storage.format;
 
-/** One reading through some files in search of damage, which can be spread over a long time. */
+/** One incremental pass over a set of files that verifies their checksums. */
 public interface ScrubPass {
   /** Checks about so many more bytes, and says whether any are left. */
   boolean step(int bytes);

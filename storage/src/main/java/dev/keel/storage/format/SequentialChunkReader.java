@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
-/** Reads a file's chunks from first to last with few calls, through one buffer. */
+/** Reads a file's chunks in order through a read-ahead buffer. */
 public final class SequentialChunkReader {
   private final DiskFile file;
   private final String name;

@@ -4,7 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * A file is whole, but of another version's making. That is no damage, and no reason to drop it.
+ * A file is intact, but has a format version that this build cannot read. That is not damage, so
+ * the file is left alone.
  */
 public final class UnknownFormatException extends UncheckedIOException {
   public UnknownFormatException(String file) {

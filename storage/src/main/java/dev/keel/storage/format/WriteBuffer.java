@@ -8,12 +8,12 @@ import java.util.Deque;
 import java.util.zip.CRC32C;
 
 /**
- * An endless run of bytes in memory, of which only the newest stretch is kept. It lies outside the
- * heap, in pages that are made when first needed and then used again, so it gives the collector
- * nothing to do. A byte's address is the number of bytes before it.
+ * An append-only off-heap buffer, from which the oldest bytes are released. Its pages are allocated
+ * on demand and reused, so it makes no garbage. A byte's address is the number of bytes appended
+ * before it.
  *
- * <p>One loop writes and releases. Another may read what it has been told of by a message, for as
- * long as the writer is known not to release that.
+ * <p>One loop writes and releases. Another may read the addresses that it has been sent in a
+ * message, for as long as the writer is known not to release them.
  */
 public final class WriteBuffer {
   private final int pageBytes;
@@ -49,7 +49,7 @@ public final class WriteBuffer {
     }
   }
 
-  /** Only for a tape that holds nothing but longs, so that none lies across two pages. */
+  /** Only for a buffer that holds nothing but longs, so that none lies across two pages. */
   public void putLong(long value) {
     pageAtEnd().putLong(within(end), value);
     end += Long.BYTES;
@@ -105,7 +105,9 @@ public final class WriteBuffer {
     }
   }
 
-  /** Leaves to the collector the spare pages that have not been needed since the last call. */
+  /**
+   * Leaves to the garbage collector the spare pages that have not been needed since the last call.
+   */
   public void dropIdlePages() {
     for (int dropped = 0; dropped < idlePages; dropped++) {
       spare.removeLast();

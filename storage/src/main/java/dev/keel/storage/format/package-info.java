@@ -1,6 +1,6 @@
 /**
- * What all of storage's files are made of: chunks, each of which ends in a checksum, and a first
- * chunk that names the format.
+ * The building blocks of all storage files: checksummed chunks, file headers and batch headers. The
+ * write buffer is here too.
  */
 @NullMarked
 package dev.keel.storage.format;

@@ -4,7 +4,7 @@ import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.WriteBuffer;
 
 /**
- * One turn's changes, which lie on a tape just as they will in the journal.
+ * One turn's segment changes, as a range of the write buffer. The journal writes the same bytes.
  *
  * @param to the address after the last of them
  * @param appendedBytes how much of that is appends

@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Puts changes on the tape. This is the only time that they are encoded: the journal, the sorter
- * and reads of the newest batches all take their bytes from there.
+ * Encodes segment changes into the write buffer. They are encoded only once: the journal, the
+ * sorter and reads of the newest batches all use these bytes.
  */
 public final class ChangeEncoder {
   private final WriteBuffer writeBuffer;
@@ -32,12 +32,12 @@ public final class ChangeEncoder {
     return address;
   }
 
-  /** Says that a batch of this turn looks worth keeping where the journal puts it. */
+  /** Counts a batch of this turn as a reason to retain its journal file. */
   public void countKeepable(int batchBytes) {
     keepableBytes += batchBytes;
   }
 
-  /** Counts a change that takes room in the journal, whether or not the tape needs it. */
+  /** Counts a change that takes space in the journal, whether or not the write buffer needs it. */
   public void count(SegmentChange change) {
     switch (change) {
       case SegmentChange.Append append -> appendedBytes += append.sizeBytes();
@@ -47,7 +47,7 @@ public final class ChangeEncoder {
     }
   }
 
-  /** Takes all the changes since the last cut, as an entry, unless there are none. */
+  /** Takes all the changes since the last call, as one entry, unless there are none. */
   public List<JournalEntry> takeEntries() {
     ChangeBatch changes =
         new ChangeBatch(

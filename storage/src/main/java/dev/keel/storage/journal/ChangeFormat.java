@@ -5,7 +5,7 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.BatchHeader;
 import java.nio.ByteBuffer;
 
-/** How a change is laid out, on the tape and in the journal alike. */
+/** The binary encoding of a segment change, in the write buffer and in the journal alike. */
 public final class ChangeFormat {
   private static final byte APPEND = 2;
   private static final byte ADVANCE = 3;

@@ -2,7 +2,7 @@ package dev.keel.storage.journal;
 
 import java.util.stream.Stream;
 
-/** How far a copy of a segment is through its life. It never goes back. */
+/** The lifecycle state of a segment copy. It only moves forward. */
 public enum CopyState {
   OPEN(0),
   FENCED(1),

@@ -14,7 +14,7 @@ import java.time.Duration;
  *
  * <p>The watermark is written after a group's fsync, so it is never ahead of an undamaged journal,
  * and before the group is acknowledged, so it covers every acknowledgment when the process dies.
- * Its own fsync runs in the background, so a power cut can take it back to the last of those.
+ * Its own fsync runs in the background, so a power cut can roll it back to the last such fsync.
  *
  * <p>The methods belong to the journal's loop.
  */

@@ -16,28 +16,27 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Group commit. Whatever units arrive during one flush are written together and share the next.
+ * The write-ahead log, with group commit: the units that arrive during one fsync are written
+ * together and share the next.
  *
- * <p>A group is written only once the one before it is flushed, and each unit says how many were
- * flushed before it. By that and the {@link FlushWatermarkFile}, {@link JournalReplay} tells damage
- * from a torn tail. A file is written by one run of the process only, so what a recovery has
- * dropped can never be completed or come back.
+ * <p>A group is written only once the one before it is flushed, and each unit records how many were
+ * flushed before it. By that count and the {@link FlushWatermarkFile}, {@link JournalReplay} tells
+ * damage from a torn tail. A file is written by one boot only, so a unit that a recovery has
+ * dropped can never reappear.
  *
- * <p>A group that finds no room waits, and is written again in the same place with the same bytes.
+ * <p>On a full disk a group waits, and is written again at the same offset with the same bytes.
  */
 public final class Journal {
 
   /** Watches what is flushed, on the journal's loop. */
   public interface Observer {
-    /** Hears of every unit, in order, before its writer does. */
+    /** Called for every unit, in order, before its writer is notified. */
     void onFlushed(JournalUnit unit);
 
-    /** Hears that a group's writers have all been told, so that the journal may start afresh. */
+    /** Called once a group's writers have all been notified, when the journal may be rolled. */
     void afterCommit(Journal journal);
 
-    /**
-     * Whether the file that is being written must end once it is full, even with no spare ready.
-     */
+    /** Whether the current file must roll once it is full, even with no spare ready. */
     boolean mustRollWhenFull();
   }
 
@@ -87,9 +86,9 @@ public final class Journal {
   }
 
   /**
-   * Moves on to a new and empty file, so that all the others can go. Call it on the journal's loop.
+   * Rolls to a new file, so that all the others can be trimmed. Call it on the journal's loop.
    *
-   * @return the new file's number, unless there is no room for one
+   * @return the new file's number, unless there is no space for one
    */
   public OptionalLong rollNow() {
     // Units that are half written here must be finished here, or a recovery would find them twice.
@@ -105,7 +104,9 @@ public final class Journal {
     }
   }
 
-  /** Any loop may call this. {@code flushed} hears, on the journal's, how many units now are. */
+  /**
+   * Any loop may call this. {@code flushed} gets the count of flushed units, on the journal's loop.
+   */
   void submit(List<JournalEntry> entries, LongConsumer flushed) {
     loop.execute(() -> enqueue(new Submission(entries, flushed)));
   }
@@ -153,7 +154,7 @@ public final class Journal {
     loop.schedule(DiskFullRetries.WRITE, this::commit);
   }
 
-  /** Until the spare is ready, the full file grows, unless it is awaited. */
+  /** Until the spare is ready, the full file grows, unless the observer requires a roll. */
   private void rollIfFull(JournalFile file) {
     boolean full = file.usedBytes() >= settings.fileBytes();
     if (full && spare != null) {

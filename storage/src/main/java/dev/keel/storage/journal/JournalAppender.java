@@ -8,12 +8,15 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** One loop's way into the journal. It makes a unit of all that the loop writes in a turn. */
+/**
+ * Appends one loop's writes to the journal, as one atomic unit for each turn, and runs callbacks
+ * when they are flushed.
+ */
 public final class JournalAppender {
   /** After a flush this slow, an idle loop times another, to find out if the disk has recovered. */
   private static final Duration SLOW_FLUSH = Duration.ofMillis(100);
 
-  /** A flush that is too quick for that must not stand for the disk for good, either. */
+  /** How long the last flush's latency is reported while no flush is in progress. */
   private static final Duration FLUSH_TIME_EXPIRY = Duration.ofSeconds(1);
 
   private record Waiter(long units, Runnable task) {}
@@ -72,7 +75,9 @@ public final class JournalAppender {
         now - lastFlushedAtNanos < FLUSH_TIME_EXPIRY.toNanos() ? lastFlushNanos : 0);
   }
 
-  /** Deferred tasks write too, so this steps behind them for as long as the unit keeps growing. */
+  /**
+   * Deferred tasks write too, so this defers itself again for as long as the unit keeps growing.
+   */
   private void submitIfUnchanged(int sizeBefore) {
     int size = writes;
     if (size > sizeBefore) {

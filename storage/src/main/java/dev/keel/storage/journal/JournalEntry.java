@@ -2,7 +2,7 @@ package dev.keel.storage.journal;
 
 import dev.keel.storage.format.ChunkWriter;
 
-/** Something that the journal remembers. */
+/** One item of a journal unit: a Raft log write, or a batch of segment changes. */
 public sealed interface JournalEntry permits RaftLogWrite, ChangeBatch {
   int sizeBytes();
 

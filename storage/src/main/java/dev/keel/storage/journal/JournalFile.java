@@ -23,8 +23,8 @@ final class JournalFile {
   }
 
   /**
-   * Makes a journal file out of the file named {@code temporary}, whatever that holds. It takes its
-   * real name only once its header is flushed, so a bad header is always damage.
+   * Makes a journal file out of the file named {@code temporary}, whatever that holds. It is
+   * renamed only once its header is flushed, so a bad header is always damage.
    */
   static JournalFile create(Disk disk, String temporary, long number, long salt) {
     JournalFile created = new JournalFile(number, salt, disk.openUncached(temporary));

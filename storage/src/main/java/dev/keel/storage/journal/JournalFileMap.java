@@ -4,11 +4,14 @@ import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
 import java.util.Arrays;
 
-/** Where the changes on the tape lie in one of the journal's files. */
+/**
+ * Maps write buffer addresses to offsets in one journal file, so that a sorted file can point to
+ * batches there instead of copying them.
+ */
 public final class JournalFileMap {
   private final long number;
 
-  // For each unit that has changes: its address on the tape, and its offset in the file.
+  // For each unit that has changes: its address in the write buffer, and its offset in the file.
   private long[] addresses = new long[1];
   private long[] offsets = new long[1];
   private int units;

@@ -14,14 +14,17 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Gets the journal's next file ready, away from the journal's loop. A file that already has its
- * blocks flushes faster than one that grows, so a spare is an old file, or is filled with zeros.
+ * Prepares the journal's next file (the spare) off the journal's loop. An fsync is faster on a file
+ * whose blocks are already allocated, so a spare is a recycled file, or is filled with zeros.
  */
 public final class JournalFilePreallocator {
-  /** With room for fewer files than this, a spare is not filled in advance. */
+  /** With space for fewer files than this, a spare is not filled in advance. */
   private static final int MIN_FREE_FILES_TO_FILL = 4;
 
-  /** While files are being kept, filling the next would write as much as its records do. */
+  /**
+   * A spare is not filled if one of this many files before it was retained: filling would double
+   * the writes.
+   */
   private static final int FILES_LOOKED_BACK = 4;
 
   private static final int FILL_STEP_BYTES = 512 << 10;
@@ -31,7 +34,7 @@ public final class JournalFilePreallocator {
   private final JournalSettings settings;
   private final Deque<String> reusable = new ArrayDeque<>();
 
-  /** The files that hold records for good, whether or not the journal still needs them. */
+  /** The files that sorted files point into, whether or not the journal still needs them. */
   private final NavigableSet<Long> retained = new TreeSet<>();
 
   private long firstKept;
@@ -43,7 +46,7 @@ public final class JournalFilePreallocator {
     this.firstKept = firstKept;
   }
 
-  /** Takes back the files below {@code number}, which a checkpoint has made needless. */
+  /** Recycles the files below {@code number}, which a checkpoint has made obsolete. */
   public void releaseBelow(long number) {
     for (; firstKept < number; firstKept++) {
       if (!retained.contains(firstKept)) {
@@ -53,7 +56,7 @@ public final class JournalFilePreallocator {
     keepAtMost(settings.filesKept());
   }
 
-  /** Sees that a file is neither reused nor deleted until it is given up. */
+  /** Keeps a file from being reused or deleted until {@link #stopRetaining}. */
   public void retain(long number) {
     retained.add(number);
   }
@@ -74,14 +77,14 @@ public final class JournalFilePreallocator {
     keepAtMost(0);
   }
 
-  /** Any loop may call this. {@code ready} runs on the spares' loop. */
+  /** Any loop may call this. {@code ready} runs on the preallocator's loop. */
   void requestSpare(long number, long salt, Consumer<JournalFile> ready) {
     loop.execute(() -> prepare(number, salt, ready));
   }
 
   private void prepare(long number, long salt, Consumer<JournalFile> ready) {
     if (isReleased(number)) {
-      return; // The journal has started afresh meanwhile.
+      return; // The journal has rolled past this file meanwhile.
     }
     String temporary =
         reusable.isEmpty() ? FileKind.JOURNAL.temporaryName(number) : reusable.remove();

@@ -12,10 +12,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Reads the journal back. Each file counts up to its first unit that is not whole. That is a torn
- * tail, unless something shows that the unit had been flushed: a later unit in the file that says
- * so, a later file that begins beyond it, the checkpoint, or the {@link FlushWatermarkFile}. Then
- * it is damage.
+ * Reads the journal back at startup. Each file counts up to its first incomplete unit. That is a
+ * torn tail, unless there is evidence that the unit had been flushed: a later unit in the file that
+ * says so, a later file that begins beyond it, the checkpoint, or the {@link FlushWatermarkFile}.
+ * Then it is damage.
  */
 public final class JournalReplay {
   /** A whole unit, as it lies in its file. */

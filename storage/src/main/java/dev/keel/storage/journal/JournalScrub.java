@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
- * One reading of all that a recovery would need of the journal. Nothing else reads these files
- * while the broker runs, and only while it runs can memory make up for damage in them.
+ * One scrub pass over the journal files that a recovery would need. Nothing else reads these files
+ * while the broker runs, and only while it runs can their damage be repaired from memory.
  */
 public final class JournalScrub implements ScrubPass {
   /** A file, and the number after that of the last unit known to be flushed in it. */
@@ -27,7 +27,10 @@ public final class JournalScrub implements ScrubPass {
   private long offset = FileKind.HEADER_BYTES;
   private long checkedUnits;
 
-  /** One for the whole pass: the collector gives each buffer this large a place of its own. */
+  /**
+   * Reused for the whole pass, since the garbage collector treats so large a buffer as a humongous
+   * object.
+   */
   private ByteBuffer window = ByteBuffer.allocate(0);
 
   /** {@code onDamage} hears the number of each file that is damaged. */

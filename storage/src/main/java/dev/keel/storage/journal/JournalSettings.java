@@ -4,8 +4,8 @@ package dev.keel.storage.journal;
  * The journal's sizes.
  *
  * @param fileBytes the size at which the journal moves on to its next file
- * @param filesKept how many files back a ledger may begin before its owner is asked to replace it,
- *     beyond twice the files that the ledgers themselves fill
+ * @param filesKept how many files back a Raft log may begin before its owner is asked to replace
+ *     it, beyond twice the files that the Raft logs themselves fill
  * @param bufferBytes the most that is handed to the disk in one write; a power of two
  */
 public record JournalSettings(int fileBytes, int filesKept, int bufferBytes) {}

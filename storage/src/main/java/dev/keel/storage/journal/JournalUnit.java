@@ -2,5 +2,7 @@ package dev.keel.storage.journal;
 
 import java.util.List;
 
-/** Entries that survive a crash together or not at all, and where in the journal they are. */
+/**
+ * A list of journal entries that survives a crash atomically, with its file and sequence number.
+ */
 public record JournalUnit(JournalFileStart file, long number, List<JournalEntry> entries) {}

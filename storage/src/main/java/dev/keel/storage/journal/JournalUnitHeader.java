@@ -6,8 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /**
- * The chunk before each unit's entries. Both chunks begin with the file's salt, a random number, so
- * that neither the leftovers in a reused file nor the contents of a record can pass for a unit.
+ * The header of a journal unit. It and the unit's body both begin with the file's salt, a random
+ * number, so that neither stale data in a recycled file nor the contents of a record can pass for a
+ * unit.
  *
  * @param flushedUnits how many units had been flushed when this one was written
  * @param bodyBytes the length of the chunk that holds the entries

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Records for a ledger, which follow those that it has or else replace them. */
+/** A journal entry that appends records to a group's Raft log, or replaces the log. */
 public record RaftLogWrite(VnodeId group, boolean replaces, List<Bytes> records)
     implements JournalEntry {
   /** Every other tag is a {@link SegmentChange}'s. */
@@ -22,7 +22,7 @@ public record RaftLogWrite(VnodeId group, boolean replaces, List<Bytes> records)
 
   /** Copies what it takes. */
   public static RaftLogWrite get(ByteBuffer in) {
-    check(in.get() == TAG, "a ledger's write begins with its tag");
+    check(in.get() == TAG, "a Raft log's write begins with its tag");
     VnodeId group = new VnodeId(in.getInt());
     boolean replaces = in.get() == 1;
     List<Bytes> records = new ArrayList<>();

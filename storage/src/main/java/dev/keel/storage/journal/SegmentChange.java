@@ -4,8 +4,8 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.storage.format.BatchHeader;
 
 /**
- * A change to this broker's copies of segments. It is an object only for a moment: it is kept as
- * bytes, which are a tag, the segment, and then whatever else its kind has.
+ * A change to this broker's segment copies: an append, a change of state, a report of damage, or a
+ * deletion. It is stored as a tag, the segment, and the fields of its kind.
  */
 public sealed interface SegmentChange {
   int PREFIX_BYTES = Byte.BYTES + 2 * Long.BYTES;
@@ -33,7 +33,7 @@ public sealed interface SegmentChange {
 
   record Advance(SegmentId segment, CopyState copyState) implements SegmentChange {}
 
-  /** Sets a copy's records aside, and has it begin again. */
+  /** Marks a copy's current version damaged, and starts a new, empty one. */
   record Damaged(SegmentId segment) implements SegmentChange {}
 
   /** Deletes the topic's segments that have lower numbers than this one. */

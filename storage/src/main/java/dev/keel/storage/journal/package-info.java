@@ -1,7 +1,7 @@
 /**
- * The journal: a run of files that holds, in order, everything the broker has written lately. Each
- * loop's {@link dev.keel.storage.journal.JournalAppender} makes a unit of each turn's entries, the
- * {@link dev.keel.storage.journal.Journal} flushes many units at once, and {@link
+ * The journal, which is the write-ahead log (WAL) for all of a broker's writes. Each loop's {@link
+ * dev.keel.storage.journal.JournalAppender} makes an atomic unit of each turn's entries, the {@link
+ * dev.keel.storage.journal.Journal} writes many units with one fsync, and {@link
  * dev.keel.storage.journal.JournalReplay} reads them back after a crash.
  */
 @NullMarked

@@ -4,7 +4,7 @@ import dev.keel.protocol.segment.Batch;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gathers the answer to one read, from memory or from disk. */
+/** Collects the consecutive batches of one read, from memory or from disk, up to its limits. */
 public final class BatchCollector {
   private final long from;
   private final long until;
@@ -18,8 +18,8 @@ public final class BatchCollector {
   }
 
   /**
-   * Whether it takes the copy's next batch. What lies before damage is good, so it stops there: the
-   * next read will begin at the hole, and fail.
+   * Whether the read takes the copy's next batch. It stops at a gap left by damage: the batches
+   * before it are good, and the next read begins at the gap and fails.
    */
   public boolean wants(long position, int recordBytes) {
     return batches.isEmpty()

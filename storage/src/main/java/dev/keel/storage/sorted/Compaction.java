@@ -10,7 +10,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites neighbouring files as one, a step at a time, leaving out dead editions and holes. */
+/**
+ * One compaction in progress: it merges adjacent sorted files into one, a step at a time, and drops
+ * dead versions and unreadable blocks.
+ */
 final class Compaction {
   private final Disk disk;
   private final SortedFileSettings settings;
@@ -77,7 +80,9 @@ final class Compaction {
     output.reached(block.end(), block.lastTimestampMillis());
   }
 
-  /** Of the inputs that are at the lowest edition, the oldest, for it has the lowest positions. */
+  /**
+   * The oldest of the inputs that are at the lowest version id, since it has the lowest positions.
+   */
   private SortedFileReader.@Nullable BlockIterator lowest() {
     SortedFileReader.BlockIterator lowest = null;
     for (SortedFileReader.BlockIterator iterator : iterators) {

@@ -4,9 +4,12 @@ import dev.keel.storage.space.DiskUsage;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides which files are worth the cost of writing again, with the room that there is. */
+/** Chooses which sorted files to compact, given their garbage, their sizes and the free space. */
 record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
-  /** No merge takes more than this part of what is free, so a small disk has only small files. */
+  /**
+   * No compaction takes more than this fraction of the free space, so a small disk has only small
+   * files.
+   */
   private static final int FREE_SPACE_DIVISOR = 8;
 
   /** Whether so much of a file may be dead that its index should be read to find out. */
@@ -14,7 +17,10 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
     return !file.damaged() && file.deadBytesAtMost() >= worthFreeing(file);
   }
 
-  /** For a surveyed file. The bar is lower, or one just under it would be surveyed very often. */
+  /**
+   * For a file whose dead bytes have been counted. The threshold is lower, or a file just under it
+   * would be recounted very often.
+   */
   boolean needsRewrite(SortedFile file) {
     return file.deadBytesAtMost() * 5 >= worthFreeing(file) * 4;
   }
@@ -24,7 +30,7 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
     return file.sizeBytes() * liveShare <= usage.freeBytes();
   }
 
-  /** The oldest run of neighbours, all of one tier, that would be better as one file. */
+  /** The oldest run of adjacent files, all of one tier, that is worth compacting into one. */
   Optional<List<SortedFile>> nextCompaction(List<SortedFile> files) {
     for (int first = 0; first + settings.compactionWidth() <= files.size(); first++) {
       List<SortedFile> run = files.subList(first, first + settings.compactionWidth());
@@ -39,7 +45,7 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage) {
     return Math.ceilDiv(file.bytes(), usage.isTight() ? 16 : 2);
   }
 
-  /** Large files of long runs, as a firehose makes, already read well, and are left alone. */
+  /** Large files with long runs of each segment already read well, and are left alone. */
   private boolean isWorthCompacting(List<SortedFile> run) {
     long bytes = 0;
     long segments = 0;

@@ -20,8 +20,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the shelf in order: adds files to it, merges them in tiers, and gets rid of what is dead.
- * It never deletes a file that has been on the shelf, since readers may still be using it.
+ * Maintains the sorted file set: adds files, runs tiered compaction, and reclaims the space of
+ * deleted records. It never deletes a file that has been in the set, since readers may still be
+ * using it.
  */
 public final class Compactor {
 
@@ -43,11 +44,11 @@ public final class Compactor {
   private @Nullable Compaction compaction;
 
   /**
-   * Takes over a shelf.
+   * Starts from a recovered file set.
    *
-   * @param catalog says which editions are dead
-   * @param onRetired hears of files that have just left the shelf
-   * @param onDamage hears of the damage that a merge or a survey meets
+   * @param catalog says which versions are dead
+   * @param onRetired is given the files that have just left the set
+   * @param onDamage is given the damage that a compaction or a count of dead bytes finds
    */
   public Compactor(
       Disk disk,
@@ -92,7 +93,7 @@ public final class Compactor {
                 file ->
                     keepableBytes > 0
                         && JournalFileMap.isWorthKeeping(keepableBytes, file.sizeBytes()));
-    // Trying in vain would use up the room that the journal needs.
+    // Trying in vain would use up the space that the journal needs.
     if (liveBytes - (retainedFile.isPresent() ? keepableBytes : 0) > disk.freeBytes()) {
       throw new DiskFullException("There is no room for a sorted file.");
     }
@@ -110,7 +111,7 @@ public final class Compactor {
     }
   }
 
-  /** Nothing says how an edition is spread over the files of its span, so each may hold it all. */
+  /** How a version is spread over the files of its span is unknown, so each may hold all of it. */
   public void onDead(CopyVersion version) {
     if (!version.isEmpty()) {
       change(
@@ -119,7 +120,10 @@ public final class Compactor {
     }
   }
 
-  /** Keeps a file out of merges, until it can be written again without the damage. */
+  /**
+   * Keeps a damaged file out of compactions, until it can be rewritten without losing a live
+   * record.
+   */
   public void markDamaged(DamagedRegion damage) {
     AppendSpan span = damage.unreadableSpan().span();
     if (fileSet.during(span).stream().anyMatch(file -> file.number() == damage.file())) {
@@ -128,13 +132,13 @@ public final class Compactor {
     }
   }
 
-  /** Whether some file may be worth writing again for the room that it would free. */
+  /** Whether some file may be worth writing again for the space that it would free. */
   public boolean mayFreeSpace(DiskUsage usage) {
     CompactionPolicy policy = new CompactionPolicy(settings, usage);
     return find(file -> needsDeadByteCount(file, policy) || needsRewrite(file, policy)).isPresent();
   }
 
-  /** Does a little of whatever needs doing, and says whether it could. */
+  /** Takes one step of compaction, and says whether there was one to take. */
   public boolean step(DiskUsage usage) {
     try {
       if (compaction == null) {
@@ -148,7 +152,10 @@ public final class Compactor {
     }
   }
 
-  /** A file that has been cut short or removed is no annex, for memory still has what it lost. */
+  /**
+   * A truncated or missing journal file is not retained, since the write buffer still has what it
+   * lost.
+   */
   private Optional<RetainedJournalFile> retainable(JournalFileMap map) {
     try (DiskFile file = disk.open(FileKind.JOURNAL.fileName(map.number()))) {
       return Optional.of(new RetainedJournalFile(map.number(), file.size()))
@@ -213,14 +220,14 @@ public final class Compactor {
     return deadBytes;
   }
 
-  /** A merge that meets damage still reads to the end, which finds all the rest of it. */
+  /** A compaction that meets damage still reads to the end, to find any other damage. */
   private void continueCompaction(Compaction running) {
     if (!running.step(catalog, settings.stepBytes())) {
       return;
     }
     List<SortedFile> inputs = fileSet.during(running.span());
     if (inputs.stream().allMatch(knownDamage::isHarmless)) {
-      // Editions that died while the merge ran may have been copied already.
+      // Versions that died while the compaction ran may have been copied already.
       long bound = inputs.stream().mapToLong(SortedFile::deadBytesAtMost).sum();
       Optional<SortedFile> output = running.finish();
       compaction = null;

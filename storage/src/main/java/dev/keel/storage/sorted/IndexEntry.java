@@ -8,7 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.OptionalInt;
 
 /**
- * An entry of the index: where a block or a page is in its file, and the last batch under it.
+ * An entry of a sorted file's index: the location of a block or an index page, and the last batch
+ * that it covers.
  *
  * @param end the position after that batch
  * @param retainedChecksum present if it is a batch in the {@link RetainedJournalFile}, where no

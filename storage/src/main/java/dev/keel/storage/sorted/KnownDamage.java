@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The damage that is known in the files on the shelf. A damaged file stays as it is, for what can
- * still be read of it, until nothing that is live can be in its holes.
+ * The unreadable spans found so far in each sorted file. A damaged file stays, since the rest of it
+ * can be read, until no live version can have records in those spans.
  */
 final class KnownDamage {
   private static final Logger LOG = LoggerFactory.getLogger(KnownDamage.class);
@@ -32,7 +32,7 @@ final class KnownDamage {
     unreadableSpans.add(damage.unreadableSpan());
   }
 
-  /** Whether nothing would be lost by writing a file again without the holes known in it. */
+  /** Whether rewriting a file without its unreadable spans would lose no live record. */
   boolean isHarmless(SortedFile file) {
     return unreadableByFile.getOrDefault(file.number(), Set.of()).stream()
         .allMatch(unreadableSpan -> catalog.versionsTouchedBy(unreadableSpan).isEmpty());

@@ -3,8 +3,8 @@ package dev.keel.storage.sorted;
 import dev.keel.storage.format.FileKind;
 
 /**
- * A file of the journal that a sorted file keeps, since its index points to batches in it. No other
- * sorted file does, so the two go together.
+ * A journal file that is kept because a sorted file's index points to batches in it, which saves
+ * writing them twice. It belongs to that one sorted file, and is deleted with it.
  */
 public record RetainedJournalFile(long number, long sizeBytes) {
   public String name() {

@@ -7,12 +7,12 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /**
- * All that memory and the checkpoint hold of a sorted file.
+ * The metadata of one sorted file, as kept in memory and in the checkpoint.
  *
- * @param tier how many merges its records have been through
- * @param bytes the size of its blocks, with those in its annex
+ * @param tier how many compactions its records have been through
+ * @param bytes the size of its blocks, with those in its retained journal file
  * @param segments how many segments have records in it
- * @param deadBytesAtMost a bound on how much of {@code bytes} belongs to dead editions
+ * @param deadBytesAtMost a bound on how much of {@code bytes} belongs to dead versions
  * @param damaged whether some part of it has been found unreadable
  */
 public record SortedFile(
@@ -31,7 +31,7 @@ public record SortedFile(
     return FileKind.SORTED.fileName(number);
   }
 
-  /** The whole of it, index and all. */
+  /** The size on disk, with the index and any retained journal file. */
   long sizeBytes() {
     return rootOffset + rootLength + retainedFile.map(RetainedJournalFile::sizeBytes).orElse(0L);
   }

@@ -23,11 +23,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted file, open for reading. A part of it that is damaged is reported when it is met, with
- * the editions that the index says may have records there, and then counts as empty.
+ * Reads one sorted file. A damaged part is reported when it is met, with the versions that the
+ * index says may have records there, and then counts as empty.
  */
 final class SortedFileReader implements AutoCloseable {
-  /** The batches of a dense segment lie among others', and one read of the annex fetches many. */
+  /**
+   * The batches of a dense segment lie among others', and one read of the retained journal file
+   * fetches many.
+   */
   private static final int RETAINED_WINDOW_BYTES = 256 << 10;
 
   private static final int WHOLE_RETAINED_FILE_BYTES = 64 << 20;
@@ -59,13 +62,14 @@ final class SortedFileReader implements AutoCloseable {
     return scan(sorted.retainedFile().isPresent() ? RETAINED_WINDOW_BYTES : 0);
   }
 
-  /** The same, for one who will read most blocks, and so should read ahead. */
+  /** Like {@link #blocks}, with read-ahead, for a caller that reads most blocks. */
   BlockIterator scan(int aheadBytes) {
     return scan(aheadBytes, RETAINED_WINDOW_BYTES);
   }
 
   /**
-   * The same with room for all of an annex, which is then read once and not once for each segment.
+   * Like {@link #scan}, but buffers the whole retained journal file, which is then read once and
+   * not once for each segment.
    */
   BlockIterator scanAlone(int aheadBytes) {
     return scan(aheadBytes, WHOLE_RETAINED_FILE_BYTES);
@@ -79,7 +83,7 @@ final class SortedFileReader implements AutoCloseable {
 
   /**
    * Begins at the first block that passes a test which all later blocks pass too. If damage hides
-   * that block, the walk has none.
+   * that block, the iterator is empty.
    */
   BlockIterator blocksFrom(Predicate<IndexEntry> test) {
     BlockIterator iterator =
@@ -114,7 +118,10 @@ final class SortedFileReader implements AutoCloseable {
     }
   }
 
-  /** The annex is opened only now, since a search reads no more than the index of most files. */
+  /**
+   * The retained journal file is opened only now, since a search reads no more than the index of
+   * most files.
+   */
   private DiskFile openRetainedFile(String retainedName) {
     if (retainedFile == null) {
       retainedFile = open.apply(retainedName);
@@ -227,7 +234,7 @@ final class SortedFileReader implements AutoCloseable {
           .orElse(List.of());
     }
 
-    /** The pages that point into an annex are many, and lie close together. */
+    /** The pages that point into a retained journal file are many, and lie close together. */
     private List<IndexEntry> readIndex(IndexEntry at) {
       return sorted.retainedFile().isPresent()
           ? getAll(chunks.read(at.offset(), at.length()), IndexEntry::get)

@@ -18,9 +18,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One reading of every block and page of the files that were on the shelf when it began. Nothing
- * records how far it has got. Instead it begins at a random file, so that a broker that restarts
- * often still comes to them all.
+ * One scrub pass over every block and index page of the sorted files that existed when it began.
+ * Its progress is not saved. Instead it begins at a random file, so that a broker that restarts
+ * often still covers them all.
  */
 public final class SortedFileScrub implements ScrubPass {
   private static final int WINDOWS_PER_STEP = 8;
@@ -31,7 +31,7 @@ public final class SortedFileScrub implements ScrubPass {
   private final Deque<SortedFile> files;
 
   /**
-   * Batches of the open file, which are read in the order in which they lie, so that the annex is
+   * The open file's batches in its retained journal file, by offset, so that the journal file is
    * read once.
    */
   private final Queue<IndexEntry> inRetainedFile =
@@ -75,7 +75,7 @@ public final class SortedFileScrub implements ScrubPass {
       } else if (!inRetainedFile.isEmpty()) {
         left -= check(iterator, inRetainedFile.remove());
       } else {
-        // Blocks that a damaged index hides count too, so that alarms come no faster than reads.
+        // Blocks hidden by a damaged index count too, so that damage reports are rate-limited.
         left -= unreadBytes;
         finishFile();
       }

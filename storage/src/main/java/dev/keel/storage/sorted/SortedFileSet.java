@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The sorted files, oldest first. Their spans do not overlap, so a segment's positions rise from
- * each file to the next.
+ * An immutable list of the live sorted files, oldest first. Their spans do not overlap, so a
+ * segment's positions rise from each file to the next.
  */
 public record SortedFileSet(List<SortedFile> files) {
   /** The files that may hold appends of that span. */

@@ -10,7 +10,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Finds batches in sorted files, keeping only the most recently used files open. It blocks. */
+/** Finds batches across sorted files, with an LRU cache of open files. It blocks. */
 public final class SortedFileSetReader {
   /** A read goes on into this many more files at most, so that none takes long. */
   private static final int FURTHER_FILES = 15;
@@ -46,7 +46,7 @@ public final class SortedFileSetReader {
     return Optional.of(collector.batches()).filter(batches -> !batches.isEmpty());
   }
 
-  /** The position of the first batch in these files that is stamped at or after a time. */
+  /** The position of the first batch in these files with at least this timestamp. */
   public Optional<Long> seek(
       List<SortedFile> files, CopyVersionId versionId, long timestampMillis) {
     Predicate<IndexEntry> test =
@@ -65,7 +65,7 @@ public final class SortedFileSetReader {
     }
   }
 
-  /** Says whether the reading has taken all that the file has of the edition, and wants more. */
+  /** Says whether the collector has taken all that the file has of the version, and wants more. */
   private static boolean collect(
       SortedFileReader.BlockIterator iterator, CopyVersionId versionId, BatchCollector collector) {
     for (; iterator.isAt(versionId); iterator.advance()) {
@@ -85,8 +85,8 @@ public final class SortedFileSetReader {
   }
 
   /**
-   * Finds the edition's first block that is {@code farEnough}, by a binary search of the files that
-   * steps over those in which the edition has nothing, or nothing that can be found.
+   * Finds the version's first block that is {@code farEnough}, by a binary search of the files that
+   * steps over those in which the version has nothing, or nothing that can be found.
    */
   private Optional<BlockLocation> locate(
       List<SortedFile> files, CopyVersionId versionId, Predicate<IndexEntry> test) {

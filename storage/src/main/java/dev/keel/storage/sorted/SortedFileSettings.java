@@ -1,15 +1,15 @@
 package dev.keel.storage.sorted;
 
 /**
- * The shape of sorted files.
+ * The sizes of sorted files' blocks and index pages, and the thresholds of compaction.
  *
  * @param blockBytes the size at which a block is closed, and so about the least that a read costs
  * @param blocksPerPage how many blocks one page of the index covers
- * @param stepBytes how much is written between flushes, and merged between looks at other work
- * @param compactionWidth how many files of one tier are merged into one of the next
- * @param longRunBytes how much of each segment a file must hold, on average, to need no merging
- * @param smallFileBytes the size under which files are merged however long their runs are
- * @param largestFileBytes the size beyond which files are not merged
+ * @param stepBytes how much is written between flushes, and compacted between looks at other work
+ * @param compactionWidth how many files of one tier are compacted into one of the next
+ * @param longRunBytes how much of each segment a file must hold, on average, to need no compaction
+ * @param smallFileBytes the size under which files are compacted however long their runs are
+ * @param largestFileBytes the size beyond which files are not compacted
  * @param smallBatchBytes the size under which batches are no reason to keep the journal's file
  * @param largeBatchBytes the size from which a batch may stay in the journal's file, whatever lies
  *     around it

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one sorted file, from batches given in order of edition and then of position. */
+/** Writes one sorted file, from batches given in order of version and then of position. */
 final class SortedFileWriter {
   private final Disk disk;
   private final SortedFileSettings settings;
@@ -43,7 +43,7 @@ final class SortedFileWriter {
     FileKind.SORTED.writeHeader(out, number);
   }
 
-  /** Where to put an edition's next batches, before saying what they have {@link #reached}. */
+  /** Where to put a version's next batches, before saying what they have {@link #reached}. */
   ChunkWriter blockOf(CopyVersionId versionId) {
     moveTo(versionId);
     if (!inBlock) {
@@ -62,7 +62,7 @@ final class SortedFileWriter {
     }
   }
 
-  /** Takes a batch that stays in the annex. */
+  /** Indexes a batch that stays in the retained journal file. */
   void addRetainedBatch(IndexEntry batch) {
     moveTo(batch.versionId());
     endBlock();

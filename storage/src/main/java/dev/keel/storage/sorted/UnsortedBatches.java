@@ -19,8 +19,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The batches on the tape that are to be the next sorted file. They are put in order by counting,
- * and copied without being looked at, so that fetching one from memory need not wait for the last.
+ * The batches in the write buffer that will form the next sorted file. They are ordered by a
+ * counting sort and copied without being parsed, so that one cache miss need not wait for the last.
  */
 public final class UnsortedBatches {
   private static final class Run {
@@ -104,7 +104,9 @@ public final class UnsortedBatches {
         .sum();
   }
 
-  /** The batches that may stay in the annex are not written, but only pointed to. */
+  /**
+   * The batches that may stay in the retained journal file are not written, but only pointed to.
+   */
   void writeLive(SortedFileWriter writer, Optional<JournalFileMap> retained) {
     IntPredicate stays = batch -> retained.isPresent() && mayStayIn(retained.get(), batch);
     List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.versionId)).toList();

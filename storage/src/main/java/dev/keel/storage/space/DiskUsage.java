@@ -1,10 +1,10 @@
 package dev.keel.storage.space;
 
 /**
- * How the disk stood when it was measured.
+ * One measurement of the disk's free space, and of how much must stay free.
  *
  * @param keptBytes how much of what is free must stay free of records: the headroom, the {@link
- *     MetadataHeadroom}, and room to write the largest file again without what has been deleted
+ *     MetadataHeadroom}, and space to write the largest file again without what has been deleted
  *     from it
  */
 public record DiskUsage(long freeBytes, long keptBytes) {

@@ -4,13 +4,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The data loop's reckoning of whether the disk has room for more records. The sorter measures now
- * and then, and in between, each record counts as soon as it is taken.
+ * The data loop's estimate of whether the disk has space for more records. The sorter measures the
+ * disk periodically, and in between, each record counts as soon as it is appended.
  */
 public final class FreeSpaceEstimate {
   private static final Logger LOG = LoggerFactory.getLogger(FreeSpaceEstimate.class);
 
-  /** An unsorted record needs a place in the journal, and then another in a sorted file. */
+  /** An unsorted record takes space in the journal, and then again in a sorted file. */
   private static final int WRITES_PER_RECORD = 2;
 
   private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0);

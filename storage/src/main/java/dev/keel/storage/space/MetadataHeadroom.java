@@ -1,8 +1,8 @@
 package dev.keel.storage.space;
 
 /**
- * The free space that metadata needs in order to be rewritten. Nothing is freed without a new
- * checkpoint, and no journal file without new copies of the ledgers that begin in it, so this grows
+ * The free space needed to rewrite the checkpoint and the Raft logs. No file is freed without a new
+ * checkpoint, and no journal file without rewriting the Raft logs that begin in it, so this grows
  * with both. Any loop may read it.
  */
 public final class MetadataHeadroom {
@@ -18,8 +18,9 @@ public final class MetadataHeadroom {
   }
 
   /**
-   * Leaves room for a second copy of every ledger, and as much for what Raft writes between copies.
-   * Raft may also take a snapshot at any time, which can be twice as large as the log that made it.
+   * Leaves space for a second copy of every Raft log, and as much for what Raft writes between
+   * copies. Raft may also take a snapshot at any time, which can be twice as large as the log that
+   * made it.
    */
   public void setRaftLogBytes(long allBytes, long largestBytes) {
     raftLogHeadroomBytes = 2 * allBytes + 2 * largestBytes;

@@ -6,8 +6,8 @@ import dev.keel.runtime.DiskFullException;
 import java.nio.ByteBuffer;
 
 /**
- * A file of zeros, which shrinks when the device has no other room, and grows back when it has. Any
- * loop may use it.
+ * A file of zeros that reserves disk space. It shrinks when the device is full, and grows back when
+ * space is free. Any loop may use it.
  */
 final class ReserveFile {
   static final String NAME = "reserve";

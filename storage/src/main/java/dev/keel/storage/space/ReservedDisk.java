@@ -15,9 +15,9 @@ import java.util.function.Supplier;
 /**
  * A disk that draws on a {@link ReserveFile} when the device is full, whoever filled it.
  *
- * <p>The more that a kind of file is needed, the deeper it may dig. Sorted files stop first, then
- * the journal, then the checkpoint, which is what lets the other two go. The last of the reserve is
- * for the small files that a broker must write to start.
+ * <p>The more essential a kind of file is, the more of the reserve it may use. Sorted files stop
+ * first, then the journal, then the checkpoint, which is what frees the other two. The last of the
+ * reserve is for the small files that a broker must write to start.
  */
 public final class ReservedDisk implements Disk {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -30,7 +30,7 @@ public final class ReservedDisk implements Disk {
   private final AtomicLong writtenBytes = new AtomicLong();
   private volatile MetadataHeadroom metadata = new MetadataHeadroom();
 
-  /** The reserve grows on {@code loop}, up to half of the headroom and the metadata's room. */
+  /** The reserve grows on {@code loop}, up to half of the headroom and the metadata's headroom. */
   public ReservedDisk(Disk disk, Loop loop, long headroomBytes) {
     this.disk = disk;
     this.loop = loop;
@@ -44,7 +44,7 @@ public final class ReservedDisk implements Disk {
         });
   }
 
-  /** Has the reserve hold this room too, which is known only once the storage is recovered. */
+  /** Adds the metadata's headroom to the reserve. It is known only once storage is recovered. */
   public void reserveFor(MetadataHeadroom headroom) {
     metadata = headroom;
   }

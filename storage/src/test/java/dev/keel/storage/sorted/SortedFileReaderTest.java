@@ -21,7 +21,7 @@ class SortedFileReaderTest {
   private final Machine machine = new World(1).addMachine("broker");
 
   @Test
-  void anAnnexThatCannotBeOpenedLeavesNothingOpenAndIsNotTakenForDamage() {
+  void aRetainedJournalFileThatCannotBeOpenedLeavesNothingOpenAndIsNotTakenForDamage() {
     var writer =
         new SortedFileWriter(
             machine.disk(), StorageSettings.TINY.sorted(), 1, ByteBuffer.allocate(100));

@@ -11,7 +11,10 @@ import dev.keel.runtime.rpc.ConnectionPool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps asking the root's leader, for as long as the roster does not show this broker as it is. */
+/**
+ * Registers this broker with the root's leader, and retries until the roster shows its current id,
+ * disk and address.
+ */
 public final class BrokerRegistration {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerRegistration.class);
 

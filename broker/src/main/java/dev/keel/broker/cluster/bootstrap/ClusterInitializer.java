@@ -30,20 +30,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Founds a cluster when an operator asks. The broker with the lowest disk id decides, but two
- * brokers may each take themselves for the lowest. So before it founds, a broker:
+ * Initializes a new cluster when an operator asks. The broker with the lowest disk id decides, but
+ * two brokers may each believe that they are the lowest. So before it initializes, a broker:
  *
  * <ol>
  *   <li>asks its seeds, since gossip may not yet have shown that one of them has a cluster;
- *   <li>marks its own rumor as founding;
- *   <li>canvasses every broker that is up, and every one so marked, up or not, and then any more
- *       that their answers name;
+ *   <li>marks its own member state as initializing;
+ *   <li>exchanges member lists with every broker that is up, and every one so marked, up or not,
+ *       and then with any others that their answers name;
  *   <li>goes ahead only if all answered, none has a cluster, and it is still the lowest.
  * </ol>
  *
- * <p>It needs most of the brokers that it has ever heard of, so two rivals that know the same
- * brokers canvass one in common. There the later learns of the earlier, and must hear from it. Then
- * either that one has founded already, or each knows of the other and the higher yields.
+ * <p>It needs a majority of the brokers that it has ever heard of, so two would-be initializers
+ * that know the same brokers contact one in common. There the later learns of the earlier, and must
+ * hear from it. Then either the earlier has initialized already, or each knows of the other and the
+ * higher yields.
  */
 public final class ClusterInitializer {
   private static final int MAX_VNODES = 4_096;
@@ -196,7 +197,7 @@ public final class ClusterInitializer {
         .toList();
   }
 
-  /** By name, so that a broker that came back with an empty disk counts once. */
+  /** Counts by broker id, so that a broker that came back with an empty disk counts once. */
   private int majority() {
     return (int)
                 members.all().stream()

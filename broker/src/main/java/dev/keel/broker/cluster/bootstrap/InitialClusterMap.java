@@ -14,7 +14,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Lays out a new cluster: equal arcs, with replicas and leaders spread evenly over its brokers. */
+/**
+ * Builds a new cluster's first map: vnodes with equal arcs of the hash ring, and replicas and
+ * leaders spread evenly over the brokers.
+ */
 public final class InitialClusterMap {
   public static final int REPLICAS = 3;
 
@@ -42,10 +45,10 @@ public final class InitialClusterMap {
   }
 
   /**
-   * Deals replicas round the brokers like cards, three neighbours to a vnode, so that a broker has
-   * four partners at most. Where three divides the number of brokers, the same ones would come
-   * first in every lap, so each lap starts one further on. The other two take turns at being
-   * second, so that a dead broker's vnodes do not all fall to one.
+   * Assigns replicas round-robin, three consecutive brokers to a vnode, so that a broker shares
+   * vnodes with four others at most. Where three divides the number of brokers, the same ones would
+   * be the preferred leaders in every lap, so each lap starts one further on. The other two
+   * alternate as second choice, so that a dead broker's leaderships do not all fall to one.
    */
   private static List<DiskId> roundRobin(int vnode, List<DiskId> disks) {
     int assigned = vnode * REPLICAS;

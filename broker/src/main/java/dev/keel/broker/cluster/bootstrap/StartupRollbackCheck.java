@@ -20,21 +20,23 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Keeps an old disk from voting or answering. A starting broker asks the others how far they saw
- * its journal get, and is cleared once a majority of the cluster has said nothing that it cannot
- * match. It goes on to ask each of the rest when that is up, and any of them may still prove it
- * old.
+ * Keeps a disk that has been rolled back, such as a restored backup, from voting or answering. A
+ * starting broker asks its peers for the flush watermarks that they have seen from it. The check
+ * passes once a majority has answered and the journal reaches every such watermark. The remaining
+ * peers are asked as they come up, and any of them can still fail the check.
  */
 public final class StartupRollbackCheck {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   /**
-   * How long a majority waits for the rest, one of which may be the only witness of the last flush.
+   * How long to wait for the rest after a majority, since only one peer may have seen the last
+   * watermark.
    */
   private static final Duration GRACE = Duration.ofMillis(250);
 
   /**
-   * The last run's final marks may still have been on their way to a peer when it first answered.
+   * Each peer is asked twice, since the last boot's final watermark may still have been in flight
+   * when it first answered.
    */
   private static final Duration RECHECK_DELAY = Duration.ofSeconds(2);
 
@@ -71,8 +73,8 @@ public final class StartupRollbackCheck {
     this.calls = calls;
     this.onRollback = onRollback;
     this.state = identity.isNew() ? State.PASSED : State.ASKING;
-    // Word of a broker, or of this one's first map, is worth more than a round to a start that
-    // waits.
+    // A waiting start asks as soon as it learns of a broker or gets its first map, without waiting
+    // for the next round.
     Deferred askAgain = new Deferred(loop, this::askRemainingPeers);
     members.onChange(
         () -> {

@@ -114,7 +114,9 @@ public final class ClusterMapStore {
     awaitingSave.clear();
   }
 
-  /** A file that has rotted would cost the next start the whole disk. */
+  /**
+   * Rewrites a damaged identity file, which would make the next start quarantine the whole disk.
+   */
   private void repairIfDamaged() {
     if (!awaitingFreeSpace && !DiskIdentity.isIntactOn(disk)) {
       save();

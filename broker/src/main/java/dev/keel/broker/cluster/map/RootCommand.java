@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** A change to the root group's state. Each answers with the map as it then stands. */
 public sealed interface RootCommand {
   /**
-   * Gives the root the map that the cluster was founded with; any later one changes nothing. It
-   * goes through the log because the replicas' own copies of the map may differ when they start.
+   * Gives the root the cluster's initial map; a repeat changes nothing. It goes through the log
+   * because the replicas' own copies of the map may differ when they start.
    */
   @Tag(1)
   record Initialize(ClusterMap map) implements RootCommand {}
@@ -18,12 +18,15 @@ public sealed interface RootCommand {
   /**
    * Adds a broker to the roster, or notes its new address.
    *
-   * @param replaces the disk that held the broker's name, which the leader found to be gone
+   * @param replaces the disk that held the broker's id, which the leader found to be gone
    */
   @Tag(2)
   record RegisterBroker(Broker broker, @Nullable DiskId replaces) implements RootCommand {}
 
-  /** Replaces the map by one that was worked out from it, and fails if it has changed since. */
+  /**
+   * A compare-and-set: replaces the map by that of the next epoch, and fails if the epoch has
+   * changed since.
+   */
   @Tag(3)
   record ReplaceMap(ClusterMap next) implements RootCommand {}
 }

@@ -65,7 +65,7 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
     return setMap(old.withRoster(roster).inNextEpoch());
   }
 
-  /** The roster's broker of the same name, if it has another disk. */
+  /** The roster's broker with the same id, if it has another disk. */
   public static Optional<Broker> otherDiskWithIdOf(Broker broker, ClusterMap map) {
     return map.roster().stream()
         .filter(other -> other.id().equals(broker.id()) && !other.disk().equals(broker.disk()))

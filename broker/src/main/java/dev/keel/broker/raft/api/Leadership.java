@@ -4,9 +4,10 @@ import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.result.Callback;
 
 /**
- * The right to lead one Raft group for one term. Whatever is done through it carries that term and
- * is never forwarded, so once the term is over it can do nothing. Callbacks never run from inside
- * the call, and each runs in the end, at the latest when this replica stops leading.
+ * A handle for proposing and reading as one Raft group's leader in one term. Every operation
+ * carries that term and is never forwarded, so the handle is useless once the term is over.
+ * Callbacks never run from inside the call, and each runs in the end, at the latest when this
+ * replica stops leading.
  *
  * @param <C> the group's commands
  * @param <R> what they answer
@@ -23,9 +24,9 @@ public interface Leadership<C, R> {
   void propose(C command, Callback<R> done);
 
   /**
-   * Succeeds once a quorum round that began after this call has shown that the term still stands.
-   * The state machine then reflects every command that was answered before the call. One round
-   * serves all who wait. Fails with a refusal.
+   * Raft's ReadIndex: succeeds once a round of heartbeats that began after this call has shown that
+   * this replica still leads the term. The state machine then reflects every command that was
+   * answered before the call. One round serves all waiting reads. Fails with a refusal.
    */
   void readIndex(Callback<Term> done);
 }

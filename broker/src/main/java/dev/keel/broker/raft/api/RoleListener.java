@@ -4,7 +4,8 @@ import dev.keel.protocol.cluster.LeaderHint;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hears how one replica's role changes, on the control loop, and never from inside MicroRaft.
+ * Is notified when a replica gains or loses leadership, on the control loop, and never from inside
+ * MicroRaft.
  *
  * @param <C> the group's commands
  * @param <R> what they answer

@@ -16,7 +16,7 @@ public interface StateMachine<C, R> {
   /** Applies a committed command, which the leader of {@code term} proposed in that term. */
   Result<R> apply(C command, Term term);
 
-  /** The whole state, in at least one piece, each of a megabyte or so at most. */
+  /** The whole state, in at least one chunk, each of a megabyte or so at most. */
   List<Bytes> snapshot();
 
   /** Replaces the whole state. */

@@ -13,11 +13,11 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The clock and the timers of every group on a host, on one timer of the loop.
+ * The clock and the timers of all Raft groups on a broker, driven by one timer of the loop.
  *
- * <p>It leaves out time for which the loop was stalled. A broker that wakes from a long collection
- * has heard nothing because it was not listening, and must read its sockets before it blames
- * anyone. Timers fire together on a tick, and all groups' heartbeats on the same one, so that they
+ * <p>It excludes time for which the loop was stalled. After a long GC pause, a broker has missed
+ * heartbeats only because it was not listening, and must read its sockets before it suspects a
+ * leader. Timers fire together on a tick, and all groups' heartbeats on the same one, so that they
  * share one write to each peer.
  */
 public final class PauseExcludingClock extends Clock {

@@ -7,7 +7,7 @@ import dev.keel.storage.RaftLogStore;
 import java.util.function.Predicate;
 
 /**
- * What all the replicas on one host share.
+ * The loop, clock, log store and transport that all Raft replicas on one broker share.
  *
  * @param isFit whether a disk's broker should lead
  * @param isSlow whether it is slow just now, though fit

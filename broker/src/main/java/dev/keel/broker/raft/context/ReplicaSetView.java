@@ -10,7 +10,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** What the cluster's map and its gossip say of one group, as one of its replicas sees it. */
+/**
+ * One replica's view of its group: the replica set from the cluster map, and the order of
+ * preference for leaders.
+ */
 public final class ReplicaSetView {
   private final VnodeId group;
   private final ReplicaIncarnation self;
@@ -26,7 +29,7 @@ public final class ReplicaSetView {
   }
 
   public void update(ReplicaSet next) {
-    check(next.hosts().contains(self), "a replica is stopped when its tenure ends");
+    check(next.hosts().contains(self), "a replica is stopped when its incarnation ends");
     replicaSet = next;
   }
 
@@ -50,7 +53,10 @@ public final class ReplicaSetView {
     return replica.equals(replicaSet.hosts().getFirst()) && isFit(replica);
   }
 
-  /** Who should lead, best first: the fit in the map's order, and then the others. */
+  /**
+   * The replicas in order of preference as leader: the fit ones in the map's order, and then the
+   * others.
+   */
   public List<ReplicaIncarnation> leaderPreference() {
     return replicaSet.hosts().stream().sorted(Comparator.comparing(host -> !isFit(host))).toList();
   }

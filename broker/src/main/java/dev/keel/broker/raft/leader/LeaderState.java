@@ -17,7 +17,10 @@ import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** One term of office, from when its leader has caught up until it learns that it is over. */
+/**
+ * A leader's state for one term, from when it has applied the earlier terms' entries until it
+ * learns that the term is over.
+ */
 public final class LeaderState<C, R> implements Leadership<C, R> {
   private final Loop loop;
   private final MicroRaftNode node;
@@ -88,20 +91,20 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
     transfer.suspect(peer);
   }
 
-  /** Says whether an unhurried handover has now begun. */
+  /** Says whether a non-urgent leadership transfer has now begun. */
   public boolean tick(boolean mayBegin) {
     boolean begun = transfer.tick(mayBegin);
     followers.tick();
     return begun;
   }
 
-  /** See {@code RaftHost.order}. */
+  /** See {@code RaftHost.moveReplica}. */
   public ReplicaMove.Stage moveReplica(ReplicaMove move) {
     onChange.request();
     return reconfiguration.request(move);
   }
 
-  /** See {@code RaftHost.callRoll}. */
+  /** See {@code RaftHost.checkVoters}. */
   public void checkVoters(Callback<Boolean> done) {
     readIndex(voterCheck.begin(done));
   }

@@ -14,22 +14,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a group to a better leader. New proposals are held, the log drains, and the heir is told
- * to take over. If either step takes too long, the proposals go ahead under the present leader.
+ * Transfers a group's leadership to a better replica. New proposals are held, the log drains, and
+ * the target is told to start an election (TimeoutNow). If either step takes too long, the
+ * proposals go ahead under the present leader.
  *
- * <p>A leader that is unfit, or is about to be removed, does so at once. Any other yields only to
- * the lineup's first replica, once that has kept up for a while. So one that comes and goes costs
- * few elections, and its loss moves each group once.
+ * <p>A leader that is unfit, or is about to be removed, transfers at once. Any other transfers only
+ * to the preferred leader, the first of the replica set, once that has stayed caught up for a
+ * while. So a flapping replica causes few elections, and its loss moves each group once.
  */
 final class LeadershipTransfer {
   private static final int STEADY_TICKS = 12;
 
-  /** A handover is work for both sides. It waits while either is slow, but that may be for good. */
+  /**
+   * A transfer is work for both sides, so it waits longer while either is slow, but not for ever.
+   */
   private static final int STEADY_TICKS_WHEN_SLOW = 120;
 
-  /**
-   * A leader that is in a hurry may be so because its disk is slow, and then so is the draining.
-   */
+  /** An urgent transfer may be due to a slow disk, which slows the draining too. */
   private static final long URGENT_DRAIN_MILLIS = 1_000;
 
   private final MicroRaftNode node;
@@ -40,7 +41,7 @@ final class LeadershipTransfer {
   private @Nullable ReplicaIncarnation preferred;
   private int steadyTicks;
 
-  /** To whom the log is draining. */
+  /** The transfer's target, while the log is draining. */
   private @Nullable ReplicaIncarnation target;
 
   private @Nullable ReplicaIncarnation lastTarget;
@@ -60,7 +61,9 @@ final class LeadershipTransfer {
     this.followers = followers;
   }
 
-  /** Notes how the replica that should lead is doing, and says whether a handover has now begun. */
+  /**
+   * Checks whether the preferred leader is caught up, and says whether a transfer has now begun.
+   */
   boolean tick(boolean mayBegin) {
     ReplicaIncarnation best =
         candidates().filter(replicaSetView::isPreferredLeader).findFirst().orElse(null);
@@ -111,7 +114,7 @@ final class LeadershipTransfer {
     return target != null || transfer != null;
   }
 
-  /** An heir that has just failed to take over goes to the back of the line. */
+  /** A target that has just failed to take over is tried last. */
   private void beginUrgently(boolean evenToTheUnfit) {
     if (clock.millis() >= backoffUntilMillis) {
       candidates()

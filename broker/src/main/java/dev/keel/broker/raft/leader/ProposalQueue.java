@@ -20,7 +20,10 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One leader's commands, from the queue, through the entry that they share, to their answers. */
+/**
+ * Queues a leader's commands, batches them into log entries, and completes their callbacks once
+ * they are applied.
+ */
 final class ProposalQueue<R> {
   /** Few, so that the next leader's first entry always fits, and load makes entries fuller. */
   private static final int MAX_UNCOMMITTED_ENTRIES = 8;

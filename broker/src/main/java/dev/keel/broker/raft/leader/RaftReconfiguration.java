@@ -11,14 +11,16 @@ import io.microraft.MembershipChangeMode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out a {@link ReplicaMove}, one committed entry at a time.
+ * Carries out a {@link ReplicaMove} as single-server membership changes, one committed entry at a
+ * time.
  *
  * <ol>
  *   <li>The move itself is logged. Leaders act on that entry and never on their own maps, so one
- *       with an old map cannot bring back a replica that has deleted its ledger.
+ *       with an old map cannot bring back a replica that has deleted its Raft log.
  *   <li>The newcomer joins as a learner, and catches up.
  *   <li>It becomes a voter.
- *   <li>The old replica is removed. If that is the leader, it hands over, and its heir does this.
+ *   <li>The old replica is removed. If that is the leader, it transfers leadership, and the next
+ *       leader does this.
  * </ol>
  *
  * <p>A move that is called off before its last step is undone, by removing the newcomer.

@@ -12,9 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers all who want a term confirmed behind one linearizable query at a time. Whoever comes
- * while a round is under way waits for the next, since the answers to this one may already be in
- * flight.
+ * Batches linearizable reads behind one ReadIndex round at a time. A read that arrives during a
+ * round waits for the next, since the followers' replies to this one may already be in flight.
  */
 final class ReadIndexBatcher {
   private static final int MAX_WAITING = 1 << 17;
@@ -31,7 +30,7 @@ final class ReadIndexBatcher {
     this.term = term;
   }
 
-  /** Adds to those who wait for the next round, or says why not. */
+  /** Queues a read for the next round, or says why not. */
   @Nullable Failure offer(Callback<Term> done) {
     if (waiting.size() == MAX_WAITING) {
       return Failure.refused(ErrorCode.OVERLOADED, "Too many reads are waiting for this vnode.");

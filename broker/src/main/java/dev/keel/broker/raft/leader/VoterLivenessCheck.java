@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Finds out whether all of a group's voters are there. Each must answer a confirming round that
- * began after the question, so one that has just died is never counted.
+ * Checks that all of a group's voters are alive and caught up. Each must answer a ReadIndex round
+ * that began after the check did, so one that has just died is never counted.
  */
 final class VoterLivenessCheck {
   private record PendingCheck(
@@ -32,7 +32,10 @@ final class VoterLivenessCheck {
     this.followers = followers;
   }
 
-  /** Begins one. What it returns is to hear the end of a round that begins after this. */
+  /**
+   * Begins a check. The returned callback must be given the result of a ReadIndex round that begins
+   * after this call.
+   */
   Callback<Term> begin(Callback<Boolean> done) {
     long round = node.lastReadIndexRound();
     long index = node.commitIndex();

@@ -23,11 +23,12 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * MicroRaft's store, on a ledger. It never waits for the disk: MicroRaft believes that every write
- * is durable at once, and the flush barrier keeps anyone else from finding out too early.
+ * MicroRaft's store, on top of a {@link RaftLogStore}. It never waits for fsync: MicroRaft believes
+ * that every write is durable at once, and the flush barrier holds back the messages that depend on
+ * it.
  *
- * <p>A snapshot is stored whole or not at all, by rewriting the ledger after the task that took or
- * installed it. So single chunks need not be written or deleted.
+ * <p>A snapshot is stored whole or not at all, by rewriting the Raft log after the task that took
+ * or installed it. So single chunks need not be written or deleted.
  */
 public final class MicroRaftStore implements RaftStore {
   private final RaftLogStore raftLogs;
@@ -43,7 +44,10 @@ public final class MicroRaftStore implements RaftStore {
     this.unflushed = unflushed;
   }
 
-  /** Makes the writes that a task asked for. Inside it, MicroRaft would swallow what they throw. */
+  /**
+   * Makes the writes that a MicroRaft task asked for. Made inside the task, their exceptions would
+   * be swallowed.
+   */
   public void write(RaftState state) {
     while (!writes.isEmpty()) {
       writes.remove().run();
@@ -55,7 +59,7 @@ public final class MicroRaftStore implements RaftStore {
     }
   }
 
-  /** Replaces the ledger with the fewest records that say the same. */
+  /** Replaces the Raft log with the fewest records that say the same. */
   public void rewrite(RaftState state) {
     RaftLog log = state.log();
     List<RaftLogRecord> records = new ArrayList<>();
@@ -94,7 +98,7 @@ public final class MicroRaftStore implements RaftStore {
     hasNewSnapshot = true;
   }
 
-  /** Whether this replica votes follows from the members in its ledger. */
+  /** Whether this replica votes follows from the members in its Raft log. */
   @Override
   public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState endpoint) {}
 

@@ -14,9 +14,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who is in a group, by its own log. This, and not the map, decides what a majority is.
+ * A group's voters and learners, according to its own log. This, and not the cluster map, decides
+ * what a majority is.
  *
- * @param index of the entry that made it so, or zero for the founders
+ * @param index of the entry that set it, or zero for the initial voters
  */
 public record RaftConfiguration(
     long index, List<ReplicaIncarnation> voters, List<ReplicaIncarnation> learners) {

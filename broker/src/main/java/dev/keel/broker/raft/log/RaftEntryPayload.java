@@ -12,7 +12,7 @@ import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import java.util.List;
 
-/** What one entry of the log holds. */
+/** The payload of one Raft log entry: commands, a move to carry out, or a membership change. */
 public sealed interface RaftEntryPayload {
   static RaftEntryPayload of(LogEntry entry) {
     return entry.getOperation() instanceof UpdateRaftGroupMembersOp change

@@ -12,7 +12,8 @@ import io.microraft.model.log.SnapshotChunk;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica keeps in its ledger. Entries and pieces travel between brokers in this form too.
+ * One stored record of a replica's Raft log. Entries and snapshot chunks travel between brokers in
+ * this form too.
  */
 public sealed interface RaftLogRecord {
   Codec<RaftLogRecord> CODEC = Codec.of(RaftLogRecord.class);
@@ -24,7 +25,7 @@ public sealed interface RaftLogRecord {
   @Tag(2)
   record TermAndVote(int term, @Nullable ReplicaIncarnation votedFor) implements RaftLogRecord {}
 
-  /** One piece of the snapshot that was taken at {@code index}. */
+  /** One chunk of the snapshot that was taken at {@code index}. */
   @Tag(3)
   record Chunk(
       long index, int term, int number, int count, RaftConfiguration configuration, Bytes state)

@@ -15,7 +15,7 @@ import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads a ledger back into the state that MicroRaft starts from. */
+/** Reads a Raft log back into the state that MicroRaft starts from. */
 public final class RaftLogRecovery {
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
@@ -27,7 +27,7 @@ public final class RaftLogRecovery {
     for (Bytes bytes : records) {
       switch (RaftLogRecord.CODEC.decode(bytes)) {
         case Opened(ReplicaIncarnation owner) ->
-            check(owner.equals(replicaSetView.self()), "a ledger has one owner");
+            check(owner.equals(replicaSetView.self()), "a Raft log has one owner");
         case TermAndVote latest -> termAndVote = latest;
         case Chunk chunk -> chunks.add(chunk);
         case Entry entry -> append(entry);
@@ -38,7 +38,7 @@ public final class RaftLogRecovery {
 
   private void append(Entry entry) {
     long snapshotIndex = chunks.isEmpty() ? 0 : chunks.getFirst().index();
-    check(entry.index() == snapshotIndex + entries.size() + 1, "a ledger's log has no gaps");
+    check(entry.index() == snapshotIndex + entries.size() + 1, "a Raft log has no gaps");
     entries.add(entry);
   }
 
@@ -69,7 +69,7 @@ public final class RaftLogRecovery {
 
   private SnapshotEntry snapshot() {
     Chunk first = chunks.getFirst();
-    check(chunks.size() == first.count(), "a ledger's snapshot is whole");
+    check(chunks.size() == first.count(), "a Raft log's snapshot is whole");
     return MicroRaftModels.FACTORY
         .createSnapshotEntryBuilder()
         .setIndex(first.index())

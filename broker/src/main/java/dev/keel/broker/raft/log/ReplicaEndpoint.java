@@ -4,7 +4,7 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
 import io.microraft.RaftEndpoint;
 import org.jspecify.annotations.Nullable;
 
-/** A replica as MicroRaft names it. */
+/** A replica incarnation as a MicroRaft endpoint. */
 public record ReplicaEndpoint(ReplicaIncarnation incarnation) implements RaftEndpoint {
   public static ReplicaIncarnation incarnationOf(RaftEndpoint endpoint) {
     return ((ReplicaEndpoint) endpoint).incarnation();

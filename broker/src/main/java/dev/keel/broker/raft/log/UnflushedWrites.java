@@ -27,7 +27,7 @@ public final class UnflushedWrites {
     this.clock = clock;
   }
 
-  /** Notes a write, just made, that changes the log from {@code firstIndex} on. */
+  /** Tracks a write, just made, that changes the log from {@code firstIndex} on. */
   void wrote(long firstIndex) {
     writes.add(new Write(firstIndex, clock.millis(), new ArrayList<>()));
     raftLogs.afterFlush(this::flushed);
@@ -42,7 +42,10 @@ public final class UnflushedWrites {
     return writes.isEmpty() ? 0 : clock.millis() - writes.element().sinceMillis();
   }
 
-  /** Keeps {@code release} until the log is durable up to {@code index}, or says that it is now. */
+  /**
+   * Defers {@code release} until the log is durable up to {@code index}. Returns false, and runs
+   * nothing, if it is durable now.
+   */
   public boolean hold(long index, Runnable release) {
     for (Write write : writes.reversed()) {
       if (write.firstIndex() <= index) {

@@ -8,9 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * MicroRaft's messages as they travel, each in an {@link RaftEnvelope}.
+ * Raft's RPCs as they are sent between brokers, each in a {@link RaftEnvelope}.
  *
- * <p>A {@code round} numbers the leader's confirming rounds within its term. A {@code flow} numbers
+ * <p>A {@code round} numbers the leader's ReadIndex rounds within its term. A {@code flow} numbers
  * the requests to one follower whose answer the leader waits for, and is zero on the others.
  */
 public sealed interface RaftRpc {

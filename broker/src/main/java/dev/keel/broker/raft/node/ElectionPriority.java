@@ -13,12 +13,13 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Decides who goes first when several replicas look for a leader at the same moment, as they do
- * when its connections close. The longer log goes first, and then the replica that should lead.
+ * Avoids split votes by choosing which candidate goes first when several replicas start a pre-vote
+ * together, as they do when the leader's connections close. The longer log has priority, and then
+ * the preferred leader.
  *
- * <p>It works only by dropping pre-vote messages, so it cannot make an election unsafe. It has its
- * say once for each rival and vacancy, and then leaves things to Raft's random timeouts, so a
- * favourite that cannot win holds nobody up for long.
+ * <p>It works only by dropping pre-vote messages, so it cannot make an election unsafe. It acts
+ * once for each other candidate and election, and then leaves things to Raft's random timeouts, so
+ * a preferred candidate that cannot win delays nobody for long.
  */
 public final class ElectionPriority {
   private static final long YIELD_MILLIS = 200;
@@ -87,7 +88,8 @@ public final class ElectionPriority {
       yieldUntilMillis = clock.millis() + YIELD_MILLIS;
       return true;
     }
-    // The rival may have refused us while it still trusted the old leader, so ask again.
+    // The candidate may have refused our pre-vote while it still trusted the old leader, so ask
+    // again.
     endHeadStart();
     node.reachable(candidate);
     return false;

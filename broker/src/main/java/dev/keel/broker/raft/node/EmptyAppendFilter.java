@@ -9,9 +9,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Leaves out the appends that a follower has no need of. MicroRaft sends an empty one to each
- * follower whenever an entry commits, and again on every heartbeat. One that has just been sent
- * anything knows that its leader lives, and can learn the commit index from the next.
+ * Drops redundant empty AppendEntries requests. MicroRaft sends one to each follower whenever an
+ * entry commits, and again on every heartbeat. A follower that has just been sent any request knows
+ * that its leader is alive, and can learn the commit index from the next.
  *
  * <p>It only drops messages, so it cannot make anything unsafe.
  */

@@ -15,12 +15,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** MicroRaft's state machine: it decodes each committed entry and applies it to the real one. */
+/**
+ * Adapts a Keel state machine to MicroRaft: decodes and applies each committed entry, and takes and
+ * installs snapshots.
+ */
 public final class EntryApplier<C, R> implements io.microraft.statemachine.StateMachine {
   private static final long MIN_BYTES_BETWEEN_SNAPSHOTS = 1 << 20;
   private static final long MIN_BYTES_WORTH_COMPACTING = 64 << 10;
 
-  /** The first piece of a snapshot. The state machine's own follow it. */
+  /** The first chunk of a snapshot. The state machine's own chunks follow it. */
   record SnapshotHeader(@Nullable ReplicaMove committedMove) {}
 
   private final Codec<C> codec;
@@ -52,7 +55,7 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
     return bytesSinceSnapshot > Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, snapshotBytes);
   }
 
-  /** Whether a ledger that must be rewritten anyway would be much smaller as a snapshot. */
+  /** Whether a Raft log that must be rewritten anyway would be much smaller as a snapshot. */
   boolean isWorthCompacting() {
     return bytesSinceSnapshot > Math.max(MIN_BYTES_WORTH_COMPACTING, snapshotBytes / 2);
   }
@@ -102,10 +105,10 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
   }
 
   private void measure(List<Bytes> stateChunks) {
-    check(!stateChunks.isEmpty(), "a snapshot has at least one piece");
+    check(!stateChunks.isEmpty(), "a snapshot has at least one chunk");
     check(
         stateChunks.stream().allMatch(chunk -> chunk.length() <= Network.MAX_FRAME_BYTES / 2),
-        "each piece of a snapshot fits in a frame");
+        "each chunk of a snapshot fits in a frame");
     snapshotBytes = stateChunks.stream().mapToLong(Bytes::length).sum();
     bytesSinceSnapshot = 0;
   }

@@ -11,7 +11,8 @@ import dev.keel.broker.raft.message.RaftRpc.AppendEntries;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 
 /**
- * Makes up for a store that does not wait for the disk, by holding messages back in two places.
+ * Holds back Raft messages until the writes that they depend on are flushed, since the store does
+ * not wait for fsync. It holds them in two places.
  *
  * <ol>
  *   <li>Nothing leaves until the group's writes are flushed, except a leader's appends. They
@@ -20,8 +21,9 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
  *       entries is flushed, since MicroRaft counts that copy toward the majority.
  * </ol>
  *
- * <p>A held acknowledgement also says "I know of no later term", which rests on no write. That part
- * goes ahead as a receipt, so neither a confirming round nor the leader's patience waits on a disk.
+ * <p>A held acknowledgement also says "I know of no later term", which depends on no write. That
+ * part is sent ahead as a term-only ack, so neither a ReadIndex round nor the leader's quorum check
+ * waits for a disk.
  */
 public final class FlushBarrier {
   private static final long NEVER = Long.MAX_VALUE;
@@ -61,7 +63,7 @@ public final class FlushBarrier {
     if (ack.round() != lastRoundAnswered || unflushed.ageMillis() > 0) {
       transmit(leader, termOnlyAck(ack));
     }
-    // The leader waits for no answer to a heartbeat, and a receipt has said all that it would.
+    // The leader waits for no answer to a heartbeat, and a term-only ack says all that one would.
     if (ack.flow() != 0) {
       holdUntilFlushed(leader, ack);
     }
@@ -87,7 +89,7 @@ public final class FlushBarrier {
     } else {
       node.handle(from, message);
     }
-    // Receipts would keep in office a leader that can commit nothing, though its followers could.
+    // Term-only acks would keep a leader that can commit nothing, though its followers could.
     if (ownDiskLags() && node.leads(node.term())) {
       node.stepDown();
     }

@@ -6,7 +6,7 @@ import io.microraft.impl.state.FollowerState;
 import java.util.HashMap;
 import java.util.Map;
 
-/** How one leader's followers are keeping up. */
+/** Tracks how far a leader's followers have replicated, and how recently they answered. */
 public final class FollowerProgressTracker {
   public static final long TICK_MILLIS = 250;
 
@@ -38,14 +38,14 @@ public final class FollowerProgressTracker {
     }
   }
 
-  /** Whether a follower has been heard lately, and has what was committed by the last review. */
+  /** Whether a follower has answered recently, and has what was committed by the last tick. */
   public boolean isCaughtUp(ReplicaIncarnation follower) {
     return hasReplicated(follower, committedAtTick) && wasHeardWithin(follower, TICK_MILLIS);
   }
 
   /**
-   * Whether a follower, which joined at {@code index} some seconds ago, is no more than those
-   * behind.
+   * Whether a follower that joined at {@code index} lags by no more than the last two windows of
+   * commits.
    */
   public boolean hasBoundedLag(ReplicaIncarnation follower, long index) {
     return committedAtPreviousWindow >= index

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
- * MicroRaft's executor and transport. Both only collect, because MicroRaft catches whatever they
- * throw. The tasks are run, and the messages sent, from outside it.
+ * MicroRaft's executor and transport. Both only queue, because MicroRaft catches whatever they
+ * throw. The tasks are run, and the messages sent, from outside MicroRaft.
  */
 final class MicroRaftExecutor implements RaftNodeExecutor, Transport {
   private record OutgoingMessage(RaftEndpoint to, RaftMessage message) {}

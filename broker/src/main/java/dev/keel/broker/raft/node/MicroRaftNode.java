@@ -109,7 +109,7 @@ public final class MicroRaftNode {
     }
   }
 
-  /** Gives up on the leader, if that is on this disk. */
+  /** Stops trusting the leader, if the leader is {@code peer}. */
   public void suspect(DiskId peer) {
     RaftEndpoint leader = raft.state().leader();
     if (leader != null && ReplicaEndpoint.incarnationOf(leader).disk().equals(peer)) {
@@ -214,7 +214,7 @@ public final class MicroRaftNode {
     return commitIndex() == lastEntry().getIndex();
   }
 
-  /** The number of a leader's latest confirming round. */
+  /** The number of a leader's latest ReadIndex round. */
   public long lastReadIndexRound() {
     return raft.state().leaderState().queryState().querySequenceNumber();
   }
