@@ -8,5 +8,5 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A test that runs once for each of several seeds. */
 @Retention(RetentionPolicy.RUNTIME)
 @ParameterizedTest(name = "seed {0}")
-@MethodSource("dev.keel.broker.cluster.Fleet#seeds")
+@MethodSource("dev.keel.broker.cluster.MembershipCluster#seeds")
 @interface SeededTest {}
