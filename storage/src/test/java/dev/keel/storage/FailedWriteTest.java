@@ -41,8 +41,8 @@ class FailedWriteTest {
           .isEqualTo(acknowledged);
     }
     assertThat(places)
-        .contains("Journal.java", "Spares.java", "Archive.java")
-        .contains("Merge.java", "Checkpoint.java", "Reserve.java");
+        .contains("Journal.java", "JournalFilePreallocator.java", "Compactor.java")
+        .contains("Compaction.java", "Checkpoint.java", "ReserveFile.java");
   }
 
   private static List<Batch> live(StorageFixture fixture) {
