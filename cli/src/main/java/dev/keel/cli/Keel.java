@@ -59,7 +59,7 @@ public final class Keel {
 
   private static CommandLine commandLine() {
     CommandLine keel = new CommandLine(new Keel()).setExpandAtFiles(false);
-    ArgumentConverters.teach(keel);
+    ArgumentConverters.register(keel);
     return keel.setParameterExceptionHandler((e, arguments) -> ErrorReporter.badUsage(e))
         .setExecutionExceptionHandler((e, command, parsed) -> ErrorReporter.failed(e, command));
   }

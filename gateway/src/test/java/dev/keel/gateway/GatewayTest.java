@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.client.internal.InternalClient;
-import dev.keel.gateway.http.Dialler;
+import dev.keel.gateway.http.RawHttpClient;
 import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the gateway says by itself: its client has no cluster to ask. */
 class GatewayTest {
-  private final Address address = Dialler.freeAddress();
+  private final Address address = RawHttpClient.freeAddress();
   private final InternalClient client = InternalClient.connect("127.0.0.1:1");
   private final AtomicBoolean inMinority = new AtomicBoolean();
   private final Gateway gateway = Gateway.start(address, client, inMinority::get);
@@ -58,7 +58,7 @@ class GatewayTest {
       POST /v1/groups/g/members/1-0000000000000000/commit | {"term":1,"generation":1} | 'cursor' must be given
       """)
   void aBadRequestIsToldWhatIsWrong(String call, String body, String complaint) throws IOException {
-    Dialler.Answer answer = ask(call, body);
+    RawHttpClient.Answer answer = ask(call, body);
 
     assertThat(answer.problem()).isEqualTo("400 BAD_REQUEST refused");
     assertThat(answer.body().path("detail").asText()).contains(complaint);
@@ -123,15 +123,15 @@ class GatewayTest {
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageStartingWith("Cannot serve HTTP at " + address + ": ");
 
-    try (Dialler lingering = new Dialler(address)) {
+    try (RawHttpClient lingering = new RawHttpClient(address)) {
       lingering.ask("GET /health/live", "");
       gateway.close();
       Gateway.start(address, client, inMinority::get).close();
     }
   }
 
-  private Dialler.Answer ask(String call, String body) throws IOException {
-    try (Dialler caller = new Dialler(address)) {
+  private RawHttpClient.Answer ask(String call, String body) throws IOException {
+    try (RawHttpClient caller = new RawHttpClient(address)) {
       return caller.ask(call, body);
     }
   }

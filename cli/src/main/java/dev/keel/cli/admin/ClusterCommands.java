@@ -31,7 +31,7 @@ public final class ClusterCommands {
       @Option(
               names = "--brokers",
               paramLabel = "N",
-              defaultValue = "" + InitRetryLoop.FEWEST_BROKERS,
+              defaultValue = "" + InitRetryLoop.MIN_BROKERS,
               description = "How many brokers to wait for. Default: ${DEFAULT-VALUE}.")
           int brokers,
       @Option(
@@ -53,7 +53,7 @@ public final class ClusterCommands {
               description = "How long to wait for the brokers. Default: ${DEFAULT-VALUE}.")
           Duration wait) {
     ArgumentConverters.require(
-        brokers >= InitRetryLoop.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
+        brokers >= InitRetryLoop.MIN_BROKERS, "A cluster needs at least 3 brokers.");
     int maxRecordBytes = Math.clamp(maxRecord.bytes(), 0, Integer.MAX_VALUE);
     try (InternalClient client = server.connect()) {
       ClusterAdmin admin = client.clusterAdmin();

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletionException;
 /** Forms a cluster, with patience for brokers that are still starting or finding each other. */
 public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
   public static final int DEFAULT_VNODES = 64;
-  public static final int FEWEST_BROKERS = 3;
+  public static final int MIN_BROKERS = 3;
 
   /**
    * Makes one attempt.
@@ -29,13 +29,13 @@ public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
   void complete(ClusterAdmin admin, Deadline deadline) {
     Outcome soFar = Outcome.REFUSED;
     for (var result = attempt(admin); result.isPresent(); result = attempt(admin)) {
-      Failure obstacle = result.get();
-      if (soFar == Outcome.UNKNOWN && obstacle.code() == ErrorCode.CONFLICT) {
+      Failure failure = result.get();
+      if (soFar == Outcome.UNKNOWN && failure.code() == ErrorCode.CONFLICT) {
         return; // An earlier attempt succeeded unseen.
       }
-      soFar = obstacle.isRefusal() ? soFar : Outcome.UNKNOWN;
-      if (!obstacle.isTransient() || deadline.hasPassed()) {
-        throw obstacle.withOutcome(soFar).toException();
+      soFar = failure.isRefusal() ? soFar : Outcome.UNKNOWN;
+      if (!failure.isTransient() || deadline.hasPassed()) {
+        throw failure.withOutcome(soFar).toException();
       }
       Deadline.pause();
     }

@@ -24,7 +24,7 @@ import picocli.CommandLine.ExitCode;
 final class LocalBroker implements ProcessSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(LocalBroker.class);
 
-  private record Life(RealHost host, RealDisk disk) {
+  private record Boot(RealHost host, RealDisk disk) {
     void end() {
       host.close();
       disk.close();
@@ -35,7 +35,7 @@ final class LocalBroker implements ProcessSupervisor {
   private final BrokerSettings settings;
   private final CompletableFuture<Done> stop;
   private volatile @Nullable BrokerNode node;
-  private @Nullable Life life;
+  private @Nullable Boot boot;
 
   /** {@code stop} is failed if the broker cannot go on. */
   LocalBroker(Path data, BrokerSettings settings, CompletableFuture<Done> stop) {
@@ -48,7 +48,7 @@ final class LocalBroker implements ProcessSupervisor {
   synchronized void start() {
     for (boolean warned = false; ; warned = true) {
       try {
-        startOnASoundDisk();
+        startRetryingAfterQuarantine();
         return;
       } catch (DiskFullException full) {
         if (stop.isDone()) {
@@ -80,20 +80,20 @@ final class LocalBroker implements ProcessSupervisor {
         .start(this::start);
   }
 
-  private void startOnASoundDisk() {
+  private void startRetryingAfterQuarantine() {
     try {
-      beginALife();
+      startBoot();
     } catch (DiskQuarantinedException damaged) {
-      beginALife();
+      startBoot();
     }
   }
 
-  private void beginALife() {
-    if (life != null) {
-      life.end();
+  private void startBoot() {
+    if (boot != null) {
+      boot.end();
     }
-    life = new Life(new RealHost("keel", LocalBroker::halt), RealDisk.open(data));
-    node = BrokerNode.start(life.host(), life.disk(), settings, this);
+    boot = new Boot(new RealHost("keel", LocalBroker::halt), RealDisk.open(data));
+    node = BrokerNode.start(boot.host(), boot.disk(), settings, this);
   }
 
   /** After a failed flush or a broken invariant, nothing in memory can be trusted. */

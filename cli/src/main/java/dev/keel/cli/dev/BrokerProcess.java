@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One run of one broker. All that it prints is added to its log. */
 final class BrokerProcess {
-  private static final int MOST_READ_BYTES = 1 << 20;
+  private static final int MAX_READ_BYTES = 1 << 20;
 
   private final DevClusterLayout layout;
   private final int index;
@@ -51,14 +51,14 @@ final class BrokerProcess {
   /** Throws a {@link CommandException} with the broker's last words, if it has ended. */
   void requireAlive() {
     if (!process.isAlive()) {
-      String lastWords =
+      String lastMessage =
           output()
               .lines()
               .filter(line -> line.endsWith("."))
               .reduce("It did not start.", (a, b) -> b);
       throw new CommandException(
           CommandException.withAside(
-              lastWords, "from " + layout.id(index) + "; see " + layout.log(index)));
+              lastMessage, "from " + layout.id(index) + "; see " + layout.log(index)));
     }
   }
 
@@ -80,7 +80,7 @@ final class BrokerProcess {
   private String output() {
     try (InputStream log = Files.newInputStream(layout.log(index))) {
       log.skipNBytes(earlierLogBytes);
-      return new String(log.readNBytes(MOST_READ_BYTES), UTF_8);
+      return new String(log.readNBytes(MAX_READ_BYTES), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException("The log " + layout.log(index) + " cannot be read.", e);
     }

@@ -28,16 +28,16 @@ import org.slf4j.LoggerFactory;
 /** Takes brokers that have just been started to a cluster that serves. */
 final class DevClusterStartup {
   private static final Logger LOG = LoggerFactory.getLogger(DevClusterStartup.class);
-  private static final Duration LIMIT = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int PROBE_MILLIS = 5_000;
 
   /** Leaders that are about to move would be a surprise to a script, but not worth a long wait. */
-  private static final Duration SETTLING = Duration.ofSeconds(1);
+  private static final Duration LEADER_BALANCE_WAIT = Duration.ofSeconds(1);
 
   private final DevClusterLayout layout;
   private final List<BrokerProcess> brokers;
   private final CompletableFuture<Done> interrupt;
-  private final Deadline deadline = Deadline.after(LIMIT);
+  private final Deadline deadline = Deadline.after(TIMEOUT);
 
   DevClusterStartup(
       DevClusterLayout layout, List<BrokerProcess> brokers, CompletableFuture<Done> interrupt) {
@@ -55,9 +55,12 @@ final class DevClusterStartup {
       await("start", () -> brokers.stream().allMatch(BrokerProcess::isListening));
       await("form a cluster", () -> isFormed(initRetryLoop.attempt(admin)));
       await("elect leaders", () -> InitRetryLoop.serving(admin).filter(this::allAreUp).isPresent());
-      Deadline.after(SETTLING)
+      Deadline.after(LEADER_BALANCE_WAIT)
           .await(
-              () -> InitRetryLoop.serving(admin).filter(DevClusterStartup::isSettled).isPresent());
+              () ->
+                  InitRetryLoop.serving(admin)
+                      .filter(DevClusterStartup::hasPreferredLeaders)
+                      .isPresent());
       await("answer HTTP", () -> IntStream.range(0, layout.brokers()).allMatch(this::isReady));
     }
   }
@@ -91,7 +94,7 @@ final class DevClusterStartup {
   }
 
   /** Whether each vnode is led by its first replica. */
-  private static boolean isSettled(ClusterStatus status) {
+  private static boolean hasPreferredLeaders(ClusterStatus status) {
     ClusterMap map = status.view().map();
     return status.vnodes().stream()
         .map(VnodeStatus::leader)

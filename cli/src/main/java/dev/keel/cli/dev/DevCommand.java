@@ -35,7 +35,7 @@ public final class DevCommand implements Runnable {
       names = "--brokers",
       paramLabel = "N",
       description = "How many. Default: ${DEFAULT-VALUE}.")
-  int count = InitRetryLoop.FEWEST_BROKERS;
+  int count = InitRetryLoop.MIN_BROKERS;
 
   @Option(
       names = "--dir",
@@ -54,7 +54,7 @@ public final class DevCommand implements Runnable {
   @Override
   public void run() {
     ArgumentConverters.require(
-        count >= InitRetryLoop.FEWEST_BROKERS, "A cluster needs at least 3 brokers.");
+        count >= InitRetryLoop.MIN_BROKERS, "A cluster needs at least 3 brokers.");
     ArgumentConverters.require(
         port > 0 && port + 2L * count <= 65_536,
         "Give a --port that leaves two for each broker, below 65536.");
@@ -72,7 +72,7 @@ public final class DevCommand implements Runnable {
         var file = new ClusterFile(brokers.stream().map(BrokerProcess::entry).toList());
         locked.replace(ClusterFile.NAME, Bytes.utf8(Json.print(file) + "\n"));
         System.out.print(DevClusterBanner.to(layout, file));
-        brokers.forEach(broker -> tellOfExit(broker, interrupt));
+        brokers.forEach(broker -> reportExit(broker, interrupt));
         interrupt.join();
       } finally {
         stop(brokers);
@@ -96,7 +96,7 @@ public final class DevCommand implements Runnable {
     }
   }
 
-  private static void tellOfExit(BrokerProcess broker, CompletableFuture<Done> interrupt) {
+  private static void reportExit(BrokerProcess broker, CompletableFuture<Done> interrupt) {
     var unused =
         broker
             .exit()

@@ -74,7 +74,7 @@ public final class ConsumeCommand implements Runnable {
       var interrupt = SignalHandler.watch();
       RecordSource source =
           group == null
-              ? new RecordSource.Alone(client.read(topic.value(), from).join())
+              ? new RecordSource.Standalone(client.read(topic.value(), from).join())
               : new RecordSource.InGroup(
                   client.join(group.value(), List.of(topic.value()), from).join());
       try {

@@ -21,19 +21,20 @@ import java.util.concurrent.TimeUnit;
 /** Writes records to standard output, and unlike {@code System.out} knows whether it has. */
 final class RecordPrinter {
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final Duration LAST_WRITE = Duration.ofSeconds(2);
+  private static final Duration WRITE_TIMEOUT_AFTER_INTERRUPT = Duration.ofSeconds(2);
 
   private final OutputStream out =
       new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
   private final boolean json;
-  private final CompletableFuture<Void> outOfPatience;
+  private final CompletableFuture<Void> writeTimedOut;
 
   RecordPrinter(boolean json, CompletableFuture<Done> interrupt) {
     this.json = json;
-    this.outOfPatience =
+    this.writeTimedOut =
         interrupt.thenRunAsync(
             () -> {},
-            CompletableFuture.delayedExecutor(LAST_WRITE.toMillis(), TimeUnit.MILLISECONDS));
+            CompletableFuture.delayedExecutor(
+                WRITE_TIMEOUT_AFTER_INTERRUPT.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   /**
@@ -42,7 +43,7 @@ final class RecordPrinter {
    */
   boolean print(List<ReadRecord> records) {
     var writing = CompletableFuture.supplyAsync(() -> writeAll(records));
-    CompletableFuture.anyOf(writing, outOfPatience).join();
+    CompletableFuture.anyOf(writing, writeTimedOut).join();
     return writing.getNow(false);
   }
 

@@ -24,11 +24,11 @@ sealed interface RecordSource {
   void finish();
 
   /** Outside any group, the place to resume from is the user's to keep. */
-  final class Alone implements RecordSource {
+  final class Standalone implements RecordSource {
     private final Reader reader;
     private @Nullable Cursor reached;
 
-    Alone(Reader reader) {
+    Standalone(Reader reader) {
       this.reader = reader;
     }
 

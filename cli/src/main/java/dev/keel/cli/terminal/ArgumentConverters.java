@@ -17,13 +17,13 @@ import picocli.CommandLine.TypeConversionException;
 public final class ArgumentConverters {
   private ArgumentConverters() {}
 
-  public static void teach(CommandLine command) {
-    teach(command, Address.class, Address::parse);
-    teach(command, TopicName.class, TopicName::new);
-    teach(command, GroupName.class, GroupName::new);
-    teach(command, Duration.class, text -> Duration.ofMillis(HumanUnit.MILLIS.parse(text)));
-    teach(command, ByteSize.class, text -> new ByteSize(HumanUnit.BYTES.parse(text)));
-    teach(command, Start.class, ArgumentConverters::start);
+  public static void register(CommandLine command) {
+    register(command, Address.class, Address::parse);
+    register(command, TopicName.class, TopicName::new);
+    register(command, GroupName.class, GroupName::new);
+    register(command, Duration.class, text -> Duration.ofMillis(HumanUnit.MILLIS.parse(text)));
+    register(command, ByteSize.class, text -> new ByteSize(HumanUnit.BYTES.parse(text)));
+    register(command, Start.class, ArgumentConverters::start);
   }
 
   /** Refuses a command line whose values are well formed but make no sense. */
@@ -44,7 +44,7 @@ public final class ArgumentConverters {
     }
   }
 
-  private static <T> void teach(CommandLine command, Class<T> type, Function<String, T> reader) {
+  private static <T> void register(CommandLine command, Class<T> type, Function<String, T> reader) {
     command.registerConverter(
         type,
         text -> {

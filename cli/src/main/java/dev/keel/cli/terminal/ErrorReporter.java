@@ -21,13 +21,13 @@ public final class ErrorReporter {
   public static int badUsage(ParameterException e) {
     CommandLine command = e.getCommandLine();
     String help = "see " + command.getCommandSpec().qualifiedName() + " --help";
-    return say(command, CommandException.withAside(mistake(e), help), ExitCode.USAGE);
+    return report(command, CommandException.withAside(mistake(e), help), ExitCode.USAGE);
   }
 
   public static int failed(Throwable e, CommandLine command) {
     LOG.debug("The command failed.", e);
     int status = is(e, ErrorCode.BAD_REQUEST) ? ExitCode.USAGE : ExitCode.SOFTWARE;
-    return say(command, sentence(unwrap(e)), status);
+    return report(command, sentence(unwrap(e)), status);
   }
 
   public static boolean is(Throwable e, ErrorCode code) {
@@ -59,7 +59,7 @@ public final class ErrorReporter {
     };
   }
 
-  private static int say(CommandLine command, String sentence, int status) {
+  private static int report(CommandLine command, String sentence, int status) {
     command.getErr().println(sentence.replaceAll("\\R", " "));
     return status;
   }

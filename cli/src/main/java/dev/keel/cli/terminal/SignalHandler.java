@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * that never asks is ended at once.
  */
 public final class SignalHandler {
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
   private static final CompletableFuture<Integer> STATUS = new CompletableFuture<>();
 
   private SignalHandler() {}
@@ -21,7 +21,8 @@ public final class SignalHandler {
     Runnable hook =
         () -> {
           asked.complete(Done.DONE);
-          int status = STATUS.completeOnTimeout(1, PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+          int status =
+              STATUS.completeOnTimeout(1, SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
           Runtime.getRuntime().halt(status);
         };
     Runtime.getRuntime().addShutdownHook(new Thread(hook, "keel-interrupt"));

@@ -32,26 +32,29 @@ public final class HttpApi {
     ClusterEndpoints cluster = new ClusterEndpoints(client.clusterAdmin());
     return indexed(
         List.of(
-            bare("GET", "/v1/topics", request -> topics.list()),
+            withoutFields("GET", "/v1/topics", request -> topics.list()),
             withBody("PUT", TOPIC, topics::put),
-            bare("GET", TOPIC, topics::describe),
-            bare("DELETE", TOPIC, topics::delete),
-            unless(inMinority, withBody("POST", TOPIC + "/records", publishEndpoint::publish)),
+            withoutFields("GET", TOPIC, topics::describe),
+            withoutFields("DELETE", TOPIC, topics::delete),
+            refuseInMinority(
+                inMinority, withBody("POST", TOPIC + "/records", publishEndpoint::publish)),
             new HttpRoute("GET", TOPIC + "/records", readEndpoint::read),
             withBody("POST", TOPIC + "/split", topics::split),
             withBody("POST", TOPIC + "/merge", topics::merge),
             withBody("POST", TOPIC + "/revive", topics::revive),
-            bare("GET", "/v1/groups", request -> groups.list()),
-            bare("GET", GROUP, groups::describe),
-            bare("DELETE", GROUP, groups::delete),
-            unless(inMinority, withBody("POST", GROUP + "/members", members::join)),
-            unless(inMinority, bare("POST", MEMBER + "/heartbeat", members::heartbeat)),
+            withoutFields("GET", "/v1/groups", request -> groups.list()),
+            withoutFields("GET", GROUP, groups::describe),
+            withoutFields("DELETE", GROUP, groups::delete),
+            refuseInMinority(inMinority, withBody("POST", GROUP + "/members", members::join)),
+            refuseInMinority(
+                inMinority, withoutFields("POST", MEMBER + "/heartbeat", members::heartbeat)),
             withBody("POST", MEMBER + "/fetch", members::fetch),
-            unless(inMinority, withBody("POST", MEMBER + "/commit", members::commit)),
-            bare("DELETE", MEMBER, members::leave),
-            bare("GET", "/v1/cluster", request -> cluster.describe()),
+            refuseInMinority(inMinority, withBody("POST", MEMBER + "/commit", members::commit)),
+            withoutFields("DELETE", MEMBER, members::leave),
+            withoutFields("GET", "/v1/cluster", request -> cluster.describe()),
             new HttpRoute("GET", "/health/live", request -> cluster.live()),
-            unless(inMinority, new HttpRoute("GET", "/health/ready", request -> cluster.ready()))));
+            refuseInMinority(
+                inMinority, new HttpRoute("GET", "/health/ready", request -> cluster.ready()))));
   }
 
   /** A call that takes its fields from the body, and so none from the query. */
@@ -67,7 +70,7 @@ public final class HttpApi {
   }
 
   /** A call that takes no fields at all. */
-  private static HttpRoute bare(
+  private static HttpRoute withoutFields(
       String method, String path, Function<RoutedRequest, PendingResponse> handler) {
     return withBody(
         method,
@@ -79,7 +82,7 @@ public final class HttpApi {
   }
 
   /** A caller can try another broker sooner than this one's client would give up. */
-  private static HttpRoute unless(BooleanSupplier inMinority, HttpRoute route) {
+  private static HttpRoute refuseInMinority(BooleanSupplier inMinority, HttpRoute route) {
     return new HttpRoute(
         route.method(),
         route.path(),

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of a group's member. Each passes on the caller's token exactly as it came. */
 record MemberEndpoints(GroupCalls calls) {
-  record Standing(String member, long term, long generation, boolean revoking) {
-    static Standing of(Assignment assignment) {
+  record MembershipResponse(String member, long term, long generation, boolean revoking) {
+    static MembershipResponse of(Assignment assignment) {
       FencingToken token = assignment.token();
-      return new Standing(
+      return new MembershipResponse(
           assignment.member().toString(),
           token.term().value(),
           token.generation().value(),
@@ -33,9 +33,9 @@ record MemberEndpoints(GroupCalls calls) {
     }
   }
 
-  record Fetched(List<RecordJson> records, String cursor, boolean revoking) {
-    static Fetched of(Delivery delivery) {
-      return new Fetched(
+  record FetchResponse(List<RecordJson> records, String cursor, boolean revoking) {
+    static FetchResponse of(Delivery delivery) {
+      return new FetchResponse(
           delivery.records().stream().map(RecordJson::of).toList(),
           delivery.cursor().toString(),
           delivery.revoking());
@@ -47,11 +47,12 @@ record MemberEndpoints(GroupCalls calls) {
     return PendingResponse.changing(
         calls
             .join(request.name("group"), body.texts("topics"), ReadEndpoint.startIn(body))
-            .thenApply(Standing::of));
+            .thenApply(MembershipResponse::of));
   }
 
   PendingResponse heartbeat(RoutedRequest request) {
-    return PendingResponse.changing(calls.heartbeat(seatIn(request)).thenApply(Standing::of));
+    return PendingResponse.changing(
+        calls.heartbeat(memberRefIn(request)).thenApply(MembershipResponse::of));
   }
 
   PendingResponse fetch(RoutedRequest request) {
@@ -62,14 +63,14 @@ record MemberEndpoints(GroupCalls calls) {
     CompletableFuture<Delivery> delivery =
         calls.fetch(
             new FetchRequest(
-                seatIn(request),
+                memberRefIn(request),
                 tokenIn(body),
                 cursorIn(body),
                 fetchLimits.max(),
-                fetchLimits.patience(),
+                fetchLimits.maxWait(),
                 fetchLimits.skipExpired()));
     return PendingResponse.waiting(
-        delivery.thenApply(Fetched::of), fetchLimits.patience(), () -> delivery.cancel(false));
+        delivery.thenApply(FetchResponse::of), fetchLimits.maxWait(), () -> delivery.cancel(false));
   }
 
   PendingResponse commit(RoutedRequest request) {
@@ -80,14 +81,16 @@ record MemberEndpoints(GroupCalls calls) {
       throw body.missing("cursor");
     }
     return PendingResponse.changing(
-        calls.commit(seatIn(request), tokenIn(body), cursor, release).thenApply(done -> Map.of()));
+        calls
+            .commit(memberRefIn(request), tokenIn(body), cursor, release)
+            .thenApply(done -> Map.of()));
   }
 
   PendingResponse leave(RoutedRequest request) {
-    return PendingResponse.changing(calls.leave(seatIn(request)).thenApply(done -> Map.of()));
+    return PendingResponse.changing(calls.leave(memberRefIn(request)).thenApply(done -> Map.of()));
   }
 
-  private static MemberRef seatIn(RoutedRequest request) {
+  private static MemberRef memberRefIn(RoutedRequest request) {
     return new MemberRef(
         new GroupName(request.name("group")), MemberId.parse(request.name("member")));
   }

@@ -29,14 +29,14 @@ final class PublishEndpoint {
   private static final ProducerOptions OPTIONS =
       ProducerOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).withBufferBytes(Long.MAX_VALUE);
 
-  private static final long MAX_UNSETTLED_BYTES = 128 << 20;
+  private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
 
   /** A producer remembers each name that it has tried, so it is replaced after this many. */
   private static final int MAX_TOPICS_TRIED = 50_000;
 
   private final InternalClient client;
   private final Executor thread;
-  private final MemoryBudget unsettled = new MemoryBudget(MAX_UNSETTLED_BYTES);
+  private final MemoryBudget inFlight = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
   private final Set<String> topicsTried = new HashSet<>();
   private Producer shared;
 
@@ -48,9 +48,9 @@ final class PublishEndpoint {
 
   PendingResponse publish(RoutedRequest request) {
     PublishRequest publishRequest = PublishRequest.in(request, OPTIONS);
-    MemoryBudget.Share share = unsettled.share();
-    if (!share.resize(publishRequest.weight())) {
-      throw MemoryBudget.SPENT.toException();
+    MemoryBudget.Share share = inFlight.share();
+    if (!share.resize(publishRequest.memoryBytes())) {
+      throw MemoryBudget.EXHAUSTED.toException();
     }
     return PendingResponse.changing(
         client
@@ -68,11 +68,11 @@ final class PublishEndpoint {
 
   private CompletableFuture<Done> send(PublishRequest publishRequest, int maxRecordBytes) {
     publishRequest.requireRecordsWithin(maxRecordBytes);
-    ProducerOptions numbering = publishRequest.numbering();
-    if (numbering == null) {
+    ProducerOptions idempotentOptions = publishRequest.idempotentOptions();
+    if (idempotentOptions == null) {
       return sendWith(sharedFor(publishRequest.topic()), publishRequest);
     }
-    try (Producer named = client.producer(numbering)) {
+    try (Producer named = client.producer(idempotentOptions)) {
       return sendWith(named, publishRequest);
     }
   }

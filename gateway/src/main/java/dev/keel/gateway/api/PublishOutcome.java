@@ -14,10 +14,10 @@ final class PublishOutcome {
   /** Waits for all, since a request is refused only if every one of its records was. */
   static CompletableFuture<Done> on(List<CompletableFuture<Done>> sends) {
     return CompletableFuture.allOf(sends.toArray(CompletableFuture<?>[]::new))
-        .handle((all, thrown) -> judge(sends));
+        .handle((all, thrown) -> combine(sends));
   }
 
-  private static Done judge(List<CompletableFuture<Done>> sends) {
+  private static Done combine(List<CompletableFuture<Done>> sends) {
     List<Failure> failures =
         sends.stream()
             .filter(CompletableFuture::isCompletedExceptionally)

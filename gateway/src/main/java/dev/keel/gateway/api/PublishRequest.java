@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request to publish, checked as a whole before any of it is sent.
  *
- * @param numbering set if a resend is to be harmless
+ * @param idempotentOptions set if a resend is to be harmless
  */
-record PublishRequest(String topic, List<NewRecord> records, @Nullable ProducerOptions numbering) {
+record PublishRequest(
+    String topic, List<NewRecord> records, @Nullable ProducerOptions idempotentOptions) {
   /** About how much memory a record on its way takes, beyond its own bytes. */
   private static final int OVERHEAD_BYTES = 400;
 
@@ -55,7 +56,7 @@ record PublishRequest(String topic, List<NewRecord> records, @Nullable ProducerO
     }
   }
 
-  long weight() {
+  long memoryBytes() {
     return records.stream().mapToLong(record -> RecordPacker.sizeOf(record) + OVERHEAD_BYTES).sum();
   }
 }

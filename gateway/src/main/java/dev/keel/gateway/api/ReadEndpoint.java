@@ -13,9 +13,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads a topic outside any group, with a reader that lasts for one request. */
 record ReadEndpoint(InternalClient client) {
-  record Read(List<RecordJson> records, String cursor) {
-    static Read of(Page page) {
-      return new Read(
+  record ReadResponse(List<RecordJson> records, String cursor) {
+    static ReadResponse of(Page page) {
+      return new ReadResponse(
           page.records().stream().map(RecordJson::of).toList(), page.cursor().toString());
     }
   }
@@ -25,8 +25,8 @@ record ReadEndpoint(InternalClient client) {
     FetchLimits fetchLimits = FetchLimits.in(query);
     CompletableFuture<Reader> opened = client.read(TopicEndpoints.nameIn(request), startIn(query));
     return PendingResponse.waiting(
-        opened.thenCompose(reader -> poll(reader, fetchLimits)).thenApply(Read::of),
-        fetchLimits.patience(),
+        opened.thenCompose(reader -> poll(reader, fetchLimits)).thenApply(ReadResponse::of),
+        fetchLimits.maxWait(),
         () -> {
           var unused = opened.thenAccept(Reader::close);
         });
@@ -41,6 +41,6 @@ record ReadEndpoint(InternalClient client) {
         fetchLimits.skipExpired()
             ? reader.skipExpired()
             : CompletableFuture.completedFuture(Done.DONE);
-    return placed.thenCompose(done -> reader.poll(fetchLimits.max(), fetchLimits.patience()));
+    return placed.thenCompose(done -> reader.poll(fetchLimits.max(), fetchLimits.maxWait()));
   }
 }

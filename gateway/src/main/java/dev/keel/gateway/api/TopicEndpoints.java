@@ -32,7 +32,7 @@ record TopicEndpoints(ClusterAdmin admin) {
     CompletableFuture<TopicDescription> created =
         admin.createTopic(topic, changed(TopicSettings.DEFAULT, given));
     return PendingResponse.changing(
-        shown(
+        toJson(
             created.exceptionallyCompose(
                 thrown ->
                     thrown.getCause() instanceof KeelException e && e.code() == ErrorCode.CONFLICT
@@ -41,7 +41,7 @@ record TopicEndpoints(ClusterAdmin admin) {
   }
 
   PendingResponse describe(RoutedRequest request) {
-    return PendingResponse.reading(shown(admin.describeTopic(nameIn(request))));
+    return PendingResponse.reading(toJson(admin.describeTopic(nameIn(request))));
   }
 
   PendingResponse delete(RoutedRequest request) {
@@ -49,11 +49,11 @@ record TopicEndpoints(ClusterAdmin admin) {
   }
 
   PendingResponse split(RoutedRequest request) {
-    return PendingResponse.changing(shown(admin.split(nameIn(request), keyIn(request))));
+    return PendingResponse.changing(toJson(admin.split(nameIn(request), keyIn(request))));
   }
 
   PendingResponse merge(RoutedRequest request) {
-    return PendingResponse.changing(shown(admin.merge(nameIn(request), keyIn(request))));
+    return PendingResponse.changing(toJson(admin.merge(nameIn(request), keyIn(request))));
   }
 
   PendingResponse revive(RoutedRequest request) {
@@ -110,7 +110,7 @@ record TopicEndpoints(ClusterAdmin admin) {
         given.number("segmentMs").orElse(old.segmentMillis()));
   }
 
-  private CompletableFuture<TopicJson> shown(CompletableFuture<TopicDescription> described) {
+  private CompletableFuture<TopicJson> toJson(CompletableFuture<TopicDescription> described) {
     return described.thenCompose(
         topic -> admin.viewFor(topic).thenApply(view -> TopicJson.of(topic, view)));
   }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * once another is waiting. Whatever it is doing, one timer is running.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> {
-  private static final Failure LATE =
+  private static final Failure TIMED_OUT =
       Failure.unknown(
           ErrorCode.UNAVAILABLE,
           "The cluster did not answer in time: check that a majority of brokers is up.");
@@ -34,12 +34,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
   private final HttpRouter router;
   private final HttpLimits limits;
   private final MemoryBudget.Share answerShare;
-  private final Semaphore workUnderWay;
+  private final Semaphore requestPermits;
   private final Deque<IncomingRequest> waiting = new ArrayDeque<>();
   private @Nullable Future<?> timer;
   private @Nullable Exchange current;
   private boolean busy;
-  private boolean over;
+  private boolean closing;
 
   private record Exchange(
       PendingResponse pendingResponse, MemoryBudget.Share share, boolean keepAlive) {}
@@ -49,8 +49,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
       HttpRouter router,
       HttpLimits limits,
       MemoryBudget memoryBudget,
-      Semaphore workUnderWay) {
-    this.workUnderWay = workUnderWay;
+      Semaphore requestPermits) {
+    this.requestPermits = requestPermits;
     this.channel = channel;
     this.router = router;
     this.limits = limits;
@@ -59,7 +59,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    within(limits.transfer(), this::hangUp);
+    startTimer(limits.transfer(), this::close);
   }
 
   @Override
@@ -70,7 +70,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    over = true;
+    closing = true;
     endExchange();
     proceed();
     stopTimer();
@@ -79,15 +79,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
   /** The connection has broken, which is the caller's affair. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    hangUp();
+    close();
   }
 
   private void proceed() {
-    while ((over || !busy) && !waiting.isEmpty()) {
+    while ((closing || !busy) && !waiting.isEmpty()) {
       switch (waiting.removeFirst()) {
-        case IncomingRequest.Whole request when over -> request.share().release();
-        case IncomingRequest any when over -> {}
-        case IncomingRequest.Begun begun -> awaitBody(begun);
+        case IncomingRequest.Whole request when closing -> request.share().release();
+        case IncomingRequest any when closing -> {}
+        case IncomingRequest.Head head -> awaitBody(head);
         case IncomingRequest.Whole request -> serve(request);
         case IncomingRequest.Refused refused ->
             send(HttpResponses.of(HttpProblem.of(refused.failure())), false);
@@ -96,10 +96,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     channel.config().setAutoRead(waiting.isEmpty());
   }
 
-  private void awaitBody(IncomingRequest.Begun begun) {
-    within(limits.transfer(), this::hangUp);
-    if (begun.wantsGoAhead()) {
-      var unused = channel.writeAndFlush(HttpResponses.goAhead());
+  private void awaitBody(IncomingRequest.Head head) {
+    startTimer(limits.transfer(), this::close);
+    if (head.expectsContinue()) {
+      var unused = channel.writeAndFlush(HttpResponses.continueResponse());
     }
   }
 
@@ -116,41 +116,41 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     busy = true;
     Exchange exchange = new Exchange(pendingResponse, request.share(), keepAlive);
     current = exchange;
-    within(
-        pendingResponse.patience().plus(limits.grace()),
-        () -> answer(exchange, null, LATE.toException()));
+    startTimer(
+        pendingResponse.maxWait().plus(limits.grace()),
+        () -> answer(exchange, null, TIMED_OUT.toException()));
     var unused =
         pendingResponse
             .answer()
             .whenCompleteAsync(
-                (shape, thrown) -> answer(exchange, shape, thrown), channel.eventLoop());
+                (body, thrown) -> answer(exchange, body, thrown), channel.eventLoop());
   }
 
   private PendingResponse start(IncomingRequest.Whole request) {
-    if (workUnderWay.availablePermits() == 0) {
-      throw MemoryBudget.SPENT.toException();
+    if (requestPermits.availablePermits() == 0) {
+      throw MemoryBudget.EXHAUSTED.toException();
     }
     PendingResponse pendingResponse = router.start(request.head(), request.body());
-    workUnderWay.acquireUninterruptibly(); // Only this thread takes permits, so it never waits.
-    var unused = pendingResponse.answer().whenComplete((shape, thrown) -> workUnderWay.release());
+    requestPermits.acquireUninterruptibly(); // Only this thread takes permits, so it never waits.
+    var unused = pendingResponse.answer().whenComplete((body, thrown) -> requestPermits.release());
     return pendingResponse;
   }
 
-  private void answer(Exchange exchange, @Nullable Object shape, @Nullable Throwable thrown) {
+  private void answer(Exchange exchange, @Nullable Object body, @Nullable Throwable thrown) {
     if (!exchange.equals(current)) {
       return; // Its time ran out, or its caller left.
     }
     PendingResponse pendingResponse = exchange.pendingResponse();
     FullHttpResponse response =
         thrown == null
-            ? HttpResponses.ok(requireNonNull(shape))
+            ? HttpResponses.ok(requireNonNull(body))
             : HttpResponses.of(pendingResponse.failedWith(thrown));
     endExchange();
     // Only a read can still be refused, and only a read's answer can be very large.
     boolean fits =
         pendingResponse.changesState() || answerShare.resize(response.content().readableBytes());
     send(
-        fits ? response : HttpResponses.of(HttpProblem.of(MemoryBudget.SPENT)),
+        fits ? response : HttpResponses.of(HttpProblem.of(MemoryBudget.EXHAUSTED)),
         exchange.keepAlive());
   }
 
@@ -169,7 +169,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
         .set(
             HttpHeaderNames.CONNECTION,
             keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-    within(limits.transfer(), this::hangUp);
+    startTimer(limits.transfer(), this::close);
     // A task of its own, or a long pipeline of refusals would make a deep stack.
     channel
         .writeAndFlush(response)
@@ -182,19 +182,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     answerShare.release();
     busy = false;
     if (!keepAlive) {
-      over = true;
+      closing = true;
       var unused = channel.shutdownOutput();
-    } else if (!over) {
-      within(limits.idle(), this::hangUp);
+    } else if (!closing) {
+      startTimer(limits.idle(), this::close);
     }
     proceed();
   }
 
-  private void hangUp() {
+  private void close() {
     var unused = channel.close();
   }
 
-  private void within(Duration limit, Runnable otherwise) {
+  private void startTimer(Duration limit, Runnable otherwise) {
     stopTimer();
     timer = channel.eventLoop().schedule(otherwise, limit.toMillis(), TimeUnit.MILLISECONDS);
   }

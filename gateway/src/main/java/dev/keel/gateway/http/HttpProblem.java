@@ -24,7 +24,7 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
       String type, String title, int status, String detail, ErrorCode code, String outcome) {}
 
   static HttpProblem of(Failure failure) {
-    return new HttpProblem(statusOf(failure.code()), shown(failure), null);
+    return new HttpProblem(statusOf(failure.code()), forHttpClient(failure), null);
   }
 
   static HttpProblem of(Throwable thrown) {
@@ -58,7 +58,7 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
   }
 
   /** Some codes tell a library what to do next, and would mean nothing to its caller. */
-  private static Failure shown(Failure failure) {
+  private static Failure forHttpClient(Failure failure) {
     return switch (failure.code()) {
       case NOT_LEADER, MOVED, OUT_OF_ORDER, CLOSED ->
           new Failure(

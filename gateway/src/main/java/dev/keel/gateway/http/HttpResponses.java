@@ -14,8 +14,8 @@ import io.netty.handler.codec.http.HttpVersion;
 final class HttpResponses {
   private HttpResponses() {}
 
-  static FullHttpResponse ok(Object shape) {
-    return json(HttpResponseStatus.OK, "application/json", shape);
+  static FullHttpResponse ok(Object value) {
+    return json(HttpResponseStatus.OK, "application/json", value);
   }
 
   static FullHttpResponse of(HttpProblem problem) {
@@ -26,12 +26,12 @@ final class HttpResponses {
     return response;
   }
 
-  static FullHttpResponse goAhead() {
+  static FullHttpResponse continueResponse() {
     return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
   }
 
-  private static FullHttpResponse json(HttpResponseStatus status, String type, Object shape) {
-    byte[] body = (Json.print(shape) + "\n").getBytes(UTF_8);
+  private static FullHttpResponse json(HttpResponseStatus status, String type, Object value) {
+    byte[] body = (Json.print(value) + "\n").getBytes(UTF_8);
     var response =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
     response

@@ -33,14 +33,14 @@ public final class HttpServer {
   private final MemoryBudget memoryBudget;
 
   /** Work outlives a caller that hangs up or is told "late", so connections do not bound it. */
-  private final Semaphore workUnderWay;
+  private final Semaphore requestPermits;
 
   private int connections;
 
   public HttpServer(List<HttpRoute> routes, HttpLimits limits) {
     this.router = new HttpRouter(routes);
     this.limits = limits;
-    this.workUnderWay = new Semaphore(2 * limits.connections());
+    this.requestPermits = new Semaphore(2 * limits.connections());
     this.memoryBudget = new MemoryBudget(limits.bytesInFlight());
   }
 
@@ -85,7 +85,7 @@ public final class HttpServer {
         .addLast(
             new HttpServerCodec(decoding, MAX_PIPELINED),
             new RequestAssembler(limits.bodyBytes(), memoryBudget),
-            new HttpConnection(channel, router, limits, memoryBudget, workUnderWay));
+            new HttpConnection(channel, router, limits, memoryBudget, requestPermits));
   }
 
   private static UncheckedIOException cannotListen(Address address, Throwable cause) {

@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpRequest;
 /** Something that a caller has sent, and that must be answered in its turn. */
 sealed interface IncomingRequest {
   /** The head of a request. Its caller may want a go-ahead before sending the body. */
-  record Begun(boolean wantsGoAhead) implements IncomingRequest {}
+  record Head(boolean expectsContinue) implements IncomingRequest {}
 
   /** A whole request, with the memory that it holds. */
   record Whole(HttpRequest head, Bytes body, MemoryBudget.Share share) implements IncomingRequest {}

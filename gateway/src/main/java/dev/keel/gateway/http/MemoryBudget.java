@@ -7,7 +7,7 @@ import dev.keel.protocol.result.Failure;
  * Memory that requests share. It is taken as it is used, so a mere promise of a body costs none.
  */
 public final class MemoryBudget {
-  public static final Failure SPENT =
+  public static final Failure EXHAUSTED =
       Failure.refused(
           ErrorCode.OVERLOADED, "This broker has too much data in flight: try again soon.");
 

@@ -7,18 +7,18 @@ import java.util.concurrent.CompletableFuture;
  * What a request has set going.
  *
  * @param answer completes with the shape to print, on any thread
- * @param patience how long the caller asked to wait
+ * @param maxWait how long the caller asked to wait
  * @param cleanUp runs once the request is answered or its caller has gone
  */
 public record PendingResponse(
-    CompletableFuture<?> answer, boolean changesState, Duration patience, Runnable cleanUp) {
+    CompletableFuture<?> answer, boolean changesState, Duration maxWait, Runnable cleanUp) {
   public static PendingResponse reading(CompletableFuture<?> answer) {
     return waiting(answer, Duration.ZERO, () -> {});
   }
 
   public static PendingResponse waiting(
-      CompletableFuture<?> answer, Duration patience, Runnable cleanUp) {
-    return new PendingResponse(answer, false, patience, cleanUp);
+      CompletableFuture<?> answer, Duration maxWait, Runnable cleanUp) {
+    return new PendingResponse(answer, false, maxWait, cleanUp);
   }
 
   public static PendingResponse changing(CompletableFuture<?> answer) {

@@ -31,7 +31,7 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private final int maxBodyBytes;
   private final MemoryBudget memoryBudget;
   private @Nullable Partial partial;
-  private boolean deaf;
+  private boolean discarding;
 
   RequestAssembler(int maxBodyBytes, MemoryBudget memoryBudget) {
     this.maxBodyBytes = maxBodyBytes;
@@ -40,7 +40,7 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject piece) {
-    if (deaf) {
+    if (discarding) {
       return;
     }
     if (piece.decoderResult().isFailure()) {
@@ -55,7 +55,7 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    stopListening();
+    discardInput();
     context.fireChannelInactive();
   }
 
@@ -65,7 +65,7 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     partial = new Partial(head, new ByteArrayOutputStream(), memoryBudget.share());
-    context.fireChannelRead(new IncomingRequest.Begun(HttpUtil.is100ContinueExpected(head)));
+    context.fireChannelRead(new IncomingRequest.Head(HttpUtil.is100ContinueExpected(head)));
   }
 
   private void add(ChannelHandlerContext context, Partial request, HttpContent piece) {
@@ -73,7 +73,7 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
     if (size > maxBodyBytes) {
       refuse(context, bodyTooLarge());
     } else if (!request.share().resize(size)) {
-      refuse(context, MemoryBudget.SPENT);
+      refuse(context, MemoryBudget.EXHAUSTED);
     } else {
       request.body().writeBytes(ByteBufUtil.getBytes(piece.content()));
       if (piece instanceof LastHttpContent) {
@@ -85,12 +85,12 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void refuse(ChannelHandlerContext context, Failure why) {
-    stopListening();
+    discardInput();
     context.fireChannelRead(new IncomingRequest.Refused(why));
   }
 
-  private void stopListening() {
-    deaf = true;
+  private void discardInput() {
+    discarding = true;
     if (partial != null) {
       partial.share().release();
       partial = null;

@@ -12,11 +12,11 @@ public final class Json {
 
   private Json() {}
 
-  public static String print(Object shape) {
+  public static String print(Object value) {
     try {
-      return WRITER.writeValueAsString(shape);
+      return WRITER.writeValueAsString(value);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("A " + shape.getClass() + " has no JSON form.", e);
+      throw new IllegalArgumentException("A " + value.getClass() + " has no JSON form.", e);
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.keel.gateway.http;
 
-import static dev.keel.gateway.http.Dialler.request;
+import static dev.keel.gateway.http.RawHttpClient.request;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +34,7 @@ class HttpServerTest {
 
   private final EventLoopGroup thread =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  private final Address address = Dialler.freeAddress();
+  private final Address address = RawHttpClient.freeAddress();
   private final CompletableFuture<String> slowAnswer = new CompletableFuture<>();
   private final CompletableFuture<Done> slowBegun = new CompletableFuture<>();
   private final CompletableFuture<Done> slowCleanedUp = new CompletableFuture<>();
@@ -46,7 +46,7 @@ class HttpServerTest {
 
   @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
-    Dialler caller = serve(PATIENT);
+    RawHttpClient caller = serve(PATIENT);
     caller.send(
         request("POST /slow", "") + request("GET /nowhere", "") + request("POST /echo/a%20b", "c"));
     slowBegun.join();
@@ -59,7 +59,7 @@ class HttpServerTest {
 
   @Test
   void aLongPipelineOfRefusalsIsAnsweredInFull() throws IOException {
-    Dialler caller = serve(PATIENT).send(request("GET /x", "").repeat(1000));
+    RawHttpClient caller = serve(PATIENT).send(request("GET /x", "").repeat(1000));
 
     for (int i = 0; i < 1000; i++) {
       assertThat(caller.answer().status()).isEqualTo(404);
@@ -68,7 +68,7 @@ class HttpServerTest {
 
   @Test
   void aWrongMethodIsToldTheRightOnes() throws IOException {
-    Dialler.Answer answer = serve(PATIENT).ask("PUT /slow", "");
+    RawHttpClient.Answer answer = serve(PATIENT).ask("PUT /slow", "");
 
     assertThat(answer.problem()).isEqualTo("405 BAD_REQUEST refused");
     assertThat(answer.headers())
@@ -84,8 +84,8 @@ class HttpServerTest {
         "POST /echo/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
       })
   void malformedHttpEndsOnlyItsOwnConnection(String text) throws IOException {
-    Dialler bystander = serve(PATIENT);
-    Dialler caller = new Dialler(address).send(text);
+    RawHttpClient bystander = serve(PATIENT);
+    RawHttpClient caller = new RawHttpClient(address).send(text);
 
     assertThat(caller.answer().problem()).isEqualTo("400 BAD_REQUEST refused");
     assertThat(caller.isHungUpOn()).isTrue();
@@ -95,19 +95,19 @@ class HttpServerTest {
   @Test
   void aBodyTooLargeIsRefusedWhetherDeclaredOrChunked() throws IOException {
     String chunk = Integer.toHexString(BODY_BYTES) + "\r\n" + LARGE + "\r\n";
-    Dialler declared = serve(PATIENT).send(request("POST /echo/a", LARGE.repeat(100)));
-    Dialler chunked =
-        new Dialler(address)
+    RawHttpClient declared = serve(PATIENT).send(request("POST /echo/a", LARGE.repeat(100)));
+    RawHttpClient chunked =
+        new RawHttpClient(address)
             .send("POST /echo/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk + chunk);
 
     assertThat(declared.answer().problem()).isEqualTo("413 TOO_LARGE refused");
     assertThat(chunked.answer().problem()).isEqualTo("413 TOO_LARGE refused");
-    assertThat(new Dialler(address).ask("POST /echo/a", LARGE).status()).isEqualTo(200);
+    assertThat(new RawHttpClient(address).ask("POST /echo/a", LARGE).status()).isEqualTo(200);
   }
 
   @Test
-  void aCallerThatAsksIsGivenTheGoAhead() throws IOException {
-    Dialler caller =
+  void expect100ContinueIsAnswered() throws IOException {
+    RawHttpClient caller =
         serve(PATIENT)
             .send("POST /echo/a HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
 
@@ -116,24 +116,24 @@ class HttpServerTest {
   }
 
   @Test
-  void largeRequestsAndAnswersShareOneAllowanceAndStarveNoSmallOne() throws IOException {
-    Dialler hog = serve(PATIENT).send(request("POST /slow", LARGE));
+  void largeRequestsAndResponsesShareOneMemoryBudgetAndStarveNoSmallOne() throws IOException {
+    RawHttpClient hog = serve(PATIENT).send(request("POST /slow", LARGE));
     slowBegun.join();
 
-    assertThat(new Dialler(address).ask("POST /echo/a", LARGE).problem())
+    assertThat(new RawHttpClient(address).ask("POST /echo/a", LARGE).problem())
         .isEqualTo("429 OVERLOADED refused");
-    assertThat(new Dialler(address).ask("GET /large", "").problem())
+    assertThat(new RawHttpClient(address).ask("GET /large", "").problem())
         .isEqualTo("429 OVERLOADED refused");
-    assertThat(new Dialler(address).ask("POST /echo/a", "small").status()).isEqualTo(200);
+    assertThat(new RawHttpClient(address).ask("POST /echo/a", "small").status()).isEqualTo(200);
 
     hog.close();
     slowCleanedUp.join();
-    assertThat(new Dialler(address).ask("GET /large", "").status()).isEqualTo(200);
+    assertThat(new RawHttpClient(address).ask("GET /large", "").status()).isEqualTo(200);
   }
 
   @Test
   void aLateReadIsRefusedAndALateChangeIsUnknown() throws IOException {
-    Dialler caller = serve(new HttpLimits(100, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
+    RawHttpClient caller = serve(new HttpLimits(100, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
 
     assertThat(caller.ask("POST /slow", "").problem()).isEqualTo("503 UNAVAILABLE refused");
     assertThat(slowCleanedUp).isDone();
@@ -148,8 +148,8 @@ class HttpServerTest {
   }
 
   @Test
-  void aRequestThatNeverEndsIsHungUpOn() throws IOException {
-    Dialler caller = serve(new HttpLimits(100, BODY_BYTES, BODY_BYTES, NEVER, SOON, NEVER));
+  void aRequestThatNeverEndsHasItsConnectionClosed() throws IOException {
+    RawHttpClient caller = serve(new HttpLimits(100, BODY_BYTES, BODY_BYTES, NEVER, SOON, NEVER));
 
     assertThat(caller.send("POST /echo/a HTTP/1.1\r\nContent-Length: 2\r\n\r\nb").isHungUpOn())
         .isTrue();
@@ -157,15 +157,15 @@ class HttpServerTest {
 
   @Test
   void connectionsBeyondTheLimitAreTurnedAway() throws IOException {
-    Dialler first = serve(new HttpLimits(1, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER));
+    RawHttpClient first = serve(new HttpLimits(1, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER));
 
-    assertThat(new Dialler(address).isHungUpOn()).isTrue();
+    assertThat(new RawHttpClient(address).isHungUpOn()).isTrue();
     assertThat(first.ask("POST /echo/a", "").status()).isEqualTo(200);
   }
 
   @Test
   void workThatNobodyWaitsForAnyMoreIsBounded() throws IOException {
-    Dialler caller = serve(new HttpLimits(1, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
+    RawHttpClient caller = serve(new HttpLimits(1, BODY_BYTES, BODY_BYTES, SOON, NEVER, NEVER));
     caller.ask("POST /stuck", "");
     caller.ask("POST /slow", "");
 
@@ -174,7 +174,7 @@ class HttpServerTest {
     assertThat(caller.ask("POST /echo/a", "").status()).isEqualTo(200);
   }
 
-  private Dialler serve(HttpLimits limits) throws IOException {
+  private RawHttpClient serve(HttpLimits limits) throws IOException {
     var moved = Failure.unknown(ErrorCode.MOVED, "It has moved.").toException();
     List<HttpRoute> routes =
         List.of(
@@ -199,6 +199,6 @@ class HttpServerTest {
                       slowAnswer, Duration.ZERO, () -> slowCleanedUp.complete(Done.DONE));
                 }));
     new HttpServer(routes, limits).listen(thread, address);
-    return new Dialler(address);
+    return new RawHttpClient(address);
   }
 }

@@ -60,7 +60,7 @@ import java.util.function.UnaryOperator;
 /** Forms the cluster, and makes, changes, describes and deletes its topics and groups. */
 public final class ClusterAdmin {
 
-  private static final int ATTEMPTS = 32;
+  private static final int MAX_ATTEMPTS = 32;
 
   private final ClientSession session;
 
@@ -135,7 +135,7 @@ public final class ClusterAdmin {
   public CompletableFuture<TopicDescription> alterTopic(
       String topic, UnaryOperator<TopicSettings> change) {
     requireNonNull(change);
-    return describeTopic(topic).thenCompose(found -> alter(found, change, ATTEMPTS));
+    return describeTopic(topic).thenCompose(found -> alter(found, change, MAX_ATTEMPTS));
   }
 
   public CompletableFuture<Done> deleteTopic(String topic) {
@@ -257,13 +257,13 @@ public final class ClusterAdmin {
     CompletableFuture<TopicDescription> attempt = call(request);
     return attempt.exceptionallyCompose(
         thrown -> {
-          if (!(thrown instanceof KeelException lost
-              && lost.code() == ErrorCode.CONFLICT
+          if (!(thrown instanceof KeelException conflict
+              && conflict.code() == ErrorCode.CONFLICT
               && attemptsLeft > 1)) {
             return attempt;
           }
           CompletableFuture<TopicDescription> latest = describeTopic(found.name().value());
-          if (Failure.of(lost).isRefusal()) {
+          if (Failure.of(conflict).isRefusal()) {
             return latest.thenCompose(now -> alter(now, change, attemptsLeft - 1));
           }
           // What got in first may have been this very change, which must not be applied twice.
@@ -281,7 +281,7 @@ public final class ClusterAdmin {
   private <S, R> CompletableFuture<R> conditionally(
       Supplier<CompletableFuture<S>> read, Function<S, TopicRequest<R>> requestFor) {
     Supplier<CompletableFuture<TopicRequest<R>>> prepare = () -> read.get().thenApply(requestFor);
-    return prepare.get().thenCompose(request -> attempt(request, prepare, ATTEMPTS));
+    return prepare.get().thenCompose(request -> attempt(request, prepare, MAX_ATTEMPTS));
   }
 
   private <R> CompletableFuture<R> attempt(
@@ -291,9 +291,9 @@ public final class ClusterAdmin {
     CompletableFuture<R> attempt = call(request);
     return attempt.exceptionallyCompose(
         thrown ->
-            thrown instanceof KeelException lost
-                    && lost.code() == ErrorCode.CONFLICT
-                    && Failure.of(lost).isRefusal()
+            thrown instanceof KeelException conflict
+                    && conflict.code() == ErrorCode.CONFLICT
+                    && Failure.of(conflict).isRefusal()
                     && attemptsLeft > 1
                 ? prepare
                     .get()

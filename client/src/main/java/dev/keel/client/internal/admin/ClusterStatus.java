@@ -29,7 +29,7 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
   public int underReplicated() {
     ClusterMap map = view.map();
     int segments = vnodes.stream().mapToInt(VnodeStatus::underReplicated).sum();
-    long wholeVnodes = vnodes.stream().filter(this::isWhole).count();
+    long wholeVnodes = vnodes.stream().filter(this::isFullyReplicated).count();
     int shortRoot = root != null && root.votersCaughtUp() && areServing(VnodeId.ROOT) ? 0 : 1;
     int silent = root == null ? 0 : root.unresponsive().size();
     return segments + map.ring().vnodes().size() - (int) wholeVnodes + shortRoot + silent;
@@ -48,7 +48,7 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
     return vnodes.stream().flatMap(vnode -> vnode.orphanedTails().stream()).toList();
   }
 
-  private boolean isWhole(VnodeStatus vnode) {
+  private boolean isFullyReplicated(VnodeStatus vnode) {
     return vnode.votersCaughtUp()
         && (root == null || vnode.epoch() >= root.epoch())
         && areServing(vnode.leader().vnode());

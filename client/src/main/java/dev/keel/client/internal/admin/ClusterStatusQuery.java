@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Asks the root and every vnode side by side, so that those with no leader cost one wait in all.
  */
 final class ClusterStatusQuery {
-  private static final Duration LIMIT = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final ClusterView view;
   private final Callback<ClusterStatus> done;
@@ -33,24 +33,24 @@ final class ClusterStatusQuery {
   }
 
   void begin(VnodeRouter router) {
-    router.call(VnodeId.ROOT, new Request.InspectRoot(), LIMIT, this::rootAnswered);
+    router.call(VnodeId.ROOT, new Request.InspectRoot(), TIMEOUT, this::rootAnswered);
     Gather.<Vnode, VnodeStatus>each(
         view.map().ring().vnodes(),
-        (vnode, inspected) -> router.call(new VnodeRequest.Inspect(vnode.id()), LIMIT, inspected),
+        (vnode, inspected) -> router.call(new VnodeRequest.Inspect(vnode.id()), TIMEOUT, inspected),
         this::vnodesAnswered);
   }
 
   private void rootAnswered(Result<RootStatus> result) {
     root = result instanceof Result.Ok<RootStatus>(var status) ? status : null;
-    endPart();
+    partAnswered();
   }
 
   private void vnodesAnswered(List<Result<VnodeStatus>> results) {
     vnodes = Gather.values(results);
-    endPart();
+    partAnswered();
   }
 
-  private void endPart() {
+  private void partAnswered() {
     if (--partsAwaited == 0) {
       done.ok(new ClusterStatus(view, root, vnodes));
     }

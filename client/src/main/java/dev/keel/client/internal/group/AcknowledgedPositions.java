@@ -58,7 +58,7 @@ final class AcknowledgedPositions {
 
   private void check(
       Assignment.TopicAssignment share, StepFunction positions, Callback<Done> done) {
-    StepFunction doubtful =
+    StepFunction unverified =
         share
             .ownedKeys()
             .keys()
@@ -66,15 +66,15 @@ final class AcknowledgedPositions {
             .combine(
                 of(share.topic()).max(share.committed()),
                 (position, certain) -> position > certain ? position : StepFunction.ABSENT);
-    if (doubtful.isEmpty()) {
+    if (unverified.isEmpty()) {
       done.ok(Done.DONE);
       return;
     }
     session.call(
-        new CheckAcknowledged(share.ownedKeys().topic(), share.topic(), doubtful),
+        new CheckAcknowledged(share.ownedKeys().topic(), share.topic(), unverified),
         Callback.of(
             checked -> {
-              add(share.topic(), doubtful);
+              add(share.topic(), unverified);
               done.ok(checked);
             },
             failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));

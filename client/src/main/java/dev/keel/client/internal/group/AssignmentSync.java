@@ -18,42 +18,45 @@ import java.util.List;
 final class AssignmentSync {
   private final ClientSession session;
   private final MemberRef memberRef;
-  private final Callback<Assignment> member;
-  private final List<Runnable> afterNext = new ArrayList<>();
-  private FencingToken latest;
-  private int fruitless;
-  private boolean wanted;
-  private boolean asking;
+  private final Callback<Assignment> onAssignment;
+  private final List<Runnable> syncListeners = new ArrayList<>();
+  private FencingToken latestToken;
+  private int attemptsWithoutProgress;
+  private boolean requested;
+  private boolean inFlight;
   private boolean recheck;
   private boolean stopped;
 
-  /** {@code member} hears each assignment, and a failure only when it has lost its place. */
+  /** {@code onAssignment} hears each assignment, and a failure only when it has lost its place. */
   AssignmentSync(
-      ClientSession session, MemberRef memberRef, FencingToken token, Callback<Assignment> member) {
+      ClientSession session,
+      MemberRef memberRef,
+      FencingToken token,
+      Callback<Assignment> onAssignment) {
     this.session = session;
     this.memberRef = memberRef;
-    this.latest = token;
-    this.member = member;
+    this.latestToken = token;
+    this.onAssignment = onAssignment;
   }
 
   void request() {
-    wanted = true;
-    if (!asking) {
-      asking = true;
-      session.retries().after(fruitless, this::ask);
+    requested = true;
+    if (!inFlight) {
+      inFlight = true;
+      session.retries().after(attemptsWithoutProgress, this::send);
     }
   }
 
   /** Runs {@code next} after an attempt that begins later than now, however that ends. */
-  void then(Runnable next) {
-    afterNext.add(next);
+  void afterNextSync(Runnable next) {
+    syncListeners.add(next);
     request();
   }
 
   /** Has the coordinator look first whether the topics have been made again. */
   void recheckTopics() {
     recheck = true;
-    fruitless++;
+    attemptsWithoutProgress++;
     request();
   }
 
@@ -65,12 +68,12 @@ final class AssignmentSync {
     return stopped;
   }
 
-  private void ask() {
-    List<Runnable> waiting = List.copyOf(afterNext);
-    afterNext.clear();
-    wanted = false;
+  private void send() {
+    List<Runnable> waiting = List.copyOf(syncListeners);
+    syncListeners.clear();
+    requested = false;
     if (stopped) {
-      goOn(waiting);
+      finishAttempt(waiting);
       return;
     }
     session.call(
@@ -79,30 +82,31 @@ final class AssignmentSync {
           if (!stopped) {
             Callback.of(this::answered, this::failed).complete(result);
           }
-          goOn(waiting);
+          finishAttempt(waiting);
         });
   }
 
   private void answered(Assignment assignment) {
-    fruitless = assignment.token().isAfter(latest) ? 0 : fruitless + 1;
-    latest = assignment.token();
+    attemptsWithoutProgress =
+        assignment.token().isAfter(latestToken) ? 0 : attemptsWithoutProgress + 1;
+    latestToken = assignment.token();
     recheck = false;
-    member.ok(assignment);
+    onAssignment.ok(assignment);
   }
 
   private void failed(Failure failure) {
     if (failure.code() == ErrorCode.UNKNOWN_MEMBER) {
-      member.fail(failure);
+      onAssignment.fail(failure);
     } else {
-      fruitless++;
-      wanted = true;
+      attemptsWithoutProgress++;
+      requested = true;
     }
   }
 
-  private void goOn(List<Runnable> waiting) {
-    asking = false;
+  private void finishAttempt(List<Runnable> waiting) {
+    inFlight = false;
     waiting.forEach(Runnable::run);
-    if (wanted) {
+    if (requested) {
       request();
     }
   }

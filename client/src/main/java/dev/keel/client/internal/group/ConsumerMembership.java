@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * another: when it loses its place, it drops all that it had not committed and joins as a new
  * member.
  */
-final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Owner {
-  private static final Duration PAUSE = Duration.ofSeconds(1);
+final class ConsumerMembership implements ClientSession.Resource, PollDispatcher.Owner {
+  private static final Duration BACKOFF = Duration.ofSeconds(1);
 
   private final ClientSession session;
   private final Heartbeats heartbeats;
@@ -64,7 +64,7 @@ final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Own
           if (result instanceof Result.Ok<Assignment>(var assignment)) {
             memberSession =
                 new MemberSession(
-                    session, heartbeats, dispatcher, join.group(), assignment, this::lostPlace);
+                    session, heartbeats, dispatcher, join.group(), assignment, this::onSessionLost);
             session.add(this);
             memberSession.begin();
           }
@@ -88,7 +88,7 @@ final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Own
           public void complete(Result<List<ReadRecord>> result) {
             if (result instanceof Result.Ok<List<ReadRecord>>(var records)) {
               done.ok(deliveryOf(records));
-              restarted &= done.isAbandoned();
+              restarted &= done.isCancelled();
               dispatcher.laggingIn(records).ifPresent(ConsumerMembership.this::reportLag);
             } else {
               done.complete(result.map(ConsumerMembership.this::deliveryOf));
@@ -96,8 +96,8 @@ final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Own
           }
 
           @Override
-          public boolean isAbandoned() {
-            return done.isAbandoned();
+          public boolean isCancelled() {
+            return done.isCancelled();
           }
         });
   }
@@ -106,7 +106,7 @@ final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Own
     if (closed) {
       done.fail(ClientSession.CLOSED);
     } else if (memberSession == null) {
-      MemberCommits.failAsLost(session, join.group(), cursor, done);
+      MemberCommits.failAsUnknownMember(session, join.group(), cursor, done);
     } else {
       memberSession.commits().commit(cursor, done);
     }
@@ -153,15 +153,15 @@ final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Own
 
   private Delivery deliveryOf(List<ReadRecord> records) {
     if (memberSession == null) {
-      MemberRef nobody = new MemberRef(join.group(), new MemberId(Generation.NONE, join.nonce()));
-      DecodedCursor nowhere =
-          new DecodedCursor(Map.of(), DecodedCursor.Issuer.of(nobody, Generation.NONE));
-      return new Delivery(records, nowhere, false, restarted);
+      MemberRef noMember = new MemberRef(join.group(), new MemberId(Generation.NONE, join.nonce()));
+      DecodedCursor emptyCursor =
+          new DecodedCursor(Map.of(), DecodedCursor.Issuer.of(noMember, Generation.NONE));
+      return new Delivery(records, emptyCursor, false, restarted);
     }
     return new Delivery(
         records,
         new DecodedCursor(dispatcher.positions(), memberSession.issuer()),
-        memberSession.isOwedACommit(),
+        memberSession.mustCommitToRelease(),
         restarted);
   }
 
@@ -178,7 +178,7 @@ final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Own
       reportedLag = true;
       session.call(
           new ReportLag(join.group(), topic),
-          result -> session.loop().schedule(PAUSE, () -> reportedLag = false));
+          result -> session.loop().schedule(BACKOFF, () -> reportedLag = false));
     }
   }
 
@@ -191,7 +191,7 @@ final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Own
     dispatcher.close();
   }
 
-  private void lostPlace() {
+  private void onSessionLost() {
     requireNonNull(memberSession).leave(Callback.ignore());
     memberSession = null;
     restarted = true;
@@ -210,7 +210,7 @@ final class ConsumerMembership implements ClientSession.Part, PollDispatcher.Own
                 if (!failure.isTransient()) {
                   dispatcher.report(failure);
                 }
-                session.loop().schedule(PAUSE, this::rejoin);
+                session.loop().schedule(BACKOFF, this::rejoin);
               }));
     }
   }

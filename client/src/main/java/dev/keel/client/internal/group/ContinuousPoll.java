@@ -17,32 +17,32 @@ final class ContinuousPoll implements CancellableCallback<Delivery> {
   private final ConsumerMembership membership;
   private final int max;
   private final Function<Delivery, Optional<Duration>> handler;
-  private final FutureCallback<Done> over;
+  private final FutureCallback<Done> completion;
   private boolean handled;
 
   ContinuousPoll(
       ConsumerMembership membership,
       int max,
       Function<Delivery, Optional<Duration>> handler,
-      FutureCallback<Done> over) {
+      FutureCallback<Done> completion) {
     this.membership = membership;
     this.max = max;
     this.handler = handler;
-    this.over = over;
+    this.completion = completion;
   }
 
   @Override
   public void complete(Result<Delivery> result) {
-    if (result instanceof Result.Ok<Delivery>(var delivery) && !over.isAbandoned()) {
+    if (result instanceof Result.Ok<Delivery>(var delivery) && !completion.isCancelled()) {
       handle(delivery);
     } else {
-      over.complete(result.map(unwanted -> Done.DONE));
+      completion.complete(result.map(unwanted -> Done.DONE));
     }
   }
 
   @Override
-  public boolean isAbandoned() {
-    return !handled && over.isAbandoned();
+  public boolean isCancelled() {
+    return !handled && completion.isCancelled();
   }
 
   private void handle(Delivery delivery) {
@@ -51,13 +51,13 @@ final class ContinuousPoll implements CancellableCallback<Delivery> {
     try {
       wait = requireNonNull(handler.apply(delivery));
     } catch (RuntimeException | Error thrown) {
-      over.rethrow(thrown);
+      completion.rethrow(thrown);
       return;
     }
     if (wait.isPresent()) {
-      membership.poll(max, wait.get(), new ContinuousPoll(membership, max, handler, over));
+      membership.poll(max, wait.get(), new ContinuousPoll(membership, max, handler, completion));
     } else {
-      over.ok(Done.DONE);
+      completion.ok(Done.DONE);
     }
   }
 }

@@ -66,7 +66,7 @@ final class FetchOperation implements PollDispatcher.Owner {
   }
 
   void start() {
-    confirm(
+    checkToken(
         false,
         assignment -> {
           Cursor given = fetch.cursor();
@@ -74,13 +74,14 @@ final class FetchOperation implements PollDispatcher.Owner {
             read(assignment, Map.of(), Generation.NONE);
           } else {
             DecodedCursor cursor = DecodedCursor.of(given);
-            done.<DecodedCursor.Issuer>delegateFailure(issuer -> readOn(assignment, cursor, issuer))
+            done.<DecodedCursor.Issuer>delegateFailure(
+                    issuer -> resumeFrom(assignment, cursor, issuer))
                 .complete(cursor.issuerIn(fetch.memberRef().group(), fetch.token().generation()));
           }
         });
   }
 
-  void abandon() {
+  void cancel() {
     done.fail(ClientSession.CLOSED);
   }
 
@@ -92,7 +93,7 @@ final class FetchOperation implements PollDispatcher.Owner {
   @Override
   public void halted(PollDispatcher from, Failure failure) {
     if (failure.code() == ErrorCode.INVALID_CURSOR) {
-      confirm(
+      checkToken(
           true,
           assignment -> dispatcher.report(failure)); // A topic made again is a new generation.
     } else {
@@ -104,7 +105,8 @@ final class FetchOperation implements PollDispatcher.Owner {
    * The next cursor stands for all that was handed out under this one, yet says nothing of keys
    * that have been lost. So a fetch fails, as a commit would, unless their records were committed.
    */
-  private void readOn(Assignment assignment, DecodedCursor cursor, DecodedCursor.Issuer issuer) {
+  private void resumeFrom(
+      Assignment assignment, DecodedCursor cursor, DecodedCursor.Issuer issuer) {
     boolean own = issuer.member().equals(assignment.member());
     Map<TopicId, StepFunction> lost = new LinkedHashMap<>(own ? Map.of() : cursor.positions());
     if (own) {
@@ -180,7 +182,7 @@ final class FetchOperation implements PollDispatcher.Owner {
                                   new ReportLag(fetch.memberRef().group(), topic),
                                   Callback.ignore()));
                   if (records.isEmpty()) {
-                    confirm(false, same -> done.ok(delivery));
+                    checkToken(false, same -> done.ok(delivery));
                   } else {
                     done.ok(delivery);
                   }
@@ -188,11 +190,12 @@ final class FetchOperation implements PollDispatcher.Owner {
   }
 
   private void checkLater() {
-    nextCheck = session.loop().schedule(CHECK_PERIOD, () -> confirm(false, same -> checkLater()));
+    nextCheck =
+        session.loop().schedule(CHECK_PERIOD, () -> checkToken(false, same -> checkLater()));
   }
 
   /** Goes on with the assignment if the token is still good, and otherwise ends the fetch. */
-  private void confirm(boolean recheck, Consumer<Assignment> next) {
+  private void checkToken(boolean recheck, Consumer<Assignment> next) {
     session.call(
         new Sync(fetch.memberRef().group(), fetch.memberRef().member(), recheck),
         Callback.of(

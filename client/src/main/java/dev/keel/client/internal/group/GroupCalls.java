@@ -65,20 +65,20 @@ public final class GroupCalls {
    */
   public CompletableFuture<Delivery> fetch(FetchRequest fetch) {
     requireNonNull(fetch);
-    CompletableFuture<Done> unwanted = new CompletableFuture<>();
+    CompletableFuture<Done> cancelled = new CompletableFuture<>();
     CompletableFuture<Delivery> delivery =
         session.submit(
             done -> {
               FetchOperation fetchOperation =
                   new FetchOperation(session, streams, acknowledged, fetch, done);
-              var unused = unwanted.thenRun(fetchOperation::abandon);
+              var unused = cancelled.thenRun(fetchOperation::cancel);
               fetchOperation.start();
             });
     var unused =
         delivery.whenComplete(
             (records, thrown) -> {
               if (delivery.isCancelled()) {
-                session.execute(unwanted, () -> unwanted.complete(Done.DONE));
+                session.execute(cancelled, () -> cancelled.complete(Done.DONE));
               }
             });
     return delivery;
@@ -130,7 +130,7 @@ public final class GroupCalls {
             },
             failure -> {
               if (failure.code() == ErrorCode.UNKNOWN_MEMBER) {
-                MemberCommits.failAsLost(session, commit.group(), commit.cursor(), done);
+                MemberCommits.failAsUnknownMember(session, commit.group(), commit.cursor(), done);
               } else {
                 done.fail(failure.withOutcome(Outcome.REFUSED));
               }

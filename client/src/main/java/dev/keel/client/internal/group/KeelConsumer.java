@@ -55,7 +55,7 @@ public final class KeelConsumer implements GroupConsumer {
               done.delegateFailure(
                   joined -> {
                     done.ok(new KeelConsumer(session, membership));
-                    if (done.isAbandoned()) {
+                    if (done.isCancelled()) {
                       membership.finish(Callback.ignore());
                     }
                   }));
@@ -74,8 +74,9 @@ public final class KeelConsumer implements GroupConsumer {
     requireNonNull(firstWait);
     requireNonNull(handler);
     return session.submit(
-        over ->
-            membership.poll(max, firstWait, new ContinuousPoll(membership, max, handler, over)));
+        completion ->
+            membership.poll(
+                max, firstWait, new ContinuousPoll(membership, max, handler, completion)));
   }
 
   @Override

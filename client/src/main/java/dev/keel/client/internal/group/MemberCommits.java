@@ -32,12 +32,12 @@ import java.util.function.Supplier;
  * stale token by getting the current one and trying again.
  */
 final class MemberCommits {
-  private static final Failure FORGED =
+  private static final Failure BEYOND_DELIVERED =
       Failure.refused(
           ErrorCode.INVALID_CURSOR,
           "The cursor lies beyond what this consumer has handed out: pass one exactly as Keel gave it.");
-  private static final String FOREIGN = "The cursor was given to another consumer";
-  private static final Duration LIMIT = Duration.ofSeconds(30);
+  private static final String OTHER_MEMBER = "The cursor was given to another consumer";
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClientSession session;
   private final PollDispatcher dispatcher;
@@ -60,7 +60,7 @@ final class MemberCommits {
   }
 
   /** Whether keys that are being revoked have records that were given out and not committed. */
-  boolean isOwed() {
+  boolean hasUncommittedRevokedRecords() {
     for (Assignment.TopicAssignment share : memberSession.assignment().topics()) {
       KeySet revoking = share.ownedKeys().revoking();
       if (!revoking.isEmpty()
@@ -81,36 +81,44 @@ final class MemberCommits {
         done.delegateFailure(
             issuer -> {
               if (memberRef.member().joined().isAfter(issuer.generation())) {
-                failAsLost(session, memberRef.group(), cursor, done);
+                failAsUnknownMember(session, memberRef.group(), cursor, done);
               } else if (!issuer.member().equals(memberRef.member())) {
                 checkCoverage(
                     session,
                     memberRef.group(),
                     cursor,
-                    coverage -> done.fail(coverage.toFailure(ErrorCode.INVALID_CURSOR, FOREIGN)));
+                    coverage ->
+                        done.fail(coverage.toFailure(ErrorCode.INVALID_CURSOR, OTHER_MEMBER)));
               } else if (!dispatcher.hasReached(cursor)) {
-                done.fail(FORGED);
+                done.fail(BEYOND_DELIVERED);
               } else {
-                attempt(cursor, session.loop().nanoTime() + LIMIT.toNanos(), Outcome.REFUSED, done);
+                attempt(
+                    cursor,
+                    session.loop().nanoTime() + RETRY_TIMEOUT.toNanos(),
+                    Outcome.REFUSED,
+                    done);
               }
             });
     checked.complete(cursor.issuerIn(memberRef.group(), memberSession.issuer().generation()));
   }
 
   /** Only the coordinator can say whether this is the resend of a commit that took effect. */
-  static void failAsLost(
+  static void failAsUnknownMember(
       ClientSession session, GroupName group, DecodedCursor cursor, Callback<Done> done) {
     checkCoverage(session, group, cursor, coverage -> done.fail(coverage.unknownMember()));
   }
 
   /** Gives up the keys that are being revoked, unless a commit is owed first. */
   void releaseIfDue() {
-    if (!assignmentSync.isStopped() && !releasing && memberSession.isRevoking() && !isOwed()) {
+    if (!assignmentSync.isStopped()
+        && !releasing
+        && memberSession.isRevoking()
+        && !hasUncommittedRevokedRecords()) {
       releasing = true;
       session.call(
           new Commit(memberRef.group(), memberRef.member(), token(), cursorOfRevoked(), true),
           result ->
-              assignmentSync.then(
+              assignmentSync.afterNextSync(
                   () -> {
                     releasing = false;
                     releaseIfDue();
@@ -148,23 +156,23 @@ final class MemberCommits {
       DecodedCursor cursor, long deadlineNanos, Outcome soFar, Callback<Done> done) {
     if (assignmentSync.isStopped()) {
       if (soFar == Outcome.REFUSED) {
-        failAsLost(session, memberRef.group(), cursor, done);
+        failAsUnknownMember(session, memberRef.group(), cursor, done);
       } else {
         done.fail(Coverage.UNCERTAIN.unknownMember());
       }
       return;
     }
-    Wording wording = new Wording(cursor);
-    session.callAfresh(
+    CommitWithCurrentToken request = new CommitWithCurrentToken(cursor);
+    session.callRebuilding(
         memberSession.vnode(),
-        wording,
+        request,
         Callback.of(
             ok -> {
               cursor
                   .positions()
                   .forEach(
                       (topic, positions) -> committed.merge(topic, positions, StepFunction::max));
-              memberSession.accepted(wording.token);
+              memberSession.accepted(request.token);
               done.ok(ok);
               releaseIfDue();
             },
@@ -174,10 +182,10 @@ final class MemberCommits {
               if (failure.code() == ErrorCode.NOT_OWNER
                   || session.loop().nanoTime() - deadlineNanos >= 0) {
                 done.fail(failure.withOutcome(outcome));
-              } else if (token().isAfter(wording.token)) {
+              } else if (token().isAfter(request.token)) {
                 again.run();
               } else {
-                assignmentSync.then(again);
+                assignmentSync.afterNextSync(again);
               }
             }));
   }
@@ -187,11 +195,11 @@ final class MemberCommits {
   }
 
   /** A commit that has waited for a new coordinator goes to it under the new term. */
-  private final class Wording implements Supplier<VnodeRequest<Done>> {
+  private final class CommitWithCurrentToken implements Supplier<VnodeRequest<Done>> {
     final DecodedCursor cursor;
     FencingToken token = token();
 
-    Wording(DecodedCursor cursor) {
+    CommitWithCurrentToken(DecodedCursor cursor) {
       this.cursor = cursor;
     }
 

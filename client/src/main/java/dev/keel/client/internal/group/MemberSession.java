@@ -32,7 +32,7 @@ final class MemberSession {
   private final PollDispatcher dispatcher;
   private final MemberRef memberRef;
   private final VnodeId vnode;
-  private final Runnable onLost;
+  private final Runnable onExpired;
   private final AssignmentSync assignmentSync;
   private final MemberCommits commits;
   private Assignment assignment;
@@ -43,7 +43,7 @@ final class MemberSession {
   private boolean revoking;
 
   /** The latest under which its streams were opened. */
-  private Term followed;
+  private Term streamTerm;
 
   MemberSession(
       ClientSession session,
@@ -51,7 +51,7 @@ final class MemberSession {
       PollDispatcher dispatcher,
       GroupName group,
       Assignment assignment,
-      Runnable onLost) {
+      Runnable onExpired) {
     this.session = session;
     this.heartbeats = heartbeats;
     this.dispatcher = dispatcher;
@@ -61,11 +61,14 @@ final class MemberSession {
     this.beat = new Heartbeat.Beat(memberRef, assignment.token().generation());
     this.vnode = session.router().ring().ownerOf(group.value());
     this.revoking = assignment.isRevoking();
-    this.followed = token().term();
-    this.onLost = onLost;
+    this.streamTerm = token().term();
+    this.onExpired = onExpired;
     this.assignmentSync =
         new AssignmentSync(
-            session, memberRef, assignment.token(), Callback.of(this::adopt, gone -> lose()));
+            session,
+            memberRef,
+            assignment.token(),
+            Callback.of(this::applyAssignment, gone -> expire()));
     this.commits = new MemberCommits(session, dispatcher, assignmentSync, this);
   }
 
@@ -104,8 +107,8 @@ final class MemberSession {
     return revoking;
   }
 
-  boolean isOwedACommit() {
-    return revoking && commits.isOwed();
+  boolean mustCommitToRelease() {
+    return revoking && commits.hasUncommittedRevokedRecords();
   }
 
   /**
@@ -123,10 +126,10 @@ final class MemberSession {
   /** Opens its streams again if the term has changed, and says whether it has. */
   boolean followTerm() {
     Term latest = token().term();
-    if (!latest.isAfter(followed)) {
+    if (!latest.isAfter(streamTerm)) {
       return false;
     }
-    followed = latest;
+    streamTerm = latest;
     dispatcher.resume();
     return true;
   }
@@ -173,7 +176,7 @@ final class MemberSession {
   }
 
   /** An answer of an earlier term than has been {@link #accepted} since has nothing new in it. */
-  private void adopt(Assignment answer) {
+  private void applyAssignment(Assignment answer) {
     Assignment old = assignment;
     Assignment next = old.token().isAfter(answer.token()) ? old : answer;
     assignment = next;
@@ -184,7 +187,7 @@ final class MemberSession {
       Assignment.TopicAssignment was = old.topics().get(i);
       Assignment.TopicAssignment now = next.topics().get(i);
       if (!now.topic().equals(was.topic())) {
-        lose(); // The topic was made again, so this member's cursors are void.
+        expire(); // The topic was made again, so this member's cursors are void.
         return;
       }
       if (!now.ownedKeys().equals(was.ownedKeys())) {
@@ -192,7 +195,8 @@ final class MemberSession {
       }
     }
     dispatcher.resume();
-    if (next.token().generation().isAfter(old.token().generation()) && commits.isOwed()) {
+    if (next.token().generation().isAfter(old.token().generation())
+        && commits.hasUncommittedRevokedRecords()) {
       dispatcher.interrupt();
     }
     commits.releaseIfDue();
@@ -210,8 +214,8 @@ final class MemberSession {
         holding.topic(), share.topic(), mine.max(gained), holding.keys().minus(holding.revoking()));
   }
 
-  private void lose() {
+  private void expire() {
     end();
-    onLost.run();
+    onExpired.run();
   }
 }

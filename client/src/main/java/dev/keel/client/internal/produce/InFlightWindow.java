@@ -21,22 +21,22 @@ import java.util.SequencedSet;
  * them.
  */
 final class InFlightWindow {
-  private static final long SMALLEST_WINDOW_BYTES = 4 << 10;
-  private static final long FIRST_WINDOW_BYTES = 2 << 20;
-  private static final long LARGEST_WINDOW_BYTES = 32 << 20;
-  private static final int SMALLEST_BATCH_BYTES = 16 << 10;
-  private static final int LARGEST_BATCH_BYTES = 256 << 10;
+  private static final long MIN_WINDOW_BYTES = 4 << 10;
+  private static final long INITIAL_WINDOW_BYTES = 2 << 20;
+  private static final long MAX_WINDOW_BYTES = 32 << 20;
+  private static final int MIN_BATCH_BYTES = 16 << 10;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** What a batch costs a broker, however little it holds. */
   private static final int OVERHEAD_BYTES = 1 << 10;
 
-  private static final Duration SLOW = Duration.ofSeconds(1);
+  private static final Duration SLOW_RESPONSE = Duration.ofSeconds(1);
 
   private final ClientSession session;
   private final DiskId broker;
   private final Deferred sending;
   private final SequencedSet<ProducePipeline> ready = new LinkedHashSet<>();
-  private long windowBytes = FIRST_WINDOW_BYTES;
+  private long windowBytes = INITIAL_WINDOW_BYTES;
   private long inFlightBytes;
   private long halvings;
   private int refusals;
@@ -45,11 +45,11 @@ final class InFlightWindow {
   InFlightWindow(ClientSession session, DiskId broker) {
     this.session = session;
     this.broker = broker;
-    this.sending = new Deferred(session.loop(), this::giveTurns);
+    this.sending = new Deferred(session.loop(), this::sendReady);
   }
 
   /** Gives the lane a turn, after those that are waiting already. */
-  void await(ProducePipeline pipeline) {
+  void enqueue(ProducePipeline pipeline) {
     ready.add(pipeline);
     sending.request();
   }
@@ -77,17 +77,15 @@ final class InFlightWindow {
             });
   }
 
-  private void giveTurns() {
+  private void sendReady() {
     // After a refusal only a small batch or two go ahead, so that little is sent in vain.
-    long roomBytes = refusals > 0 ? 1 : windowBytes;
+    long limitBytes = refusals > 0 ? 1 : windowBytes;
     if (refusals > 1 && !paused && inFlightBytes == 0 && ready.size() > 1) {
       sendLongestWaiting();
-      roomBytes += inFlightBytes;
+      limitBytes += inFlightBytes;
     }
-    while (!paused && inFlightBytes < roomBytes && !ready.isEmpty()) {
-      ready
-          .removeFirst()
-          .sendBatch(Math.clamp(roomBytes, SMALLEST_BATCH_BYTES, LARGEST_BATCH_BYTES));
+    while (!paused && inFlightBytes < limitBytes && !ready.isEmpty()) {
+      ready.removeFirst().sendBatch(Math.clamp(limitBytes, MIN_BATCH_BYTES, MAX_BATCH_BYTES));
     }
   }
 
@@ -100,7 +98,7 @@ final class InFlightWindow {
     ProducePipeline longest =
         Collections.max(ready, Comparator.comparingLong(pipeline -> pipeline.waitNanos(now)));
     ready.remove(longest);
-    longest.sendBatch(SMALLEST_BATCH_BYTES);
+    longest.sendBatch(MIN_BATCH_BYTES);
   }
 
   private void adjust(Result<Done> result, long weight, long tookNanos) {
@@ -114,16 +112,16 @@ final class InFlightWindow {
       return;
     }
     refusals = 0;
-    if (tookNanos > SLOW.toNanos()) {
+    if (tookNanos > SLOW_RESPONSE.toNanos()) {
       halve();
     } else if (2 * inFlightBytes >= windowBytes) {
-      windowBytes = Math.min(windowBytes + weight / 2, LARGEST_WINDOW_BYTES);
+      windowBytes = Math.min(windowBytes + weight / 2, MAX_WINDOW_BYTES);
     }
   }
 
   private void halve() {
     halvings++;
-    windowBytes = Math.max(Math.min(windowBytes, inFlightBytes) / 2, SMALLEST_WINDOW_BYTES);
+    windowBytes = Math.max(Math.min(windowBytes, inFlightBytes) / 2, MIN_WINDOW_BYTES);
   }
 
   private void pause() {

@@ -37,7 +37,7 @@ public final class KeelProducer implements Producer {
   public CompletableFuture<Done> send(String topic, NewRecord record) {
     requireNonNull(topic);
     PendingRecord outgoing = new PendingRecord(record);
-    boolean fits = bufferedBytes.getAndAdd(outgoing.weight()) < bufferBytes;
+    boolean fits = bufferedBytes.getAndAdd(outgoing.memoryBytes()) < bufferBytes;
     session.execute(outgoing.future, () -> recordAccumulator.add(topic, outgoing, fits));
     return outgoing.future;
   }

@@ -21,12 +21,12 @@ final class PendingRecord {
   final CompletableFuture<Done> future = new CompletableFuture<>();
 
   /** Its place among all that its producer has sent. */
-  long ticket;
+  long sendIndex;
 
   /** Its number in its topic. */
   long sequence;
 
-  long takenNanos;
+  long enqueuedNanos;
   long deadlineNanos;
 
   /** The number of the first segment at which an attempt ended without a refusal. */
@@ -36,7 +36,7 @@ final class PendingRecord {
   private @Nullable TopicId triedIn;
 
   /** Whether its sender has been told what became of it. */
-  boolean settled;
+  boolean completed;
 
   PendingRecord(NewRecord record) {
     this.record = record;
@@ -44,7 +44,7 @@ final class PendingRecord {
     this.keyHash = KeyRange.hash(record.key());
   }
 
-  void mayBeIn(SegmentId segment) {
+  void markMaybeStoredIn(SegmentId segment) {
     triedSince = Math.min(triedSince, segment.number());
     triedIn = segment.topic();
   }
@@ -53,7 +53,7 @@ final class PendingRecord {
    * Whether it may be stored in a deleted topic of the same name. The new topic could not know it
    * for a duplicate, so a group that had it from the old one would bill it twice.
    */
-  boolean mayBeInNamesakeOf(TopicId topic) {
+  boolean mayBeInEarlierTopicThan(TopicId topic) {
     return triedIn != null && !triedIn.equals(topic);
   }
 
@@ -62,7 +62,7 @@ final class PendingRecord {
   }
 
   /** About how much memory it holds. */
-  long weight() {
+  long memoryBytes() {
     return size + OVERHEAD_BYTES;
   }
 }

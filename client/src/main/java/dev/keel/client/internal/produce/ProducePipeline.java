@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class ProducePipeline {
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
   private static final int PACKING_BYTES = 12;
-  private static final Failure RETIRED =
+  private static final Failure RANGE_MERGED =
       Failure.refused(ErrorCode.MOVED, "The range has been merged.");
 
-  private static final class InFlight {
+  private static final class InFlightBatch {
     final List<PendingRecord> records = new ArrayList<>();
     @Nullable Result<Done> result;
   }
@@ -38,10 +38,10 @@ final class ProducePipeline {
   private final ProducerId producer;
   private final SegmentLocation location;
   private final Deque<PendingRecord> unsent = new ArrayDeque<>();
-  private final Deque<InFlight> inFlight = new ArrayDeque<>();
+  private final Deque<InFlightBatch> inFlight = new ArrayDeque<>();
   private final List<PendingRecord> unacknowledged = new ArrayList<>();
-  private @Nullable Failure broken;
-  private boolean proven;
+  private @Nullable Failure firstFailure;
+  private boolean hasSucceeded;
 
   ProducePipeline(
       InFlightWindow inFlightWindow,
@@ -65,20 +65,20 @@ final class ProducePipeline {
   void add(PendingRecord record) {
     unsent.add(record);
     if (unsent.size() == 1) {
-      awaitTurn();
+      enqueueIfReady();
     }
   }
 
   /** Breaks the lane, because its segment is known to be sealed. */
   void retire() {
-    broken = RETIRED;
+    firstFailure = RANGE_MERGED;
     proceed();
   }
 
   /** Gives up everything at once, without waiting to hear what became of the batches in flight. */
   List<PendingRecord> stop() {
     while (!inFlight.isEmpty()) {
-      takeBack(inFlight.removeFirst().records, true);
+      requeue(inFlight.removeFirst().records, true);
     }
     unacknowledged.addAll(unsent);
     unsent.clear();
@@ -88,9 +88,9 @@ final class ProducePipeline {
   }
 
   /** Gives up the records that {@code overdue} accepts. The others carry on undisturbed. */
-  void giveUp(Predicate<PendingRecord> overdue) {
-    for (InFlight batch : inFlight) {
-      batch.records.stream().filter(overdue).forEach(record -> record.mayBeIn(segment()));
+  void dropOverdue(Predicate<PendingRecord> overdue) {
+    for (InFlightBatch batch : inFlight) {
+      batch.records.stream().filter(overdue).forEach(record -> record.markMaybeStoredIn(segment()));
     }
     unacknowledged.removeIf(overdue);
     unsent.removeIf(overdue);
@@ -98,7 +98,7 @@ final class ProducePipeline {
 
   /** How long its next record has waited. */
   long waitNanos(long now) {
-    return maySend() ? now - unsent.getFirst().takenNanos : 0;
+    return maySend() ? now - unsent.getFirst().enqueuedNanos : 0;
   }
 
   void sendBatch(int maxBytes) {
@@ -106,7 +106,7 @@ final class ProducePipeline {
       return;
     }
     long previous = inFlight.isEmpty() ? 0 : inFlight.getLast().records.getLast().sequence;
-    InFlight batch = new InFlight();
+    InFlightBatch batch = new InFlightBatch();
     int bytes = 0;
     do {
       batch.records.add(unsent.removeFirst());
@@ -114,16 +114,16 @@ final class ProducePipeline {
     } while (!unsent.isEmpty() && bytes + unsent.getFirst().size <= maxBytes);
     inFlight.add(batch);
     inFlightWindow.send(pack(batch.records, bytes, previous), result -> answered(batch, result));
-    awaitTurn();
+    enqueueIfReady();
   }
 
   private boolean maySend() {
-    return broken == null && !unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT;
+    return firstFailure == null && !unsent.isEmpty() && inFlight.size() < MAX_BATCHES_IN_FLIGHT;
   }
 
-  private void awaitTurn() {
+  private void enqueueIfReady() {
     if (maySend()) {
-      inFlightWindow.await(this);
+      inFlightWindow.enqueue(this);
     }
   }
 
@@ -141,44 +141,44 @@ final class ProducePipeline {
   }
 
   /** Answers count in the order of their batches, so that acknowledgments are reported in order. */
-  private void answered(InFlight batch, Result<Done> result) {
+  private void answered(InFlightBatch batch, Result<Done> result) {
     if (!inFlight.contains(batch)) {
       return; // The lane was stopped.
     }
     batch.result = result;
     while (!inFlight.isEmpty() && inFlight.getFirst().result != null) {
-      InFlight oldest = inFlight.removeFirst();
+      InFlightBatch oldest = inFlight.removeFirst();
       if (oldest.result instanceof Result.Failed<Done>(var failure)) {
-        broken = broken == null ? failure : broken;
-        takeBack(oldest.records, !failure.isRefusal());
+        firstFailure = firstFailure == null ? failure : firstFailure;
+        requeue(oldest.records, !failure.isRefusal());
       } else if (unacknowledged.isEmpty()) {
-        accumulator.acknowledged(oldest.records, !proven);
-        proven = true;
+        accumulator.acknowledged(oldest.records, !hasSucceeded);
+        hasSucceeded = true;
       } else {
-        takeBack(oldest.records, true);
+        requeue(oldest.records, true);
       }
     }
     proceed();
   }
 
-  private void takeBack(List<PendingRecord> records, boolean maybeStored) {
+  private void requeue(List<PendingRecord> records, boolean maybeStored) {
     if (maybeStored) {
-      records.forEach(record -> record.mayBeIn(segment()));
+      records.forEach(record -> record.markMaybeStoredIn(segment()));
     }
-    records.stream().filter(record -> !record.settled).forEach(unacknowledged::add);
+    records.stream().filter(record -> !record.completed).forEach(unacknowledged::add);
   }
 
   /** A writer that is overloaded is still the right one, so its vnode is not troubled. */
   private void proceed() {
-    if (broken == null || !inFlight.isEmpty()) {
-      awaitTurn();
-    } else if (broken.code() == ErrorCode.OVERLOADED) {
-      accumulator.note(broken);
-      broken = null;
+    if (firstFailure == null || !inFlight.isEmpty()) {
+      enqueueIfReady();
+    } else if (firstFailure.code() == ErrorCode.OVERLOADED) {
+      accumulator.rememberFailure(firstFailure);
+      firstFailure = null;
       unsent.addAll(stop());
-      awaitTurn();
+      enqueueIfReady();
     } else {
-      accumulator.dissolve(this, stop(), broken);
+      accumulator.reroute(this, stop(), firstFailure);
     }
   }
 }

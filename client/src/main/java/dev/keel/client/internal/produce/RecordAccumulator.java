@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A producer's side of the loop: an outbox for each topic, and those who wait for them to empty.
  */
-final class RecordAccumulator implements ClientSession.Part {
+final class RecordAccumulator implements ClientSession.Resource {
   private static final Failure FULL =
       Failure.refused(
           ErrorCode.OVERLOADED,
@@ -35,12 +35,12 @@ final class RecordAccumulator implements ClientSession.Part {
 
   /** Waits for the records up to a ticket, of which {@code remaining} have not settled. */
   private static final class Flush {
-    final long lastTicket;
+    final long upToSendIndex;
     final Callback<Done> done;
     long remaining;
 
-    Flush(long lastTicket, long remaining, Callback<Done> done) {
-      this.lastTicket = lastTicket;
+    Flush(long upToSendIndex, long remaining, Callback<Done> done) {
+      this.upToSendIndex = upToSendIndex;
       this.remaining = remaining;
       this.done = done;
     }
@@ -52,10 +52,10 @@ final class RecordAccumulator implements ClientSession.Part {
   private final AtomicLong bufferedBytes;
   private final Map<String, TopicAccumulator> byTopic = new LinkedHashMap<>();
   private final Deque<Flush> flushes = new ArrayDeque<>();
-  private final Deque<Callback<Done>> wantRoom = new ArrayDeque<>();
+  private final Deque<Callback<Done>> roomWaiters = new ArrayDeque<>();
   private final DeadlineTimer expiry;
-  private long tickets;
-  private long unsettled;
+  private long lastSendIndex;
+  private long incomplete;
   private @Nullable Failure refusal;
 
   RecordAccumulator(
@@ -71,30 +71,30 @@ final class RecordAccumulator implements ClientSession.Part {
   }
 
   void add(String topic, PendingRecord record, boolean fits) {
-    record.ticket = ++tickets;
-    record.takenNanos = session.loop().nanoTime();
-    record.deadlineNanos = record.takenNanos + options.timeout().toNanos();
-    if (unsettled++ == 0) {
+    record.sendIndex = ++lastSendIndex;
+    record.enqueuedNanos = session.loop().nanoTime();
+    record.deadlineNanos = record.enqueuedNanos + options.timeout().toNanos();
+    if (incomplete++ == 0) {
       session.add(this);
       expiry.fireBy(record.deadlineNanos + SLACK_NANOS);
     }
     if (refusal != null || !fits) {
-      turnAway(record, refusal != null ? refusal : FULL);
+      reject(record, refusal != null ? refusal : FULL);
       return;
     }
     try {
       byTopic.computeIfAbsent(topic, this::open).add(record);
     } catch (KeelException badName) {
-      turnAway(record, Failure.of(badName));
+      reject(record, Failure.of(badName));
     }
   }
 
   void succeed(PendingRecord record) {
-    settle(record, Result.ok(Done.DONE));
+    complete(record, Result.ok(Done.DONE));
   }
 
   void fail(PendingRecord record, Failure failure) {
-    settle(record, Result.failed(failure.withOutcome(record.outcomeOfFailure())));
+    complete(record, Result.failed(failure.withOutcome(record.outcomeOfFailure())));
     if (options.name() != null) {
       stop(failure);
     }
@@ -106,22 +106,22 @@ final class RecordAccumulator implements ClientSession.Part {
   }
 
   void flush(Callback<Done> done) {
-    if (unsettled == 0) {
+    if (incomplete == 0) {
       done.ok(Done.DONE);
     } else {
-      flushes.add(new Flush(tickets, unsettled, done));
+      flushes.add(new Flush(lastSendIndex, incomplete, done));
     }
   }
 
   void awaitRoom(Callback<Done> done) {
-    wantRoom.add(done);
+    roomWaiters.add(done);
     wakeWaiters();
   }
 
   @Override
   public void finish(Callback<Done> done) {
     refusal = ClientSession.CLOSED;
-    flushes.add(new Flush(tickets, unsettled, done));
+    flushes.add(new Flush(lastSendIndex, incomplete, done));
     wakeWaiters();
   }
 
@@ -131,11 +131,11 @@ final class RecordAccumulator implements ClientSession.Part {
   }
 
   /** A record that got no number leaves no gap among the earlier ones, so they carry on. */
-  private void turnAway(PendingRecord record, Failure why) {
+  private void reject(PendingRecord record, Failure why) {
     if (options.name() != null) {
       refusal = why;
     }
-    settle(record, Result.failed(why.withOutcome(Outcome.REFUSED)));
+    complete(record, Result.failed(why.withOutcome(Outcome.REFUSED)));
   }
 
   private void stop(Failure why) {
@@ -159,37 +159,37 @@ final class RecordAccumulator implements ClientSession.Part {
     for (TopicAccumulator accumulator : List.copyOf(byTopic.values())) {
       leastLeftNanos = Math.min(leastLeftNanos, accumulator.expire(now));
     }
-    if (unsettled > 0) {
+    if (incomplete > 0) {
       expiry.fireBy(now + leastLeftNanos + SLACK_NANOS);
     }
   }
 
   /** Only the first word on a record counts: one that timed out in flight may yet be answered. */
-  private void settle(PendingRecord record, Result<Done> result) {
-    if (record.settled) {
+  private void complete(PendingRecord record, Result<Done> result) {
+    if (record.completed) {
       return;
     }
-    record.settled = true;
-    bufferedBytes.addAndGet(-record.weight());
-    if (--unsettled == 0) {
+    record.completed = true;
+    bufferedBytes.addAndGet(-record.memoryBytes());
+    if (--incomplete == 0) {
       session.remove(this);
     }
     for (Flush flush : flushes) {
-      flush.remaining -= record.ticket <= flush.lastTicket ? 1 : 0;
+      flush.remaining -= record.sendIndex <= flush.upToSendIndex ? 1 : 0;
     }
     ClientSession.complete(record.future, result);
     wakeWaiters();
   }
 
   private void wakeWaiters() {
-    if (unsettled == 0 && refusal != null) {
+    if (incomplete == 0 && refusal != null) {
       expiry.cancel();
     }
     while (!flushes.isEmpty() && flushes.getFirst().remaining == 0) {
       flushes.removeFirst().done.ok(Done.DONE);
     }
-    while (!wantRoom.isEmpty() && bufferedBytes.get() <= options.bufferBytes() / 2) {
-      wantRoom.removeFirst().ok(Done.DONE);
+    while (!roomWaiters.isEmpty() && bufferedBytes.get() <= options.bufferBytes() / 2) {
+      roomWaiters.removeFirst().ok(Done.DONE);
     }
   }
 }

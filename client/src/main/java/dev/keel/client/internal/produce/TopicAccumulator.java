@@ -40,7 +40,7 @@ final class TopicAccumulator {
           "The topic was deleted, perhaps with this record in it, and has been made again.");
 
   /** A look-up may outlive the records that began it, so that later ones find their lane open. */
-  private static final Duration SHORTEST_LOOK_UP = Duration.ofSeconds(1);
+  private static final Duration MIN_LOCATE_TIMEOUT = Duration.ofSeconds(1);
 
   private final ClientSession session;
   private final InFlightWindows inFlightWindows;
@@ -50,7 +50,7 @@ final class TopicAccumulator {
   private final NavigableMap<Long, ProducePipeline> pipelines = new TreeMap<>();
   private final Queue<PendingRecord> unrouted =
       new PriorityQueue<>(Comparator.comparingLong(record -> record.sequence));
-  private final List<SegmentId> suspects = new ArrayList<>();
+  private final List<SegmentId> failedSegments = new ArrayList<>();
   private long lastSequence;
   private int maxRecordBytes;
   private int failures;
@@ -74,7 +74,7 @@ final class TopicAccumulator {
 
   void add(PendingRecord record) {
     record.sequence = ++lastSequence;
-    ProducePipeline pipeline = laneOf(record);
+    ProducePipeline pipeline = pipelineOf(record);
     if (pipeline == null) {
       // If nothing waits, those that failed have given up. Their backoff might outlast this one
       // too.
@@ -89,25 +89,25 @@ final class TopicAccumulator {
   }
 
   /** Only a new lane's success ends the backing off: that of others says nothing of what failed. */
-  void acknowledged(List<PendingRecord> records, boolean firstOfLane) {
-    failures = firstOfLane ? 0 : failures;
+  void acknowledged(List<PendingRecord> records, boolean firstOfPipeline) {
+    failures = firstOfPipeline ? 0 : failures;
     records.forEach(owner::succeed);
   }
 
   /** Takes back the records of a broken lane, which has nothing in flight any more. */
-  void dissolve(ProducePipeline pipeline, List<PendingRecord> records, Failure why) {
+  void reroute(ProducePipeline pipeline, List<PendingRecord> records, Failure why) {
     pipelines.remove(pipeline.range().from());
     if (why.code() == ErrorCode.CONFLICT) {
       records.forEach(record -> owner.fail(record, why)); // No writer would answer otherwise.
       return;
     }
-    suspects.add(pipeline.segment());
+    failedSegments.add(pipeline.segment());
     unrouted.addAll(records);
     tryAgain(why);
   }
 
   /** Keeps the reason to give for records that time out. */
-  void note(Failure why) {
+  void rememberFailure(Failure why) {
     lastFailure =
         switch (why.code()) {
           case UNAVAILABLE, OVERLOADED, MINORITY, DISK_FULL -> why;
@@ -127,7 +127,7 @@ final class TopicAccumulator {
           }
           return overdue.add(record);
         };
-    pipelines.values().forEach(pipeline -> pipeline.giveUp(isOverdue));
+    pipelines.values().forEach(pipeline -> pipeline.dropOverdue(isOverdue));
     unrouted.removeIf(isOverdue);
     overdue.forEach(record -> owner.fail(record, lastFailure));
     return left.getMin();
@@ -140,7 +140,7 @@ final class TopicAccumulator {
     failUnrouted(lastSequence, why);
   }
 
-  private @Nullable ProducePipeline laneOf(PendingRecord record) {
+  private @Nullable ProducePipeline pipelineOf(PendingRecord record) {
     Map.Entry<Long, ProducePipeline> nearest = pipelines.floorEntry(record.keyHash);
     return nearest != null && nearest.getValue().range().contains(record.keyHash)
         ? nearest.getValue()
@@ -149,7 +149,7 @@ final class TopicAccumulator {
 
   private void tryAgain(Failure why) {
     failures++;
-    note(why);
+    rememberFailure(why);
     locateSoon();
   }
 
@@ -169,17 +169,20 @@ final class TopicAccumulator {
       locating = false;
       return;
     }
-    KeySet laneless = KeySet.ALL;
+    KeySet withoutPipeline = KeySet.ALL;
     for (ProducePipeline pipeline : pipelines.values()) {
-      laneless = laneless.minus(KeySet.of(pipeline.range()));
+      withoutPipeline = withoutPipeline.minus(KeySet.of(pipeline.range()));
     }
-    var request = new Locate(topic, null, laneless.at(SegmentLocation.TAIL), List.copyOf(suspects));
-    suspects.clear();
+    var request =
+        new Locate(
+            topic, null, withoutPipeline.at(SegmentLocation.TAIL), List.copyOf(failedSegments));
+    failedSegments.clear();
     long wanted =
         unrouted.stream().mapToLong(record -> record.deadlineNanos - now).max().orElseThrow();
     Duration limit =
         Duration.ofNanos(
-            Math.clamp(wanted, SHORTEST_LOOK_UP.toNanos(), ClientSession.REQUEST_LIMIT.toNanos()));
+            Math.clamp(
+                wanted, MIN_LOCATE_TIMEOUT.toNanos(), ClientSession.REQUEST_TIMEOUT.toNanos()));
     long askedAfter = lastSequence;
     Callback<Locate.Locations> located =
         Callback.of(this::located, failure -> notLocated(askedAfter, failure));
@@ -192,24 +195,24 @@ final class TopicAccumulator {
   }
 
   private void located(Locate.Locations found) {
-    found.locations().forEach(this::openLane);
-    List<PendingRecord> laneless = new ArrayList<>();
+    found.locations().forEach(this::openPipeline);
+    List<PendingRecord> withoutPipeline = new ArrayList<>();
     List<PendingRecord> oversized = new ArrayList<>();
     List<PendingRecord> ofDeletedTopic = new ArrayList<>();
     while (!unrouted.isEmpty()) {
       PendingRecord record = unrouted.remove();
-      ProducePipeline pipeline = laneOf(record);
+      ProducePipeline pipeline = pipelineOf(record);
       if (record.size > maxRecordBytes) {
         oversized.add(record);
       } else if (pipeline == null) {
-        laneless.add(record);
-      } else if (record.mayBeInNamesakeOf(pipeline.segment().topic())) {
+        withoutPipeline.add(record);
+      } else if (record.mayBeInEarlierTopicThan(pipeline.segment().topic())) {
         ofDeletedTopic.add(record);
       } else {
         pipeline.add(record);
       }
     }
-    unrouted.addAll(laneless);
+    unrouted.addAll(withoutPipeline);
     oversized.forEach(record -> owner.fail(record, tooLarge()));
     ofDeletedTopic.forEach(record -> owner.fail(record, TOPIC_DELETED));
     locating = false;
@@ -222,15 +225,15 @@ final class TopicAccumulator {
    * After a merge, the other half's old lane may still hold earlier records. It is broken first,
    * and the merged range gets a lane only once they are back here to go ahead of the later ones.
    */
-  private void openLane(SegmentLocation location) {
+  private void openPipeline(SegmentLocation location) {
     KeyRange range = location.range();
-    List<ProducePipeline> inTheWay =
+    List<ProducePipeline> overlapping =
         pipelines.values().stream()
             .filter(
                 pipeline -> range.contains(pipeline.range()) || pipeline.range().contains(range))
             .toList();
-    inTheWay.forEach(ProducePipeline::retire);
-    if (inTheWay.stream().noneMatch(pipelines::containsValue)) {
+    overlapping.forEach(ProducePipeline::retire);
+    if (overlapping.stream().noneMatch(pipelines::containsValue)) {
       pipelines.put(
           range.from(),
           new ProducePipeline(

@@ -24,13 +24,13 @@ final class FetchBuffer {
   private final Map<TopicId, TopicFetcher> fetchers = new LinkedHashMap<>();
 
   /** How far the feeds that were replaced had got. */
-  private final Map<TopicId, StepFunction> formerly = new HashMap<>();
+  private final Map<TopicId, StepFunction> replacedPositions = new HashMap<>();
 
   /**
    * Most read one topic, and for each delivery a walk through the map would cost more than the
    * rest.
    */
-  private @Nullable TopicFetcher only;
+  private @Nullable TopicFetcher onlyFetcher;
 
   private @Nullable FetchedBatch first;
   private @Nullable FetchedBatch last;
@@ -41,7 +41,7 @@ final class FetchBuffer {
   }
 
   List<TopicFetcher> fetchers() {
-    return only != null ? List.of(only) : List.copyOf(fetchers.values());
+    return onlyFetcher != null ? List.of(onlyFetcher) : List.copyOf(fetchers.values());
   }
 
   @Nullable ConsumedPosition consumedPosition(TopicId topic) {
@@ -50,8 +50,8 @@ final class FetchBuffer {
   }
 
   Map<TopicId, StepFunction> positions() {
-    if (only != null) {
-      return Map.of(only.id(), only.consumedPosition().positions());
+    if (onlyFetcher != null) {
+      return Map.of(onlyFetcher.id(), onlyFetcher.consumedPosition().positions());
     }
     Map<TopicId, StepFunction> positions = new LinkedHashMap<>();
     fetchers.forEach((id, fetcher) -> positions.put(id, fetcher.consumedPosition().positions()));
@@ -63,12 +63,14 @@ final class FetchBuffer {
    */
   boolean hasReached(TopicId topic, StepFunction positions) {
     ConsumedPosition now =
-        only != null && only.id().equals(topic) ? only.consumedPosition() : consumedPosition(topic);
+        onlyFetcher != null && onlyFetcher.id().equals(topic)
+            ? onlyFetcher.consumedPosition()
+            : consumedPosition(topic);
     return now == null
         ? positions.isEmpty()
         : !positions.exceeds(now.positions())
             || !positions.exceeds(
-                now.positions().max(formerly.getOrDefault(topic, StepFunction.NONE)));
+                now.positions().max(replacedPositions.getOrDefault(topic, StepFunction.NONE)));
   }
 
   boolean isCaughtUp() {
@@ -78,18 +80,18 @@ final class FetchBuffer {
   /** Gives a topic a new feed, and drops the old one with all that it brought. */
   void replace(TopicFetcher fetcher) {
     TopicFetcher old = fetchers.put(fetcher.id(), fetcher);
-    only = fetchers.size() == 1 ? fetcher : null;
+    onlyFetcher = fetchers.size() == 1 ? fetcher : null;
     if (old != null) {
       old.close();
-      formerly.merge(old.id(), old.consumedPosition().positions(), StepFunction::max);
+      replacedPositions.merge(old.id(), old.consumedPosition().positions(), StepFunction::max);
       FetchedBatch each = first;
-      dropParcels();
+      dropBatches();
       while (each != null) {
-        FetchedBatch behind = each.behind;
+        FetchedBatch next = each.next;
         if (!each.fetcher().equals(old)) {
           add(each);
         }
-        each = behind;
+        each = next;
       }
     }
   }
@@ -97,17 +99,17 @@ final class FetchBuffer {
   void clear() {
     fetchers.values().forEach(TopicFetcher::close);
     fetchers.clear();
-    formerly.clear();
-    only = null;
-    dropParcels();
+    replacedPositions.clear();
+    onlyFetcher = null;
+    dropBatches();
   }
 
   void add(FetchedBatch fetchedBatch) {
-    fetchedBatch.behind = null;
+    fetchedBatch.next = null;
     if (last == null) {
       first = fetchedBatch;
     } else {
-      last.behind = fetchedBatch;
+      last.next = fetchedBatch;
     }
     last = fetchedBatch;
     records += fetchedBatch.remaining();
@@ -126,7 +128,7 @@ final class FetchBuffer {
       bytes += count > 0 ? fetchedBatch.weight() : 0;
       fetchedBatch.fetcher().advanceTo(fetchedBatch.reached(), count > 0);
       if (fetchedBatch.remaining() == 0) {
-        first = fetchedBatch.behind;
+        first = fetchedBatch.next;
         last = first == null ? null : last;
         fetchedBatch.release();
       }
@@ -135,7 +137,7 @@ final class FetchBuffer {
     return taken;
   }
 
-  private void dropParcels() {
+  private void dropBatches() {
     first = null;
     last = null;
     records = 0;

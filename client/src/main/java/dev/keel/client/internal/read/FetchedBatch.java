@@ -19,7 +19,7 @@ final class FetchedBatch {
   private long position;
 
   /** The next in its backlog. */
-  @Nullable FetchedBatch behind;
+  @Nullable FetchedBatch next;
 
   FetchedBatch(TopicFetcher fetcher, RecordStream recordStream, Notice.Deliver delivery) {
     this.fetcher = fetcher;

@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 public final class KeelReader implements Reader {
   private final ClientSession session;
   private final PollDispatcher dispatcher;
-  private final ClientSession.Part part =
-      new ClientSession.Part() {
+  private final ClientSession.Resource resource =
+      new ClientSession.Resource() {
         @Override
         public void finish(Callback<Done> done) {
           abort();
@@ -47,7 +47,7 @@ public final class KeelReader implements Reader {
         resolvedStart.layout().id(),
         resolvedStart.positions(),
         KeySet.ALL);
-    session.add(part);
+    session.add(resource);
   }
 
   public static CompletableFuture<Reader> open(
@@ -62,7 +62,7 @@ public final class KeelReader implements Reader {
                     resolvedStart -> {
                       Reader reader = new KeelReader(session, streams, resolvedStart);
                       done.ok(reader);
-                      if (done.isAbandoned()) {
+                      if (done.isCancelled()) {
                         reader.close();
                       }
                     })));
@@ -76,7 +76,7 @@ public final class KeelReader implements Reader {
             dispatcher.poll(
                 max,
                 wait,
-                done.from(
+                done.mapFrom(
                     records ->
                         new Page(records, new DecodedCursor(dispatcher.positions(), null)))));
   }
@@ -88,6 +88,6 @@ public final class KeelReader implements Reader {
 
   @Override
   public void close() {
-    session.execute(new CompletableFuture<>(), part::abort);
+    session.execute(new CompletableFuture<>(), resource::abort);
   }
 }

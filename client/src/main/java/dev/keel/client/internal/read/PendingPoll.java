@@ -12,9 +12,9 @@ import java.util.concurrent.TimeUnit;
 /** One call of {@code poll} that has not been answered. */
 final class PendingPoll {
   /** How long past its wait a first poll holds out for the brokers, before it fails. */
-  private static final long EXTRA_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final long GRACE_NANOS = Duration.ofSeconds(8).toNanos();
 
-  private static final Duration LONGEST_WAIT = Duration.ofDays(1);
+  private static final Duration MAX_WAIT = Duration.ofDays(1);
   private static final long ROUNDING_NANOS = (1 << 20) - 1;
 
   private final int max;
@@ -27,7 +27,7 @@ final class PendingPoll {
     }
     this.max = max;
     this.waitsUntilNanos =
-        now + Math.clamp(TimeUnit.NANOSECONDS.convert(wait), 0, LONGEST_WAIT.toNanos());
+        now + Math.clamp(TimeUnit.NANOSECONDS.convert(wait), 0, MAX_WAIT.toNanos());
     this.done = done;
   }
 
@@ -40,7 +40,7 @@ final class PendingPoll {
   }
 
   boolean isOverdue(long now) {
-    return hasWaited(now - EXTRA_NANOS);
+    return hasWaited(now - GRACE_NANOS);
   }
 
   /**
@@ -48,11 +48,11 @@ final class PendingPoll {
    * polls that wait for the same moment can share an alarm.
    */
   long nextDeadlineNanos(long now) {
-    return (waitsUntilNanos + (hasWaited(now) ? EXTRA_NANOS : 0)) | ROUNDING_NANOS;
+    return (waitsUntilNanos + (hasWaited(now) ? GRACE_NANOS : 0)) | ROUNDING_NANOS;
   }
 
-  boolean isAbandoned() {
-    return done.isAbandoned();
+  boolean isCancelled() {
+    return done.isCancelled();
   }
 
   void complete(Result<List<ReadRecord>> result) {

@@ -33,10 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** Where feeds and polls meet. It decides when a poll is answered, and with what. */
 public final class PollDispatcher {
   /** How long the first records wait for those of other ranges, so that a one-off read gets all. */
-  private static final Duration GATHERING = Duration.ofMillis(250);
+  private static final Duration FIRST_POLL_LINGER = Duration.ofMillis(250);
 
   /** A reader that is given records this old, with more waiting behind them, is lagging. */
-  private static final Duration LAGGING = Duration.ofSeconds(2);
+  private static final Duration LAG_THRESHOLD = Duration.ofSeconds(2);
 
   /** A reader, or a member of a group. */
   public interface Owner {
@@ -56,14 +56,14 @@ public final class PollDispatcher {
   private final Loop loop;
   private final RecordStreams streams;
   private final Owner owner;
-  private final Deferred reviewing;
+  private final Deferred pollCheck;
   private final DeadlineTimer deadlineTimer;
   private final FetchBuffer fetchBuffer = new FetchBuffer();
   private @Nullable PendingPoll poll;
-  private @Nullable Failure problem;
-  private long recordsBeforeProblem;
-  private @Nullable Timer gathering;
-  private boolean gathered;
+  private @Nullable Failure pendingFailure;
+  private long recordsBeforeFailure;
+  private @Nullable Timer lingerTimer;
+  private boolean lingerOver;
   private boolean onceCaughtUp;
   private boolean interrupted;
   private boolean closed;
@@ -73,8 +73,8 @@ public final class PollDispatcher {
     this.loop = session.loop();
     this.streams = streams;
     this.owner = owner;
-    this.reviewing = new Deferred(loop, this::review);
-    this.deadlineTimer = new DeadlineTimer(loop, this::review);
+    this.pollCheck = new Deferred(loop, this::tryCompletePoll);
+    this.deadlineTimer = new DeadlineTimer(loop, this::tryCompletePoll);
   }
 
   /**
@@ -88,7 +88,7 @@ public final class PollDispatcher {
   /** Forgets every topic, and any trouble with them. */
   public void clear() {
     fetchBuffer.clear();
-    problem = null;
+    pendingFailure = null;
   }
 
   public void close() {
@@ -125,13 +125,13 @@ public final class PollDispatcher {
     boolean lagging =
         fetchBuffer.records() > 0
             && !taken.isEmpty()
-            && loop.wallMillis() - taken.getLast().timestampMillis() > LAGGING.toMillis();
+            && loop.wallMillis() - taken.getLast().timestampMillis() > LAG_THRESHOLD.toMillis();
     return lagging ? Optional.of(new TopicName(taken.getLast().topic())) : Optional.empty();
   }
 
   /** If the answer turns out to be abandoned, its records are read again for the next poll. */
   public void poll(int max, Duration wait, CancellableCallback<List<ReadRecord>> done) {
-    if (poll != null && poll.isAbandoned()) {
+    if (poll != null && poll.isCancelled()) {
       answer(poll, Result.failed(ClientSession.CLOSED));
     }
     if (closed) {
@@ -140,23 +140,23 @@ public final class PollDispatcher {
       done.refuse(ErrorCode.CONFLICT, "Wait for one poll to complete before making the next.");
     } else {
       poll = new PendingPoll(max, loop.nanoTime(), wait, done);
-      reviewing.request();
+      pollCheck.request();
     }
   }
 
   /** Has the waiting poll, or else the next, return without waiting for records. */
   public void interrupt() {
     interrupted = true;
-    reviewing.request();
+    pollCheck.request();
   }
 
   /** Has a poll fail, once what has arrived so far is taken. Halted feeds try again after that. */
   public void report(Failure failure) {
-    if (problem == null) {
-      recordsBeforeProblem = fetchBuffer.records();
+    if (pendingFailure == null) {
+      recordsBeforeFailure = fetchBuffer.records();
     }
-    problem = failure;
-    reviewing.request();
+    pendingFailure = failure;
+    pollCheck.request();
   }
 
   public void resume() {
@@ -171,8 +171,8 @@ public final class PollDispatcher {
         done.delegateFailure(
             resolvedStarts -> {
               resolvedStarts.forEach(this::skipTo);
-              if (problem != null && problem.code() == ErrorCode.CURSOR_EXPIRED) {
-                problem = null;
+              if (pendingFailure != null && pendingFailure.code() == ErrorCode.CURSOR_EXPIRED) {
+                pendingFailure = null;
               }
               done.ok(Done.DONE);
             }));
@@ -186,29 +186,29 @@ public final class PollDispatcher {
     owner.halted(this, failure);
   }
 
-  void reviewSoon() {
-    reviewing.request();
+  void checkPollSoon() {
+    pollCheck.request();
   }
 
   void add(FetchedBatch fetchedBatch) {
     fetchBuffer.add(fetchedBatch);
-    if (gathering == null && fetchBuffer.records() > 0) {
-      gathering =
+    if (lingerTimer == null && fetchBuffer.records() > 0) {
+      lingerTimer =
           loop.schedule(
-              GATHERING,
+              FIRST_POLL_LINGER,
               () -> {
-                gathered = true;
-                review();
+                lingerOver = true;
+                tryCompletePoll();
               });
     }
-    reviewing.request();
+    pollCheck.request();
   }
 
   private void read(TopicName topic, TopicId id, ConsumedPosition from) {
     TopicFetcher fetcher = new TopicFetcher(session, streams, this, topic, id, from);
     fetchBuffer.replace(fetcher);
     fetcher.resume();
-    reviewing.request();
+    pollCheck.request();
   }
 
   private void skipTo(ResolvedStart oldest) {
@@ -219,25 +219,25 @@ public final class PollDispatcher {
     }
   }
 
-  private void review() {
+  private void tryCompletePoll() {
     onceCaughtUp = onceCaughtUp || fetchBuffer.isCaughtUp();
     if (poll == null) {
       return;
     }
     long now = loop.nanoTime();
     fetchBuffer.take(0);
-    gathered |= onceCaughtUp || fetchBuffer.records() >= poll.max() || problem != null;
-    if (problem != null && (recordsBeforeProblem <= 0 || fetchBuffer.records() == 0)) {
-      Failure failure = problem;
-      problem = null;
+    lingerOver |= onceCaughtUp || fetchBuffer.records() >= poll.max() || pendingFailure != null;
+    if (pendingFailure != null && (recordsBeforeFailure <= 0 || fetchBuffer.records() == 0)) {
+      Failure failure = pendingFailure;
+      pendingFailure = null;
       resume();
       answer(poll, Result.failed(failure));
-    } else if ((gathered && fetchBuffer.records() > 0)
+    } else if ((lingerOver && fetchBuffer.records() > 0)
         || interrupted
         || (poll.hasWaited(now) && onceCaughtUp)) {
       handOut(poll);
     } else if (poll.isOverdue(now)) {
-      answer(poll, Result.failed(RecordStream.CUT_OFF));
+      answer(poll, Result.failed(RecordStream.SOURCE_UNREACHABLE));
     } else {
       deadlineTimer.fireBy(poll.nextDeadlineNanos(now));
     }
@@ -248,9 +248,9 @@ public final class PollDispatcher {
     ConsumedPosition[] before = new ConsumedPosition[fetchers.size()];
     Arrays.setAll(before, i -> fetchers.get(i).consumedPosition());
     List<ReadRecord> records = fetchBuffer.take(waiting.max());
-    recordsBeforeProblem -= records.size();
+    recordsBeforeFailure -= records.size();
     answer(waiting, Result.ok(records));
-    if (!waiting.isAbandoned()) {
+    if (!waiting.isCancelled()) {
       interrupted = false;
     } else if (!records.isEmpty()) {
       for (int i = 0; i < before.length; i++) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One stream: some keys of one segment, pushed by one broker within a window. */
 final class RecordStream {
-  static final Failure CUT_OFF =
+  static final Failure SOURCE_UNREACHABLE =
       Failure.refused(ErrorCode.UNAVAILABLE, "The broker that has the records does not answer.");
 
   private final ClientSession session;
@@ -21,13 +21,13 @@ final class RecordStream {
   private final SegmentLocation location;
   private final DiskId source;
   private final StepFunction from;
-  private List<SegmentLocation> onward = List.of();
+  private List<SegmentLocation> successors = List.of();
   private int windowBytes;
   private Notice.Subscribe.@Nullable MemberToken memberToken;
   private long number;
   private long next;
   private int consumedBytes;
-  private boolean proven;
+  private boolean hasReceived;
   private boolean caughtUp;
   private boolean open;
 
@@ -53,7 +53,7 @@ final class RecordStream {
     open = true;
     number = streams.add(this);
     if (session.connections().isDown(source)) {
-      session.loop().execute(() -> end(CUT_OFF));
+      session.loop().execute(() -> end(SOURCE_UNREACHABLE));
     } else {
       session
           .connections()
@@ -77,13 +77,13 @@ final class RecordStream {
     return location;
   }
 
-  void leadOnTo(List<SegmentLocation> next) {
-    onward = next;
+  void setSuccessors(List<SegmentLocation> next) {
+    successors = next;
   }
 
   /** Where some of its keys go on, once it has brought all that it has. */
-  List<SegmentLocation> onward() {
-    return onward;
+  List<SegmentLocation> successors() {
+    return successors;
   }
 
   DiskId source() {
@@ -113,8 +113,8 @@ final class RecordStream {
   void receive(Notice.Deliver delivery) {
     next = delivery.next();
     caughtUp |= delivery.caughtUp();
-    fetcher.received(new FetchedBatch(fetcher, this, delivery), !proven);
-    proven = true;
+    fetcher.received(new FetchedBatch(fetcher, this, delivery), !hasReceived);
+    hasReceived = true;
   }
 
   /**

@@ -82,7 +82,7 @@ public final class RecordStreams implements ConnectionPool.Listener {
   public void down(DiskId peer) {
     List<RecordStream> cut =
         all().filter(recordStream -> recordStream.source().equals(peer)).toList();
-    cut.forEach(recordStream -> recordStream.end(RecordStream.CUT_OFF));
+    cut.forEach(recordStream -> recordStream.end(RecordStream.SOURCE_UNREACHABLE));
   }
 
   private Stream<RecordStream> all() {

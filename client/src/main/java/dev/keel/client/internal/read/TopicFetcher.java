@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicFetcher {
   private static final int BUFFER_BYTES = 8 << 20;
-  private static final int SMALLEST_WINDOW_BYTES = 16 << 10;
-  private static final int FIRST_WINDOW_BYTES = 1 << 20;
-  private static final int LARGEST_WINDOW_BYTES = 4 << 20;
+  private static final int MIN_WINDOW_BYTES = 16 << 10;
+  private static final int INITIAL_WINDOW_BYTES = 1 << 20;
+  private static final int MAX_WINDOW_BYTES = 4 << 20;
 
   private final ClientSession session;
   private final RecordStreams streams;
@@ -36,10 +36,10 @@ final class TopicFetcher {
   private final TopicName topic;
   private final TopicId id;
   private final Map<SegmentId, RecordStream> recordStreams = new LinkedHashMap<>();
-  private final List<SegmentId> suspects = new ArrayList<>();
+  private final List<SegmentId> failedSegments = new ArrayList<>();
 
   /** Legs that need no look-up: they follow one that has ended, or were stopped for their token. */
-  private final List<SegmentLocation> known = new ArrayList<>();
+  private final List<SegmentLocation> knownLocations = new ArrayList<>();
 
   private ConsumedPosition consumedPosition;
   private StepFunction unlocated;
@@ -106,8 +106,8 @@ final class TopicFetcher {
     for (RecordStream recordStream : List.copyOf(recordStreams.values())) {
       if (!Objects.equals(recordStream.memberToken(), dispatcher.memberToken())) {
         recordStream.cancel();
-        takeBack(recordStream);
-        known.add(recordStream.location());
+        markUnlocated(recordStream);
+        knownLocations.add(recordStream.location());
       }
     }
     locateSoon();
@@ -129,7 +129,7 @@ final class TopicFetcher {
   }
 
   void consumed(int bytes) {
-    boolean wasHeldBack = bufferedBytes >= SMALLEST_WINDOW_BYTES;
+    boolean wasHeldBack = bufferedBytes >= MIN_WINDOW_BYTES;
     bufferedBytes -= bytes;
     if (wasHeldBack) {
       locateSoon();
@@ -142,13 +142,13 @@ final class TopicFetcher {
   }
 
   void ended(RecordStream recordStream, @Nullable Failure failure) {
-    takeBack(recordStream);
+    markUnlocated(recordStream);
     if (failure != null && failure.redirect() != null && failure.code() != ErrorCode.NOT_OWNER) {
-      known.add(recordStream.location());
+      knownLocations.add(recordStream.location());
     } else if (failure == null && !recordStream.location().isActive()) {
-      known.addAll(recordStream.onward());
+      knownLocations.addAll(recordStream.successors());
     } else if (recordStream.location().isActive() && (failure == null || failure.isTransient())) {
-      suspects.add(recordStream.location().segment());
+      failedSegments.add(recordStream.location().segment());
     }
     // A refusal of a token that the member no longer uses is no failure.
     if (failure == null || !Objects.equals(recordStream.memberToken(), dispatcher.memberToken())) {
@@ -156,14 +156,14 @@ final class TopicFetcher {
     } else {
       if (failure.code() == ErrorCode.NOT_OWNER) {
         withheld = withheld.plus(new KeySet(recordStream.reached()));
-        dispatcher.reviewSoon();
+        dispatcher.checkPollSoon();
       }
       lastFailedSource = recordStream.source();
       failed(failure);
     }
   }
 
-  private void takeBack(RecordStream recordStream) {
+  private void markUnlocated(RecordStream recordStream) {
     recordStreams.remove(recordStream.location().segment());
     unlocated = unlocated.max(recordStream.reached());
   }
@@ -183,7 +183,7 @@ final class TopicFetcher {
     if (!locating
         && !halted
         && !unlocated.isEmpty()
-        && bufferedBytes < Math.clamp(streams.shareBytes(), SMALLEST_WINDOW_BYTES, BUFFER_BYTES)) {
+        && bufferedBytes < Math.clamp(streams.shareBytes(), MIN_WINDOW_BYTES, BUFFER_BYTES)) {
       locating = true;
       session.retries().after(failures, this::locate);
     }
@@ -193,15 +193,15 @@ final class TopicFetcher {
     if (closed) {
       return;
     }
-    if (!known.isEmpty()) {
-      var locations = new Locate.Locations(List.copyOf(known), Map.of());
-      known.clear();
+    if (!knownLocations.isEmpty()) {
+      var locations = new Locate.Locations(List.copyOf(knownLocations), Map.of());
+      knownLocations.clear();
       locating = false;
       located(locations);
       return;
     }
-    var request = new Locate(topic, id, unlocated, List.copyOf(suspects));
-    suspects.clear();
+    var request = new Locate(topic, id, unlocated, List.copyOf(failedSegments));
+    failedSegments.clear();
     session.call(
         request,
         result -> {
@@ -215,7 +215,7 @@ final class TopicFetcher {
   private void located(Locate.Locations found) {
     failures += found.locations().isEmpty() ? 1 : 0;
     int windowBytes =
-        Math.min(shareAmong(recordStreams.size() + found.locations().size()), FIRST_WINDOW_BYTES);
+        Math.min(shareAmong(recordStreams.size() + found.locations().size()), INITIAL_WINDOW_BYTES);
     for (SegmentLocation location : found.locations()) {
       StepFunction from = location.keys().select(unlocated);
       unlocated = KeySet.ALL.minus(location.keys()).select(unlocated);
@@ -228,7 +228,7 @@ final class TopicFetcher {
       }
       RecordStream recordStream =
           new RecordStream(session, streams, this, location, sourceOf(location), from, windowBytes);
-      recordStream.leadOnTo(found.successors().getOrDefault(location.segment(), List.of()));
+      recordStream.setSuccessors(found.successors().getOrDefault(location.segment(), List.of()));
       recordStreams.put(location.segment(), recordStream);
       recordStream.open(dispatcher.memberToken());
     }
@@ -238,8 +238,8 @@ final class TopicFetcher {
   private int shareAmong(int count) {
     return Math.clamp(
         Math.min(streams.shareBytes(), BUFFER_BYTES / Math.max(1, count)),
-        SMALLEST_WINDOW_BYTES,
-        LARGEST_WINDOW_BYTES);
+        MIN_WINDOW_BYTES,
+        MAX_WINDOW_BYTES);
   }
 
   private DiskId sourceOf(SegmentLocation location) {

@@ -12,7 +12,7 @@ public interface CancellableCallback<T> extends Callback<T> {
    * answer. Another thread may do that at any moment, so "no" is final only after {@link
    * #complete}.
    */
-  boolean isAbandoned();
+  boolean isCancelled();
 
   /** One that waits for as long as it takes. */
   static <T> CancellableCallback<T> of(Callback<T> done) {
@@ -20,11 +20,11 @@ public interface CancellableCallback<T> extends Callback<T> {
   }
 
   /** A recipient for what this one's answer is made from. */
-  default <U> CancellableCallback<U> from(Function<U, T> maker) {
-    return of(result -> complete(result.map(maker)), this::isAbandoned);
+  default <U> CancellableCallback<U> mapFrom(Function<U, T> maker) {
+    return of(result -> complete(result.map(maker)), this::isCancelled);
   }
 
-  private static <T> CancellableCallback<T> of(Callback<T> done, BooleanSupplier abandoned) {
+  private static <T> CancellableCallback<T> of(Callback<T> done, BooleanSupplier cancelled) {
     return new CancellableCallback<>() {
       @Override
       public void complete(Result<T> result) {
@@ -32,8 +32,8 @@ public interface CancellableCallback<T> extends Callback<T> {
       }
 
       @Override
-      public boolean isAbandoned() {
-        return abandoned.getAsBoolean();
+      public boolean isCancelled() {
+        return cancelled.getAsBoolean();
       }
     };
   }

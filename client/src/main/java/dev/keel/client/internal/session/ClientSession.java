@@ -35,12 +35,12 @@ import java.util.function.Supplier;
  */
 public final class ClientSession {
   /** How long one request may take, retries included. */
-  public static final Duration REQUEST_LIMIT = RequestTimeouts.CLIENT_REQUEST;
+  public static final Duration REQUEST_TIMEOUT = RequestTimeouts.CLIENT_REQUEST;
 
   public static final Failure CLOSED = Failure.refused(ErrorCode.CLOSED, "It has been closed.");
 
   /** A producer, reader or member, which has work to finish before the client goes. */
-  public interface Part {
+  public interface Resource {
     void finish(Callback<Done> done);
 
     /** Stops at once, failing whatever is outstanding. */
@@ -54,7 +54,7 @@ public final class ClientSession {
   private final ConnectionPool connections;
   private final RetryBudget retries;
   private final VnodeRouter router;
-  private final Set<Part> parts = new LinkedHashSet<>();
+  private final Set<Resource> resources = new LinkedHashSet<>();
   private final Set<Callback<?>> outstanding = new LinkedHashSet<>();
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
 
@@ -81,7 +81,8 @@ public final class ClientSession {
   }
 
   /**
-   * The same for a poll, which its {@link Part} fails on an abort. Polls are many, and wait long.
+   * The same for a poll, which its {@link Resource} fails on an abort. Polls are many, and wait
+   * long.
    */
   public <T> CompletableFuture<T> submitPoll(Consumer<FutureCallback<T>> operation) {
     return begin(done -> {}, operation);
@@ -120,7 +121,7 @@ public final class ClientSession {
 
   /** Takes a request to its vnode's leader. */
   public <R> void call(VnodeRequest<R> request, Callback<R> done) {
-    call(request, REQUEST_LIMIT, done);
+    call(request, REQUEST_TIMEOUT, done);
   }
 
   public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
@@ -135,11 +136,12 @@ public final class ClientSession {
   }
 
   /** For a member, which has a picture of the cluster, and a request that carries its token. */
-  public <R> void callAfresh(VnodeId vnode, Supplier<VnodeRequest<R>> request, Callback<R> done) {
+  public <R> void callRebuilding(
+      VnodeId vnode, Supplier<VnodeRequest<R>> request, Callback<R> done) {
     router.callRebuilding(
         vnode,
         request,
-        REQUEST_LIMIT,
+        REQUEST_TIMEOUT,
         Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))));
   }
 
@@ -152,22 +154,22 @@ public final class ClientSession {
     discovery.refresh(done);
   }
 
-  public void add(Part part) {
-    parts.add(part);
+  public void add(Resource resource) {
+    resources.add(resource);
   }
 
-  public void remove(Part part) {
-    parts.remove(part);
+  public void remove(Resource resource) {
+    resources.remove(resource);
   }
 
   public CompletableFuture<Done> shutDown() {
     execute(
         new CompletableFuture<>(),
         () -> {
-          Timer limit = loop.schedule(REQUEST_LIMIT, this::abort);
+          Timer limit = loop.schedule(REQUEST_TIMEOUT, this::abort);
           Gather.each(
-              List.copyOf(parts),
-              Part::finish,
+              List.copyOf(resources),
+              Resource::finish,
               results -> {
                 limit.cancel();
                 abort();
@@ -177,7 +179,7 @@ public final class ClientSession {
   }
 
   public void abort() {
-    List.copyOf(parts).forEach(Part::abort);
+    List.copyOf(resources).forEach(Resource::abort);
     connections.close();
     taskQueue.close();
     List.copyOf(outstanding).forEach(done -> done.fail(CLOSED.withOutcome(Outcome.UNKNOWN)));

@@ -28,7 +28,7 @@ public final class FutureCallback<T> implements CancellableCallback<T> {
   }
 
   @Override
-  public boolean isAbandoned() {
+  public boolean isCancelled() {
     return !received && future.isDone();
   }
 }

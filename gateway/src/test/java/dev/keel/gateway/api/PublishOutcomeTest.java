@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class VerdictTest {
+class PublishOutcomeTest {
   private final CompletableFuture<Done> stored = completedFuture(Done.DONE);
   private final CompletableFuture<Done> refused = failed(Outcome.REFUSED);
 
@@ -25,7 +25,7 @@ class VerdictTest {
   }
 
   @Test
-  void thereIsNoVerdictWhileARecordIsOnItsWay() {
+  void thereIsNoOutcomeWhileARecordIsInFlight() {
     assertThat(PublishOutcome.on(List.of(refused, new CompletableFuture<>()))).isNotDone();
   }
 

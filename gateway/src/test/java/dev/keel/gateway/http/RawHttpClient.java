@@ -17,7 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** A caller with a bare socket, which can send what no HTTP library would. */
-public final class Dialler implements AutoCloseable {
+public final class RawHttpClient implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
 
   /** An answer, with its headers' names in lower case. */
@@ -31,7 +31,7 @@ public final class Dialler implements AutoCloseable {
   private final Socket socket;
   private final InputStream input;
 
-  public Dialler(Address address) throws IOException {
+  public RawHttpClient(Address address) throws IOException {
     socket = new Socket(address.host(), address.port());
     socket.setSoTimeout(60_000);
     input = new BufferedInputStream(socket.getInputStream());
@@ -54,7 +54,7 @@ public final class Dialler implements AutoCloseable {
     return send(request(call, body)).answer();
   }
 
-  public Dialler send(String text) throws IOException {
+  public RawHttpClient send(String text) throws IOException {
     socket.getOutputStream().write(text.getBytes(UTF_8));
     return this;
   }

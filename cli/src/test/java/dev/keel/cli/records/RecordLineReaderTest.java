@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LinesTest {
+class RecordLineReaderTest {
   @Test
   void theFirstTabEndsTheKeyAndOnlyALineFeedEndsTheValue() throws IOException {
     assertThat(read("k\tv\tw\r\nalone\n\nk\t\nunended", 100))

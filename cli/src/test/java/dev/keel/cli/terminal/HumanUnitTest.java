@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class UnitTest {
+class HumanUnitTest {
   @ParameterizedTest
   @CsvSource({
     "MILLIS, 500ms, 500",

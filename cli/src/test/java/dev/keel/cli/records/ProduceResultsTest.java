@@ -6,11 +6,11 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 import org.junit.jupiter.api.Test;
 
-class ReceiptsTest {
+class ProduceResultsTest {
   private final ProduceResults results = new ProduceResults();
 
   @Test
-  void theEarliestFailureIsToldWithTheDoubtOfALaterOne() {
+  void theEarliestFailureIsReportedWithTheUnknownOutcomeOfALaterOne() {
     results.failed(3, Failure.unknown(ErrorCode.UNAVAILABLE, "No answer."));
     results.failed(2, Failure.refused(ErrorCode.OVERLOADED, "Too busy."));
     results.stored();

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class EndpointsTest {
+class BrokerAddressesTest {
   private static final List<Address> SEEDS = Address.parseAll("127.0.0.1:7400");
 
   @ParameterizedTest
