@@ -27,7 +27,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one run from fresh brokers to a result. */
+/**
+ * Controls one benchmark run: starts brokers and generators, runs the phases, and scores the
+ * traces.
+ */
 public final class BenchmarkRun {
   private static final Duration SETUP_LIMIT = Duration.ofMinutes(10);
 

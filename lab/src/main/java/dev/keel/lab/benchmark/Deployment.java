@@ -13,10 +13,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a run takes place.
+ * Where the brokers and generator processes of a benchmark run are.
  *
  * @param brokers the addresses of brokers that are running already, or none to start its own
- * @param generators how many generator processes to use, or 0 for as many as the cast needs
+ * @param generators how many generator processes to use, or 0 for as many as the population needs
  * @param listen where generators that are started by hand dial in, or null to start them here
  * @param data for brokers' data and everyone's logs
  * @param scratch for traces, which had better not be on the disk that is being measured

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Asks for each of a cast's splits at its time, without waiting for those before it. One that is
- * made only after the longest drain has not completed.
+ * Asks for each of a population's splits at its time, without waiting for those before it. One that
+ * is made only after the longest drain has not completed.
  */
 final class ForcedSplits {
   private final Population population;

@@ -16,8 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Looks in on a run once a second, shows its progress, and keeps the counts for the figures that
- * need them.
+ * Polls the generators once a second, prints progress, and keeps the counts that some figures need.
  */
 final class ProgressMonitor {
   private static final long SECOND = TimeSpan.nanos(1);

@@ -1,7 +1,7 @@
 /**
- * The load generator. The {@code Conductor} takes one run through setup, phases, drain and audit; a
- * {@code crew} of processes plays the clients and records; and the {@code judge} scores their
- * traces.
+ * The load generator. The {@code BenchmarkRun} takes one run through setup, phases, drain and
+ * audit; a pool of generator processes plays the clients and records; and {@code analysis} scores
+ * their traces.
  */
 @NullMarked
 package dev.keel.lab.benchmark;

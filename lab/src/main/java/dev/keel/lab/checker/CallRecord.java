@@ -5,9 +5,9 @@ import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who asked, when in nanoseconds, and how it ended.
+ * The caller, the start and end times in nanoseconds, and the outcome of one call.
  *
- * @param client one producer, one uninterrupted reader, or one stay of a member in its group
+ * @param client one producer, one uninterrupted reader, or one session of a member in its group
  * @param host where the client runs, by which the log of faults names it
  * @param failure null if it was ok
  */

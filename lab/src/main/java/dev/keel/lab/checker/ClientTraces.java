@@ -26,7 +26,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Who read what: the trail of each client, where each reader began, and who is in each group. */
+/**
+ * The {@link ClientTrace} of every client, where each reader began, and the members of each group.
+ */
 final class ClientTraces {
   /** One incarnation of a group. Each has a committed cursor of its own. */
   record Group(String name, int incarnation) {}

@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the committed cursor of one key in one group was seen, and whether it could be there.
- * Holders are put in order by generation, not by time, since a library may hand out records long
- * after it fetched them. That also catches a commit that lands behind a successor's back.
+ * Checks the observed values of the committed cursor of one key in one group. Holders are put in
+ * order by generation, not by time, since a library may hand out records long after it fetched
+ * them. That also catches a commit that lands behind a successor's back.
  */
 final class CommittedCursorModel {
   /** The committed cursor was at {@code position} during a call, in a generation. */

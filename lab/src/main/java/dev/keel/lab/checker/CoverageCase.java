@@ -1,6 +1,9 @@
 package dev.keel.lab.checker;
 
-/** What a run must reach for its passing to mean something. Resumes are counted for each key. */
+/**
+ * A hard case that a run must reach for its passing to mean something. Resumes are counted for each
+ * key.
+ */
 public enum CoverageCase {
   ACKNOWLEDGED_PRODUCE,
   REFUSED_PRODUCE,

@@ -1,6 +1,6 @@
 package dev.keel.lab.checker;
 
-/** What a fault does to its victims. */
+/** The effect of a fault on its victims, as a history records it for the checker. */
 public enum FaultEffect {
   /** Killed or stopped, until it serves again. */
   DOWN,

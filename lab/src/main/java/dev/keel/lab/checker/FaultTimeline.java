@@ -15,7 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What the tester's log of faults says of any time. */
+/** Says which faults were in force at any time, from the history's log of faults. */
 final class FaultTimeline {
   private final LivenessDeadlines deadlines;
   private final Set<String> brokers = new HashSet<>();

@@ -70,7 +70,7 @@ final class LivenessWindows {
   }
 
   /**
-   * Whether a wait went on for longer than it may, within one spell.
+   * Whether a wait went on for longer than it may, within one period.
    *
    * @param timeout what Keel itself waits for first, and may begin again after any trouble
    */

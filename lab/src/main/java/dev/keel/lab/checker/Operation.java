@@ -72,7 +72,7 @@ public sealed interface Operation {
       implements Fenced {}
 
   /**
-   * A member fetched on from a cursor of its earlier stay. If that was ok, its commits stand for
+   * A member fetched on from a cursor of its earlier session. If that was ok, its commits stand for
    * the records behind that cursor too.
    */
   record Carry(CallRecord call, CursorRef cursor) implements Operation {}

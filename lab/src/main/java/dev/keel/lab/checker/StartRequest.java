@@ -12,7 +12,7 @@ record StartRequest(long fromMillis, long askedNanos, long resolvedNanos) {
   /** How a first record fails to fit. */
   record Mismatch(Promise promise, String evidence) {}
 
-  /** None for a cursor, whose meaning lies in the trail of whoever was given it. */
+  /** None for a cursor, whose meaning lies in the trace of whoever was given it. */
   static Optional<StartRequest> of(ReadStart beginning, long askedNanos, long resolvedNanos) {
     Optional<Long> fromMillis =
         switch (beginning) {

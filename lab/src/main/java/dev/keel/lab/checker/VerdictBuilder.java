@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** A verdict in the making. */
+/** Collects violations and coverage counts during a check, and builds the {@link Verdict}. */
 final class VerdictBuilder implements RuleContext {
   /** One fault tends to break a promise for thousands of records. */
   private static final int KEPT_FOR_A_PROMISE = 10;

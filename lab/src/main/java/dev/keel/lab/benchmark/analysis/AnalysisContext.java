@@ -3,7 +3,7 @@ package dev.keel.lab.benchmark.analysis;
 import dev.keel.lab.benchmark.workload.Population;
 
 /**
- * What all buckets are judged by.
+ * The schedule, commits and clock error against which every bucket of keys is checked.
  *
  * @param clockErrorNanos how far two processes' clocks may differ
  */

@@ -29,7 +29,7 @@ final class CommitIndex {
 
   private final CommitCoverage[] commitCoverage;
 
-  /** Reads the commits, and gives the tally the time of each. */
+  /** Reads the commits, and gives the accumulator the time of each. */
   CommitIndex(Population population, Traces traces, LatencyAccumulator accumulator) {
     List<List<Commit>> ofMember =
         Stream.<List<Commit>>generate(ArrayList::new).limit(population.members().size()).toList();

@@ -5,7 +5,7 @@ import dev.keel.lab.checker.rules.ObservedDelivery;
 import java.util.Comparator;
 import java.util.Locale;
 
-/** An event in the hands of a member. */
+/** One delivery of an event to a member. */
 record EventDelivery(
     ScheduledEvent fate,
     int member,

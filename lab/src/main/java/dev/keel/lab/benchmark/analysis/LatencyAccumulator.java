@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 
-/** Places every wait where the figures need it. Each thread keeps one, and they are merged. */
+/**
+ * Adds each latency to the histograms of the figures that include it. Each thread keeps one, and
+ * they are merged.
+ */
 final class LatencyAccumulator {
   /** A steady pair that waits longer counts towards starving its subscription. */
   private static final long STARVING_NANOS = 100_000_000;

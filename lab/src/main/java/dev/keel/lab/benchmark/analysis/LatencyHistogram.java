@@ -5,7 +5,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
 import org.jspecify.annotations.Nullable;
 
-/** Lengths of time, accurate to 1%. Those that never ended stay in every percentile. */
+/** A histogram of latencies, accurate to 1%. Those that never ended stay in every percentile. */
 final class LatencyHistogram {
   /** The time of what never happened, and the length of a wait for it. */
   static final long NEVER = RecordOutcome.NEVER;

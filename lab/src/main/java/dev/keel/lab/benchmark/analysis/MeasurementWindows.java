@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places a time in the run. All of it comes from the schedule, and none from what the system did.
+ * Says which phase, fault window or churn window a time falls in. All of it comes from the
+ * schedule, and none from what the system did.
  */
 final class MeasurementWindows {
   private final Population population;

@@ -17,9 +17,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Holds the traces of a run against its schedule. */
+/** Checks the traces of a benchmark run against its schedule, and computes its scores. */
 public final class RunAnalyzer {
-  /** What one thread's tally may take for each second of the run. */
+  /** What one thread's accumulator may take for each second of the run. */
   private static final int ACCUMULATOR_BYTES_A_SECOND = 32 << 10;
 
   private final AnalysisContext run;

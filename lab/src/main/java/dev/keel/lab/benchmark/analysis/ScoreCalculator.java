@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Works out the {@link Scores} from the tally of a whole run. */
+/** Works out the {@link Scores} from the accumulator of a whole run. */
 record ScoreCalculator(
     Population population,
     MeasurementWindows windows,

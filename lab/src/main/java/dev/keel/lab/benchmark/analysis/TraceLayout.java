@@ -5,7 +5,7 @@ import dev.keel.lab.benchmark.workload.Population;
 import dev.keel.lab.benchmark.workload.Workload;
 
 /**
- * Which stream of a trace a row belongs in. Every process works it out from the cast alone.
+ * Which stream of a trace a row belongs in. Every process works it out from the population alone.
  *
  * @param fingerprint tells traces of this workload from those of any other
  */

@@ -116,7 +116,7 @@ public final class TraceRecorder implements AutoCloseable {
             .toArray());
   }
 
-  /** Finishes the trace. The judge accepts none that was not finished. */
+  /** Finishes the trace. The analyzer accepts none that was not finished. */
   @Override
   public void close() {
     trace.close();

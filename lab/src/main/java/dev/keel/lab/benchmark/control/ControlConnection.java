@@ -13,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
-/** A connection between the conductor and one generator process. */
+/** A connection between the controller and one generator process. */
 final class ControlConnection implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
 

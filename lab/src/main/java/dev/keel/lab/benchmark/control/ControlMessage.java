@@ -5,7 +5,10 @@ import dev.keel.lab.benchmark.generator.GeneratorShard;
 import dev.keel.protocol.Tag;
 import java.util.List;
 
-/** What the conductor tells a generator process. Each is answered with a {@link Status}. */
+/**
+ * A command from the controller of a run to a generator process. Each is answered with a {@link
+ * Status}.
+ */
 sealed interface ControlMessage {
   @Tag(1)
   record SetUp(RunSpec runSpec, List<String> brokers, GeneratorShard share)

@@ -16,14 +16,14 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
-/** The conductor's hold on a run's generator processes. */
+/** Starts or accepts a run's generator processes, and sends them control messages. */
 public final class GeneratorPool implements AutoCloseable {
   private static final Duration ARRIVAL_LIMIT = Duration.ofMinutes(5);
   private static final int CLOCK_SAMPLES = 20;
 
   /** Where generator processes come from. */
   public sealed interface Source {
-    /** They are started here, by a command that ends with the conductor's address. */
+    /** They are started here, by a command that ends with the controller's address. */
     record Local(int count, List<String> command) implements Source {}
 
     /** They are started by hand, on any hosts, and dial {@code listen}. */
@@ -32,7 +32,7 @@ public final class GeneratorPool implements AutoCloseable {
     int count();
   }
 
-  /** How far a generator's clock is ahead of the conductor's, give or take {@code errorNanos}. */
+  /** How far a generator's clock is ahead of the controller's, give or take {@code errorNanos}. */
   private record Offset(long nanos, long errorNanos) {}
 
   private final Source source;
@@ -132,7 +132,7 @@ public final class GeneratorPool implements AutoCloseable {
     };
   }
 
-  /** Cues all before hearing any, so that they work side by side. */
+  /** Sends to all before hearing any, so that they work side by side. */
   private GeneratorCounts broadcast(IntFunction<ControlMessage> controlMessage) throws IOException {
     for (int i = 0; i < connections.size(); i++) {
       connections.get(i).write(ControlMessage.class, controlMessage.apply(i));

@@ -14,13 +14,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Function;
 
-/** The life of one generator process: it follows its conductor's cues through one run. */
+/** The main loop of a generator process: it obeys the controller's messages through one run. */
 public final class GeneratorProcess {
   private static final Duration DIAL_LIMIT = Duration.ofMinutes(5);
 
   private GeneratorProcess() {}
 
-  /** Returns when the run is over, and throws if the conductor goes away before. */
+  /** Returns when the run is over, and throws if the controller goes away before. */
   public static void work(
       Address controller, Path scratch, Function<String, SystemUnderTest> systemUnderTests)
       throws IOException, InterruptedException {

@@ -7,7 +7,7 @@ import dev.keel.lab.benchmark.workload.WorkloadFile;
  * What a generator process needs in order to know the whole run. Numbers with fractions travel as
  * text.
  *
- * @param system names the contender
+ * @param system names the system under test
  * @param file the workload file's text
  */
 public record RunSpec(String system, String file, long seed, String rateFactor, String timeFactor) {

@@ -1,5 +1,5 @@
 /**
- * Spreads the generator over processes and hosts. Each process dials the run's conductor, is told
+ * Spreads the generator over processes and hosts. Each process dials the run's controller, is told
  * its share, and hands in its trace at the end.
  */
 @NullMarked

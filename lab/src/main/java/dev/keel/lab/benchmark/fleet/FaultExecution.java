@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
-/** One fault of a file: it is aimed, strikes, lasts its time, and is undone. */
+/** Runs one scheduled fault: chooses its targets, injects it, waits, and undoes it. */
 final class FaultExecution {
   /** A fault that begins or ends later than this is not the one that the file describes. */
   static final long SLACK_NANOS = TimeSpan.nanos(2);

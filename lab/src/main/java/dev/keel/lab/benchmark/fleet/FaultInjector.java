@@ -8,7 +8,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Does each kind of fault to some servers, and undoes it. It throws if either did not work. */
+/**
+ * Injects each kind of fault into some servers, and undoes it. It throws if either did not work.
+ */
 final class FaultInjector {
   private static final long STUTTER_NANOS = TimeSpan.nanos(0.5);
   private static final long STUTTER_STOPPED_NANOS = TimeSpan.nanos(0.4);

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** What all the faults of one run share. */
+/** The fleet, operator and clock that all the faults of one benchmark run share. */
 record FaultRunContext(
     ServerFleet fleet,
     SystemOperator operator,

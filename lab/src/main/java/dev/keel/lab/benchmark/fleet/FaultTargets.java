@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** What must be known before a fault strikes. It is found out ahead, so the blow is on time. */
+/** Chooses the servers that a fault hits. Look-ups are done ahead, so the fault begins on time. */
 final class FaultTargets {
   private static final long TRAFFIC_NANOS = TimeSpan.nanos(5);
 
@@ -85,7 +85,7 @@ final class FaultTargets {
     return coordinatorOfGroup.length == 0 ? groups : requireKnown(groups);
   }
 
-  /** A system that gives no answer must not have the blow fall on a broker that does nothing. */
+  /** A system that gives no answer must not have the fault fall on a broker that does nothing. */
   private static long[] requireKnown(long[] scores) {
     if (Arrays.stream(scores).allMatch(score -> score == 0)) {
       throw new IllegalStateException("The system named no server in that role.");

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
-/** One server's place in a fleet: its disk, its log, and each process that has run there. */
+/** One server of a fleet: its data directory, its log, and each process that has run on them. */
 public final class FleetServer {
   private static final int LAST_LINES = 10;
   private static final int LAST_BYTES = 4096;

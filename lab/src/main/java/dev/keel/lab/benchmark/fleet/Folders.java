@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Does things to whole directories. */
+/** Deletes, copies and measures whole directories. */
 public final class Folders {
   private Folders() {}
 

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
-/** Does slow work for several servers at once. */
+/** Runs a slow action for several servers at once. */
 final class Parallel {
   private static final Executor OWN_THREAD = Thread.ofPlatform().daemon()::start;
 

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-/** What Linux says of a process. One that has gone reads as empty, or zero. */
+/**
+ * Reads a process's memory, I/O and connections from Linux's {@code /proc}. One that has gone reads
+ * as empty, or zero.
+ */
 record ProcFs(long pid) {
   private static final String ESTABLISHED = "01";
 

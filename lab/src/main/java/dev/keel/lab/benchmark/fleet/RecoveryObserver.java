@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Watches what a system does about one fault: which groups it moves, and when it has repaired. */
+/** Measures the recovery from one fault: which groups move, and when re-replication ends. */
 final class RecoveryObserver {
   private static final long REPAIR_POLL_NANOS = TimeSpan.nanos(0.25);
 

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** A contender's servers, running on this machine until the fleet is closed or the JVM ends. */
+/**
+ * A system under test's servers, running on this machine until the fleet is closed or the JVM ends.
+ */
 public final class ServerFleet implements AutoCloseable {
   /**
    * What the servers have used so far.

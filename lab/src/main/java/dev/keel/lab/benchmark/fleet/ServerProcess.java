@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalInt;
 
-/** One process of a server, from its start to its end. What it used is remembered after that. */
+/** One operating-system process of a server. Its resource usage stays readable after it exits. */
 public final class ServerProcess {
   record Used(double cpuSeconds, long peakResidentBytes, long bytesWritten) {}
 

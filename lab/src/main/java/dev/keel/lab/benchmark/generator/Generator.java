@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Plays one share of a cast: setup, the phases, the drain, and the audit. */
+/** Generates one shard's load: setup, the phases, the drain, and the audit. */
 public final class Generator {
   private static final Duration LAST_COMMITS = Duration.ofSeconds(15);
   private static final int AUDITORS = 8;

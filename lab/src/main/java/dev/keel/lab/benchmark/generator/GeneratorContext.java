@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** What all of one process's feeds and members share. */
+/** The clients, recorder and counters that all feeds and members of one generator process share. */
 final class GeneratorContext {
   /** A part that a thread plays. */
   interface Part {

@@ -51,7 +51,7 @@ public final class Payloads {
     return value.putInt(CHECKSUM_AT, checksum(ByteBuffer.wrap(key), value)).array();
   }
 
-  /** A topic's number, or -1 if the cast has none of that name. */
+  /** A topic's number, or -1 if the population has none of that name. */
   int numberOf(String topic) {
     return topicsByName.getOrDefault(topic, -1);
   }

@@ -26,7 +26,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.utils.Utils;
 
-/** The conductor's questions, put to Kafka's admin client. */
+/** Creates topics and inspects the cluster through Kafka's admin client. */
 final class KafkaOperator implements SystemOperator {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final Duration PAUSE = Duration.ofMillis(200);

@@ -7,7 +7,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.common.TopicPartition;
 
-/** Follows a member's place in its group, and keeps the witness told of what its commits cover. */
+/** Follows a member's assignment, and tells its listener what each commit covers. */
 final class RebalanceTracker implements ConsumerRebalanceListener {
   /** Longer than a coordinator takes to move, and than a silent member takes to be put out. */
   static final Duration COMMIT_LIMIT = Duration.ofSeconds(15);

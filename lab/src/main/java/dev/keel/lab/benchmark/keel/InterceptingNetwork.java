@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sits between one client and the network. It counts requests without trusting the client to, and
- * it can silence one member of many that share the client, which the client has no switch for.
+ * Wraps the network of one Keel client. It counts requests without trusting the client to, and it
+ * can silence one member of many that share the client, which the client has no switch for.
  */
 final class InterceptingNetwork implements Network {
   /** The counts of all the taps in a process. */

@@ -1,4 +1,7 @@
-/** Keel as a contender: brokers run by {@code bin/keel}, driven through the real Java client. */
+/**
+ * Keel as a system under test: brokers run by {@code bin/keel}, driven through the real Java
+ * client.
+ */
 @NullMarked
 package dev.keel.lab.benchmark.keel;
 

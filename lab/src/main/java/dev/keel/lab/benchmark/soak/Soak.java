@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs a crowd on fresh brokers, and prints their sizes as it goes. */
+/** Runs a steady load on fresh brokers, and prints their memory and disk use as it goes. */
 public final class Soak {
   private static final int SAMPLES = 65;
 

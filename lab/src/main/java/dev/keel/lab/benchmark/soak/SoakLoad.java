@@ -22,7 +22,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A cast's feeds and members, going about their business. Members come and go only by leaving. */
+/**
+ * Runs a population's feeds and members without recording them. Members come and go only by
+ * leaving.
+ */
 final class SoakLoad implements AutoCloseable {
   private static final int CLIENTS = 4;
   private static final int RECORDS_A_POLL = 500;

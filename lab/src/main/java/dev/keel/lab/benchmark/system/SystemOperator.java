@@ -3,7 +3,10 @@ package dev.keel.lab.benchmark.system;
 import dev.keel.lab.benchmark.workload.Population;
 import java.util.List;
 
-/** What the run's conductor asks of a cluster. Every call blocks, and any thread may make it. */
+/**
+ * The admin operations that a benchmark run needs of a cluster. Every call blocks, and any thread
+ * may make it.
+ */
 public interface SystemOperator extends AutoCloseable {
   /**
    * Waits for the servers that have just been started, and forms them into a cluster if need be.

@@ -40,7 +40,7 @@ public interface SystemUnderTest {
   SystemClients connect(List<String> addresses, int threads);
 
   /**
-   * About how many sockets a cast's clients will open in all, to decide how many processes it
+   * About how many sockets a population's clients will open in all, to decide how many processes it
    * takes.
    */
   long connections(Population population);

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Walks over every event of a run, in order of time. Each generator process, and the judge, walks
- * the same schedule for itself, so nothing that the system does can change what was meant to be
- * sent.
+ * Walks over every event of a run, in order of time. Each generator process, and the analyzer,
+ * walks the same schedule for itself, so nothing that the system does can change what was meant to
+ * be sent.
  */
 public final class Arrivals {
   private final Population population;

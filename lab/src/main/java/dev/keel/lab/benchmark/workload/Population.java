@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Everyone who takes part in a run. Topics, feeds, groups, members and clients refer to each other
- * by their indexes in these lists; a topic's index is its rank.
+ * The topics, feeds, groups, members and clients of a benchmark run. Topics, feeds, groups, members
+ * and clients refer to each other by their indexes in these lists; a topic's index is its rank.
  *
  * @param clientOfFeed for each feed, its client; feeds' and members' clients are numbered apart
  * @param members the first members, and then those that replace them

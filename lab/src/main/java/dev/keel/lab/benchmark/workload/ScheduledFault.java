@@ -3,7 +3,10 @@ package dev.keel.lab.benchmark.workload;
 import dev.keel.lab.fault.FaultKind;
 import java.util.List;
 
-/** Something that goes wrong at a set time. {@code forS} is 0 if it is never put right. */
+/**
+ * A fault of a workload file, with its start time and targets. {@code forS} is 0 if it is never put
+ * right.
+ */
 public record ScheduledFault(
     double atS, FaultKind kind, ScheduledFault.Target target, int count, double forS) {
   /** The kinds that a workload file may name. */

@@ -1,7 +1,7 @@
 /**
  * Workload files, as {@code workloads/README.md} defines them, and all that follows from one: the
- * {@code Cast} of topics, feeds and members, and the {@code Arrivals} of events. Both are pure
- * functions of the file and its seed. Times are nanoseconds from the start of the first phase.
+ * {@code Population} of topics, feeds and members, and the {@code Arrivals} of events. Both are
+ * pure functions of the file and its seed. Times are nanoseconds from the start of the first phase.
  */
 @NullMarked
 package dev.keel.lab.benchmark.workload;

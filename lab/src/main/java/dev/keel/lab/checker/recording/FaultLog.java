@@ -10,7 +10,10 @@ import dev.keel.lab.checker.Operation.Serving;
 import java.util.List;
 import java.util.function.Function;
 
-/** The tester's own account of what it did. Brokers and hosts have any names that it chooses. */
+/**
+ * Records in the history when each injected fault begins and ends. Brokers and hosts have any names
+ * that it chooses.
+ */
 public final class FaultLog {
   /** A fault that is in force. */
   public interface Entry {

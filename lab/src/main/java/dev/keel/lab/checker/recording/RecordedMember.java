@@ -19,7 +19,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One stay of a member that keeps its own token, and may be told to use an old one. */
+/** One session of a member that keeps its own token, and may be told to use an old one. */
 public final class RecordedMember {
   private final HistoryRecorder recorder;
   private final MemberCalls calls;
@@ -80,7 +80,7 @@ public final class RecordedMember {
     return recorder.record(name, () -> fetch(carried, max, wait, false), fetchUnder(carried));
   }
 
-  /** Makes its first fetch from a cursor of its earlier stay. */
+  /** Makes its first fetch from a cursor of its earlier session. */
   public CompletableFuture<Result<PollResult>> fetchFrom(
       PollResult former, int max, Duration wait) {
     FencingToken carried = token;

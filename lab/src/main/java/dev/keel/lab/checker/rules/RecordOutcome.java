@@ -1,6 +1,9 @@
 package dev.keel.lab.checker.rules;
 
-/** What became of one record. A subclass says which record it is, and names it for people. */
+/**
+ * Whether one record was offered, acknowledged, refused, stored or deleted, and when. A subclass
+ * says which record it is, and names it for people.
+ */
 public abstract class RecordOutcome {
   public static final long NEVER = Long.MAX_VALUE;
   public static final int NOT_STORED = -1;

@@ -2,7 +2,7 @@ package dev.keel.lab.checker.rules;
 
 import java.util.function.Supplier;
 
-/** Whoever applies the rules: it knows how far clocks can be trusted, and takes the breaches. */
+/** Gives the rules the clock error to allow for, and receives their violations. */
 public interface RuleContext {
   /** Whether one thing surely happened before another. */
   boolean precedes(long firstNanos, long secondNanos);

@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
-/** The brokers of a run, and what is done to them. */
+/** The brokers of a chaos run, and the source of their faults. */
 interface ChaosCluster extends AutoCloseable {
   List<Address> brokers();
 
-  /** The address by which a quarter's clients reach a broker. */
+  /** The address by which a zone's clients reach a broker. */
   Address addressFor(ClientZone clientZone, Address broker);
 
   /** Describes each broker that has exited by itself. */

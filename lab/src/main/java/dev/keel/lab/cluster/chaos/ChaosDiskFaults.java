@@ -29,7 +29,7 @@ record ChaosDiskFaults(
     Consumer<String> progress) {
   static final int SCRUB_MIB_PER_SECOND = 64;
 
-  /** Peers have a broker's mark on their disks within a second. */
+  /** Peers have a broker's flush watermark on their disks within a second. */
   private static final Duration WATERMARK_SPREAD_TIME = Duration.ofSeconds(4);
 
   void wipe(DiskId old, Runnable meanwhile) {

@@ -10,8 +10,8 @@ import java.time.ZoneOffset;
 import java.util.function.Consumer;
 
 /**
- * Tells what a run does, on standard error and in a file. Each line has the time of day, by which
- * to find it in a broker's log, and the seconds on the history's clock.
+ * Logs the progress of a chaos run, to standard error and to a file. Each line has the time of day,
+ * by which to find it in a broker's log, and the seconds on the history's clock.
  */
 final class ChaosLog implements Consumer<String> {
   private final long began = System.nanoTime();

@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Chooses what goes wrong next. Kinds are dealt from a shuffled deck, so that even a short run
- * meets many. While one fault is in force, another may strike.
+ * Chooses and injects the faults of a chaos run. Kinds are dealt from a shuffled deck, so that even
+ * a short run meets many. While one fault is in force, another may strike.
  */
 final class ChaosNemesis {
   /**

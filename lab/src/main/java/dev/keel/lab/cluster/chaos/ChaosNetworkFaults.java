@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 record ChaosNetworkFaults(Namespaces network, FaultLog log, RandomChoices random) {
   private static final Duration SILENCE = Duration.ofMillis(200);
 
-  /** Cuts the smaller side off, both ways. One quarter of clients is confined to each side. */
+  /** Cuts the smaller side off, both ways. One zone of clients is confined to each side. */
   void partition(List<Integer> smaller, Runnable meanwhile) {
     List<Integer> larger = network.others(smaller);
     List<ClientZone> clientZones = random.some(2, ClientZone.CONFINABLE);
@@ -38,7 +38,7 @@ record ChaosNetworkFaults(Namespaces network, FaultLog log, RandomChoices random
     fault.end();
   }
 
-  /** Cuts a quarter's clients off from every broker. */
+  /** Cuts a zone's clients off from every broker. */
   void isolateClients(Runnable meanwhile) {
     ClientZone clientZone = random.any(ClientZone.CONFINABLE);
     FaultLog.Entry fault = log.begin(FaultEffect.CUT_OFF, clientZone.hosts());

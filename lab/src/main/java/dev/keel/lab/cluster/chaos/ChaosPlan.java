@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * What a run is to do.
+ * The settings of a chaos run.
  *
  * @param length for how long there are faults, not counting the healing and checking of each round
  * @param eachOnce whether to go on for longer, if need be, until each of {@code faultKinds} has

@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One run. Only a round's history is ever in memory, and only a few rounds' records on disk. */
+/**
+ * One chaos run: rounds of load, faults, healing and checking on real brokers. Only a round's
+ * history is ever in memory, and only a few rounds' records on disk.
+ */
 public final class ChaosRun {
   private static final Duration ROUND = Duration.ofSeconds(75);
 

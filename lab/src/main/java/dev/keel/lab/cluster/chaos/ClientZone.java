@@ -4,7 +4,10 @@ import dev.keel.lab.cluster.traffic.ClientProcess;
 import java.util.List;
 import java.util.Locale;
 
-/** Where clients are. Each quarter reaches the brokers by a door of its own, which can be shut. */
+/**
+ * A set of clients that a partition can cut off together. Each zone reaches the brokers at
+ * addresses of its own.
+ */
 enum ClientZone {
   /** It reaches every broker, even across a partition. */
   OPEN(0),

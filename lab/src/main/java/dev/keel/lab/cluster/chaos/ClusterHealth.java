@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** What the cluster says of itself, to an operator who reaches every broker. */
+/** Polls cluster status as an operator who reaches every broker, and waits for repairs. */
 final class ClusterHealth {
   private static final int REPLICAS = 3;
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(200);

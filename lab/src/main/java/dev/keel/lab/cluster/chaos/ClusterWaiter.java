@@ -9,8 +9,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Waits, and gives up when the cluster has stuck or a broker has exited by itself. The limit says
- * nothing of speed: the checker holds the history to its deadlines.
+ * Waits for a condition, and fails the round if the cluster is stuck or a broker has exited by
+ * itself. The limit says nothing of speed: the checker holds the history to its deadlines.
  *
  * @param exits describes each broker that has exited by itself
  */

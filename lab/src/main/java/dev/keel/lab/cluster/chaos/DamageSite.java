@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A place on a disk, with what had been written there when it was chosen. Nothing is promised of
- * damage to what no peer knows to have been flushed, so only a spot that has stood for a while may
- * be damaged.
+ * A place in a file to corrupt, with the bytes that were there when it was chosen. Nothing is
+ * promised of damage to what no peer knows to have been flushed, so only a spot that has stood for
+ * a while may be damaged.
  */
 record DamageSite(Path file, long offset, Bytes contents) {
   private static final int SPAN = 32;
@@ -58,7 +58,10 @@ record DamageSite(Path file, long offset, Bytes contents) {
     return FileKind.SORTED.owns(file.getFileName().toString());
   }
 
-  /** Any of the journal's files may have been kept as an annex, of which only parts are needed. */
+  /**
+   * Any of the journal's files may have been kept as a retained journal file, of which only parts
+   * are needed.
+   */
   boolean mayHoldRecords() {
     return FileKind.JOURNAL.owns(file.getFileName().toString());
   }

@@ -20,8 +20,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What earlier rounds left in the cluster. It must read the same after every later round's faults
- * and repairs. The first round is kept to the end, and the others until two more have passed.
+ * The records that earlier rounds of a chaos run left in the cluster. It must read the same after
+ * every later round's faults and repairs. The first round is kept to the end, and the others until
+ * two more have passed.
  */
 final class EarlierRounds {
   private static final int ROUNDS_KEPT = 3;

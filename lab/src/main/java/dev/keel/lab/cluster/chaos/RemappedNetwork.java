@@ -8,7 +8,7 @@ import dev.keel.runtime.Plane;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
-/** A network on which each address is reached by another. */
+/** A network that maps each broker address to another before it connects. */
 record RemappedNetwork(Network network, UnaryOperator<Address> door) implements Network {
   @Override
   public void listen(Address address, Map<Plane, Acceptor> acceptors) {

@@ -1,6 +1,6 @@
 package dev.keel.lab.cluster.chaos;
 
-/** The cluster has done something after which a round cannot go on. */
+/** Ends a round that cannot go on, because a broker exited or the cluster is stuck. */
 final class RoundFailure extends RuntimeException {
   RoundFailure(String evidence) {
     super(evidence);

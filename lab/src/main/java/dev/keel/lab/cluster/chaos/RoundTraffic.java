@@ -42,12 +42,15 @@ final class RoundTraffic {
         true);
   }
 
-  /** The station whose HTTP requests all go to one broker, and which is therefore on its side. */
+  /**
+   * The client process whose HTTP requests all go to one broker, and which is therefore on its
+   * side.
+   */
   static String callersOf(int broker) {
     return "callers-" + broker;
   }
 
-  /** Each of the two groups has a member in every quarter, and one that calls over HTTP. */
+  /** Each of the two groups has a member in every zone, and one that calls over HTTP. */
   static void begin(RoundClients clients, List<Address> brokers) {
     for (ClientZone clientZone : ClientZone.values()) {
       int group = clientZone.index() % 2;

@@ -15,13 +15,13 @@ import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.DamageException;
 import java.util.List;
 
-/** Looks at a copy of a broker's disk as its next start would, and changes nothing. */
+/** Runs the startup checks on a copy of a broker's disk, and changes nothing. */
 final class DiskInspector {
   private DiskInspector() {}
 
   /**
-   * Whether the disk is damaged in a way that a start sees, or is behind a mark on the witness's
-   * disk.
+   * Whether the disk is damaged in a way that a start sees, or is behind a flush watermark on the
+   * peer's disk.
    */
   static boolean wouldBeQuarantined(SimBroker broker, SimBroker peer, StorageSettings storage) {
     Machine table = new World(0).addMachine("table");

@@ -113,7 +113,7 @@ public final class SimBroker {
     return DiskInspector.rosterOf(other).contains(id());
   }
 
-  /** How often it has set its files aside, on the disk that it has now. */
+  /** How often it has quarantined its files, on the disk that it has now. */
   public long timesQuarantined() {
     return machine.disk().list().stream().filter(file -> file.endsWith(".disowned")).count();
   }

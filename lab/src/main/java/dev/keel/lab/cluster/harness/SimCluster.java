@@ -33,7 +33,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * A cluster that has been formed and is serving, and the words that stories about it are told in.
+ * An initialized, serving cluster on the simulator, with the operations that scenario tests use.
  */
 public final class SimCluster {
   private static final int VNODES = 4;

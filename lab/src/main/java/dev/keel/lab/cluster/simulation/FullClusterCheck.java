@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Shows that a full cluster can be emptied. The storm fills one disk at a time and soon gives the
- * room back, so it cannot. This makes more metadata than the reserve's usual size, fills every disk
- * for good, restarts every broker, and demands that a deletion frees its topic's space.
+ * Shows that a full cluster can be emptied. The fault phase fills one disk at a time and soon gives
+ * the room back, so it cannot. This makes more metadata than the reserve's usual size, fills every
+ * disk for good, restarts every broker, and demands that a deletion frees its topic's space.
  */
 final class FullClusterCheck {
   private static final String BULK = "bulk";

@@ -7,8 +7,9 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 
 /**
- * The machines of a run, when nothing is wrong with them. Slow disks and networks hold open, for
- * many times longer, the windows in which something has been sent and is not yet safe.
+ * The disk, network and memory characteristics of a run when no fault is in force. Slow disks and
+ * networks hold open, for many times longer, the windows in which something has been sent and is
+ * not yet safe.
  */
 record HardwareProfile(Duration longestFlush, Duration longestFrame, StorageSettings storage) {
   static HardwareProfile draw(RandomChoices random) {

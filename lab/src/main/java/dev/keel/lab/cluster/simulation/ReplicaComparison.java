@@ -29,9 +29,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Does not take the cluster's word that every replica is whole. It reads each copy of each segment,
- * from three brokers, and compares them. A client would notice a missing copy only after the next
- * loss.
+ * Verifies that replicas are complete, without trusting cluster status. It reads each copy of each
+ * segment, from three brokers, and compares them. A client would notice a missing copy only after
+ * the next loss.
  */
 final class ReplicaComparison {
   private static final int COPIES = 3;

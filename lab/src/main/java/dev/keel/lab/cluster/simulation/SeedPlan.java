@@ -14,7 +14,7 @@ import java.util.SequencedMap;
 import java.util.stream.IntStream;
 
 /**
- * All that a seed decides before its run begins.
+ * The cluster, traffic and faults that a seed draws before its run begins.
  *
  * @param sites the roles of each client machine
  * @param faultPhase how long the faults go on

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one seed and tells its story, each line headed by the simulated time. */
+/** Runs one seed and prints its events, each line headed by the simulated time. */
 public final class SeedReplay {
   private static final int LONGEST_FRAME_LINE = 600;
 

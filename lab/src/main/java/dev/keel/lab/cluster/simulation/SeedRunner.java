@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Runs many seeds side by side. */
+/** Runs the simulations of many seeds on several threads, and sums their reports. */
 public final class SeedRunner {
   private final PrimitiveIterator.OfLong seeds;
   private final BiConsumer<SimulationReport, SimulationReport> progress;

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** One seed's run: a storm, then healing, then the demand that everything is there and moves on. */
+/** One seed's run: traffic under faults, then healing, then the checks of safety and progress. */
 public final class Simulation {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

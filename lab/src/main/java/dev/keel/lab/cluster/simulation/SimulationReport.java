@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What some runs came to.
+ * The summed results of some simulation runs.
  *
  * @param traceHash the sum of the runs' hashes, so that their order does not matter
  * @param counts of the faults, the ambushes and the hard cases reached, each as {@code KIND.NAME}

@@ -30,7 +30,9 @@ public final class ClientProcess {
     this.probes = recorder.pinnedOn(hostsOf(name).getLast());
   }
 
-  /** A station's probes are owed no progress, so the history has them on a host of their own. */
+  /**
+   * A client process's probes are owed no progress, so the history has them on a host of their own.
+   */
   public static List<String> hostsOf(String name) {
     return List.of(name, name + "/probes");
   }

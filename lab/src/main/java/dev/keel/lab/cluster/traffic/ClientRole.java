@@ -3,7 +3,10 @@ package dev.keel.lab.cluster.traffic;
 import dev.keel.lab.checker.recording.MemberCalls;
 import java.time.Duration;
 
-/** A part that a station may play. Members belong to the group of that index in the mix. */
+/**
+ * A kind of client that a {@link ClientProcess} may run. Members belong to the group of that index
+ * in the mix.
+ */
 public sealed interface ClientRole {
   /** A short timeout leaves records in doubt. */
   record Feeding(Duration timeout) implements ClientRole {}

@@ -8,7 +8,7 @@ import dev.keel.protocol.result.Result;
 import java.time.Duration;
 import java.util.List;
 
-/** How a member or reader goes about its work. */
+/** How a member or reader behaves: its poll sizes, and how often it commits and quits. */
 record ConsumerProfile(TrafficContext context, RandomChoices random) {
   static final Duration POLL_WAIT = Duration.ofSeconds(1);
 

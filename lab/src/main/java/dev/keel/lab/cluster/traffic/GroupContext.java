@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What the members of one group have in common. */
+/** The state that the members of one group share. */
 final class GroupContext {
   final String group;
 

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The clients of one station, for as long as its process lives. */
+/** The clients of one {@link ClientProcess}, for as long as that process lives. */
 public final class HostClients {
   private final ClientProcess clientProcess;
   private final List<BurstProducer> feeds = new ArrayList<>();

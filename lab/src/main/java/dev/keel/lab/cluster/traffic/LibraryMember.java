@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bills on commit, through a {@code GroupConsumer}. It may quit with records uncommitted, and
- * commit an older cursor, even one of an earlier stay.
+ * commit an older cursor, even one of an earlier session.
  */
 final class LibraryMember {
   private final TrafficContext context;

@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The ways in which a run makes its choices. They are the same on every machine. */
+/** The random draws of a run. They are the same on every machine. */
 public record RandomChoices(RandomGenerator random) {
   public boolean oneIn(int odds) {
     return random.nextInt(odds) == 0;

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Speaks Keel's protocol to one address, and never gives up on an answer or goes elsewhere. */
+/** A connection to one address that sends protocol frames directly, with no timeout or redirect. */
 public final class RawConnection implements Connection.Handler {
   private static final int MOST_WAITING = 100;
   private static final Failure HUNG_UP =

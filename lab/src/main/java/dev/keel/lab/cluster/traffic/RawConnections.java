@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** A station's bare lines, one to each broker that it has probed. */
+/** A client process's {@link RawConnection}s, one to each broker that it has probed. */
 final class RawConnections {
   private final ClientProcess clientProcess;
   private final Map<Address, RawConnection> connections = new HashMap<>();
@@ -21,7 +21,7 @@ final class RawConnections {
         unused -> new RawConnection(clientProcess.loop, clientProcess.network, address, null));
   }
 
-  /** Goes on only if the station's client knows where the disk is. */
+  /** Goes on only if the client process's client knows where the disk is. */
   void find(DiskId disk, Consumer<Address> next) {
     clientProcess.look(
         clientProcess.keel.clusterAdmin().view(), view -> view.addressOf(disk).ifPresent(next));

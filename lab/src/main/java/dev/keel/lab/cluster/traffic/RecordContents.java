@@ -5,8 +5,9 @@ import dev.keel.common.NewRecord;
 import java.util.Map;
 
 /**
- * What records hold. A few keys get most of them. Most are short texts, and some are bytes of any
- * kind, with a header. One in {@code largeOneIn} is up to {@code largestBytes} long.
+ * Draws the keys, values and headers of random records. A few keys get most of them. Most are short
+ * texts, and some are bytes of any kind, with a header. One in {@code largeOneIn} is up to {@code
+ * largestBytes} long.
  */
 public record RecordContents(int keys, int largestBytes, int largeOneIn) {
   private static final int USUAL_BYTES = 80;

@@ -4,7 +4,9 @@ import dev.keel.lab.checker.recording.RecordedStart;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A fair sample of all the places that were marked, so that old ones are come back to as well. */
+/**
+ * A uniform sample of all the cursors that readers saved, so that old ones are resumed from too.
+ */
 final class SavedCursors {
   private static final int MOST = 12;
 

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Publishes through a courier, a request at a time. With a name, it sends each request again until
- * that succeeds, and sometimes even after.
+ * Publishes through an {@link ExternalPublisher}, one request at a time. With a name, it sends each
+ * request again until that succeeds, and sometimes even after.
  */
 final class SerialProducer {
   private final TrafficContext context;

@@ -27,8 +27,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers a member's tokens with the routes that went with them, and goes on using both. Its
- * requests wait in a paused broker's queue, and reach one that is cut off from its peers.
+ * Keeps a member's old tokens and routes, and goes on using both to test fencing. Its requests wait
+ * in a paused broker's queue, and reach one that is cut off from its peers.
  */
 final class StaleTokenClient {
   private static final int SAVED_ROUTES = 2;

@@ -15,9 +15,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One stay of a member that bills on commit and keeps its own token. It also tries what it should
- * not: its old token once it has a new one, other members' cursors, a release with an older cursor
- * than its last, its last cursor after joining again, and carrying on as it leaves.
+ * One session of a member that bills on commit and keeps its own token. It also tries what it
+ * should not: its old token once it has a new one, other members' cursors, a release with an older
+ * cursor than its last, its last cursor after joining again, and carrying on as it leaves.
  */
 final class TokenMember {
   /** Asks for a new stay. */

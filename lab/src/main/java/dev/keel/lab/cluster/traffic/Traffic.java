@@ -64,7 +64,7 @@ public final class Traffic {
     }
   }
 
-  /** Sets a station to work, at any time from now on. */
+  /** Sets a client process to work, at any time from now on. */
   public HostClients startClients(ClientProcess clientProcess, List<ClientRole> roles) {
     return new HostClients(context, clientProcess, roles);
   }

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What all the clients of a run have in common. */
+/** The state that all the clients of a run share. */
 final class TrafficContext {
 
   final TrafficMix mix;

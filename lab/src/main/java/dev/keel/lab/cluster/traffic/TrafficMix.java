@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * What the traffic is made of.
+ * The topics, groups, record contents and rates of the random traffic.
  *
  * @param topics those that last to the end, with their first settings
  * @param burstGap the mean time between one feed's bursts

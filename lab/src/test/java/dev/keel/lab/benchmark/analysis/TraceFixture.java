@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A made-up history. It begins with every event offered on time, acknowledged 2 ms later and stored
- * in order. A test changes that, and says who read and committed what.
+ * Builds the traces of an imaginary run. It begins with every event offered on time, acknowledged 2
+ * ms later and stored in order. A test changes that, and says who read and committed what.
  */
 final class TraceFixture {
   static final long MS = 1_000_000;
@@ -130,7 +130,8 @@ final class TraceFixture {
   }
 
   /**
-   * Rows are dealt to two processes, the later ones first: the judge must not rely on their order.
+   * Rows are dealt to two processes, the later ones first: the analyzer must not rely on their
+   * order.
    */
   Scores judge(Path folder, long clockErrorNanos) {
     List<Path> traces = List.of(folder.resolve("one"), folder.resolve("other"));

@@ -29,7 +29,7 @@ class TraceRecorderTest {
       {"groups": 300, "keys_per_topic": 1, "phases": [{"seconds": 1, "rate": 0}, {"seconds": 4, "rate": 1000}]}
       """);
 
-  /** One key has over a million deliveries here, so the judge also has to take it in parts. */
+  /** One key has over a million deliveries here, so the analyzer also has to take it in parts. */
   @Test
   void noRowIsLostAmongManyThreadsEvenIfTheyAreInterrupted() {
     try (TraceRecorder recorder = new TraceRecorder(trace(), history.population);

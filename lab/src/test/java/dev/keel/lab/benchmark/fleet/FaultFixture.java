@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** A fleet of toy servers that are all up, with a file's faults under way. */
+/** A running fleet of toy servers, with the faults of a workload file under way. */
 record FaultFixture(Path directory, ServerFleet fleet, List<Long> firstPids, FaultRunner runner)
     implements AutoCloseable {
   static FaultFixture play(Path directory, String faults) {

@@ -24,7 +24,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** A contender of {@link ToyServer}s, with one more server than it has brokers. */
+/** A system under test of {@link ToyServer}s, with one more server than it has brokers. */
 final class ToySystem implements SystemUnderTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 

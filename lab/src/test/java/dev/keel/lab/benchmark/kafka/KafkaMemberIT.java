@@ -21,7 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The gag and the counts rest on how Kafka's clients work inside, which a release may change. */
+/**
+ * The heartbeat blocker and the counts rest on how Kafka's clients work inside, which a release may
+ * change.
+ */
 @Timeout(300)
 class KafkaMemberIT {
   private static final String TOPIC = "arrivals";

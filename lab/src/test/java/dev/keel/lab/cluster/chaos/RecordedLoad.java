@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Recorded clients at work on a dev cluster, for a test that does its own faults. */
+/** Recorded clients running against a dev cluster, for a test that injects its own faults. */
 final class RecordedLoad implements AutoCloseable {
   static final String TOPIC = "arrivals";
   static final String GROUP = "billing";

@@ -83,7 +83,7 @@ final class ActiveFaults {
     this.runLog = runLog;
   }
 
-  /** A machine's names in the history, where a station has more than one. */
+  /** A machine's names in the history, where a client process has more than one. */
   static List<String> hostsOf(List<Machine> machines) {
     return machines.stream()
         .map(Machine::name)

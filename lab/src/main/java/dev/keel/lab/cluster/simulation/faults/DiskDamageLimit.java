@@ -41,7 +41,7 @@ final class DiskDamageLimit {
     context.when(hasComeToLight, () -> context.world().after(TIME_TO_REPORT, this::awaitRepair));
   }
 
-  /** A sound disk that is set aside is rebuilt like any other, so no client would ever tell. */
+  /** A sound disk that is quarantined is rebuilt like any other, so no client would ever tell. */
   void checkNoSoundDiskWasQuarantined() {
     for (SimBroker broker : context.brokers()) {
       check(

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * What every kind of fault has to work with.
+ * The cluster, clients, randomness and logs that every simulated fault works with.
  *
  * @param brokers those that have not been lost for good
  */

@@ -6,7 +6,9 @@ import dev.keel.lab.fault.FaultKind;
 import dev.keel.simulator.Machine;
 import java.util.List;
 
-/** Turns the name of a fault into the deed. */
+/**
+ * Injects a {@link FaultKind} into the simulated cluster, by calling the class that implements it.
+ */
 final class FaultDispatcher {
   private final FaultContext context;
   private final RandomChoices random;

@@ -8,7 +8,9 @@ import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import java.util.function.Predicate;
 
-/** A delicate point in the protocol, known by a message that is just leaving. */
+/**
+ * A step of the protocol at which a fault is worth injecting, recognized by a message being sent.
+ */
 public enum FaultTrigger {
   PRODUCE_ACKNOWLEDGED(seen -> seen.answers(DataRequest.Produce.class)),
   REPLICATING(seen -> seen.concerns(DataRequest.Replicate.class)),

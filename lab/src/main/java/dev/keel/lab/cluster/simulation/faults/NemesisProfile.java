@@ -7,11 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The taste of one run's nemesis.
+ * The faults, triggers and pacing that one run's nemesis uses.
  *
  * @param faults those that it uses, some perhaps more than once, to make them likelier
- * @param triggers those that it lies in wait for
- * @param gap the mean time between its blows, not counting those that follow up
+ * @param triggers those that it waits for
+ * @param gap the mean time between its faults, not counting those that follow up
  */
 public record NemesisProfile(
     FaultPacing faultPacing, List<FaultKind> faults, List<FaultTrigger> triggers, Duration gap) {

@@ -4,7 +4,7 @@ import dev.keel.simulator.Transmission;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message on the wire, understood.
+ * A decoded message on the simulated network.
  *
  * @param subject a request, a notice or a Raft message
  * @param call if this is an ok answer, the frame that asked for it

@@ -3,7 +3,7 @@ package dev.keel.lab.cluster.simulation.faults;
 import java.time.Duration;
 
 /**
- * A spell with no faults. Keel catches an old disk only if a peer that it can reach saw the newer
+ * A period with no faults. Keel catches an old disk only if a peer that it can reach saw the newer
  * one, so that is the only time at which a whole disk may be rolled back.
  */
 final class QuietPeriod {

@@ -5,7 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** What a run did: a count of each kind of thing, and for a replay, a line about each. */
+/** Counts the faults and triggers of a run, and prints a line about each during a replay. */
 public final class RunLog {
   private final SortedMap<String, Long> counts = new TreeMap<>();
   private final Consumer<String> reader;

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Processes that end, and come back. Any crash that no fault excuses fails the run. */
+/**
+ * Faults that end a simulated process: kills, power cuts, graceful stops and failed flushes. Any
+ * crash that no fault excuses fails the run.
+ */
 final class SimCrashFaults {
   private static final Duration FLUSH_TRAP = Duration.ofSeconds(2);
 

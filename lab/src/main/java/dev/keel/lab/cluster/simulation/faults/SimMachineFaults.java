@@ -6,7 +6,7 @@ import dev.keel.simulator.Drive;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
 
-/** Processes that sleep or limp, and clocks that stray. */
+/** Faults of one simulated machine: pauses, slowness, and wrong clocks. */
 final class SimMachineFaults {
   private final FaultContext context;
   private final ActiveFaults activeFaults;

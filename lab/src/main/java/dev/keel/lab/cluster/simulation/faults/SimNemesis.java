@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Decides when to strike, and at whom. */
+/** Chooses when to inject a fault into the simulated cluster, and into which broker. */
 public final class SimNemesis {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
   private static final Duration CALM = Duration.ofMillis(5_500);
@@ -124,7 +124,8 @@ public final class SimNemesis {
   }
 
   /**
-   * The blow falls on either end: with the frame still on its way, just after it, or a flush later.
+   * The fault falls on either end: with the frame still on its way, just after it, or a flush
+   * later.
    */
   private void injectAtTrigger(FaultTrigger trigger, Transmission sent) {
     List<String> ends = random.some(2, List.of(sent.from(), sent.to()));

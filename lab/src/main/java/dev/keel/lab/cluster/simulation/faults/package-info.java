@@ -1,6 +1,6 @@
 /**
- * What befalls a simulated cluster, and when. A {@link
- * dev.keel.lab.cluster.simulation.faults.SimNemesis} strikes at random times, and lies in wait for
+ * The faults of a simulated cluster, and their timing. A {@link
+ * dev.keel.lab.cluster.simulation.faults.SimNemesis} injects faults at random times, and waits for
  * delicate {@link dev.keel.lab.cluster.simulation.faults.FaultTrigger moments}. Every fault goes
  * into the history, so that the checker knows when progress was owed.
  */

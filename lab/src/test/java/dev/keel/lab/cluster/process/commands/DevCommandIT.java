@@ -79,7 +79,7 @@ class DevCommandIT {
     }
   }
 
-  /** A checksum and a version. A file that is merely damaged would be set aside. */
+  /** A checksum and a version. A file that is merely damaged would be quarantined. */
   private static byte[] fileOfALaterVersion() {
     byte[] version = {0, 0, 0, 99};
     CRC32C checksum = new CRC32C();

@@ -25,7 +25,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A link that is not up keeps trying until it is. */
+/** A connection that is down keeps dialling until it is up. */
 class ReconnectTest {
   private static final Address ADDRESS = new Address("server", 7400);
   private static final DiskId DISK = new DiskId(1);

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A frame that takes long to cross is a sign of life all the while. */
+/** The bytes of a frame that takes long to arrive count as keepalives. */
 class SlowConnectionTest {
   private static final String LARGE = "a".repeat(1_000_000);
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A broker that is stopping, or limping, has its work taken away before anyone has to wait. */
+/** A stopping or degraded broker hands its work over before any client has to wait. */
 class GracefulHandoverTest {
   private static final List<String> TOPICS =
       IntStream.range(0, 12).mapToObj(i -> "topic-" + i).toList();

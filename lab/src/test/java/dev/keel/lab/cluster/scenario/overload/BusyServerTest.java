@@ -40,7 +40,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What a server and its links do when there is more to do than time. */
+/** What a server and its connections do when there is more work than time. */
 class BusyServerTest {
   private static final Address ADDRESS = new Address("server", 7400);
   private static final Request<Listing> WORK = new ListTopics(new VnodeId(1));

@@ -95,7 +95,8 @@ class OverloadTest {
   }
 
   /**
-   * In the usual proportions, in which an annex is too large to merge and takes several flushes.
+   * In the usual proportions, in which a retained journal file is too large to merge and takes
+   * several flushes.
    */
   private static StorageSettings quarter() {
     JournalSettings journal = USUAL.journal();

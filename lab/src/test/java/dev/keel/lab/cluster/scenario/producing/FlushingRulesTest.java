@@ -19,7 +19,10 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What may not be said until a disk has flushed. A power cut seldom falls in so short a gap. */
+/**
+ * What may not be acknowledged or reported before an fsync. A power cut seldom falls in so short a
+ * gap.
+ */
 class FlushingRulesTest {
   private static final Duration SLOW_FLUSH = Duration.ofMillis(300);
 

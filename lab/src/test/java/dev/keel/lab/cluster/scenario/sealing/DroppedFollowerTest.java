@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A writer is told to do without a follower that it still needs. */
+/** A writer is told to drop a follower that it still needs. */
 class DroppedFollowerTest {
   private static final String TOPIC = "arrivals";
   private static final Duration LONG = Duration.ofSeconds(10);
@@ -43,7 +43,7 @@ class DroppedFollowerTest {
     cluster.runFor(Duration.ofMillis(100));
   }
 
-  /** Or the other follower and the substitute would make a majority that never saw the record. */
+  /** Or the other follower and the replacement would make a majority that never saw the record. */
   @Test
   void aRecordThatTheOtherFollowerLacksOutlivesTheWriter() {
     replicateOnlyTo(List.of(needed));
@@ -55,7 +55,7 @@ class DroppedFollowerTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2");
   }
 
-  /** Or the writer's own disk and the substitute would. */
+  /** Or the writer's own disk and the replacement would. */
   @Test
   void aRecordThatTheWriterHasNotFlushedOutlivesTheOtherFollower() {
     replicateOnlyTo(List.of(needed, other));
@@ -87,8 +87,8 @@ class DroppedFollowerTest {
   }
 
   /**
-   * The seal is proposed before the substitute is on record, and applied after. If it fenced the
-   * old followers, the writer and the substitute would go on acknowledging past the segment's end.
+   * The seal is proposed before the replacement is on record, and applied after. If it fenced the
+   * old followers, the writer and the replacement would go on acknowledging past the segment's end.
    */
   @Test
   void aSealProposedRightBehindAReplacementShutsTheWriterOut() {
@@ -115,7 +115,7 @@ class DroppedFollowerTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1", "a2", "a3");
   }
 
-  /** Whatever the answer, there is then time for a substitute to be put on record. */
+  /** Whatever the answer, there is then time for a replacement to be put on record. */
   private void dismiss() {
     var answer =
         probe.send(

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class FollowerReplacementTest {
   private static final String TOPIC = "arrivals";
 
-  /** From a dismissal until after its substitute has a copy. */
+  /** From a follower's drop until after its replacement has a copy. */
   private static final int MICROS_OF_A_CHANGE = 16_000;
 
   private static final int MICROS_A_STEP = 700;
@@ -157,7 +157,7 @@ class FollowerReplacementTest {
     final SimBroker follower = followers.getFirst();
     final KeyedLoad feeds = KeyedLoad.trickle(cluster, TOPIC).at(200);
 
-    /** The other machines that have been sent records of the first segment, since the dismissal. */
+    /** The other machines that have been sent records of the first segment, since the drop. */
     final Set<String> sentRecords = new HashSet<>();
 
     Story() {
@@ -193,7 +193,7 @@ class FollowerReplacementTest {
               });
     }
 
-    /** The dismissals and stops from now on. */
+    /** The requests to drop a follower or to stop, from now on. */
     List<Request<?>> listen() {
       List<Request<?>> said = new ArrayList<>();
       cluster

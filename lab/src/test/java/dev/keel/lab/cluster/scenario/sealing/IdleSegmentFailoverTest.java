@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What follows from a writer's failure for the segments that nobody has asked for. */
+/** After a writer fails, the segments that no client has asked for are failed over too. */
 class IdleSegmentFailoverTest {
   private final SimCluster cluster = new SimCluster(new World(1), 4, 1, StorageSettings.DEFAULT);
   private final List<String> topics = IntStream.range(0, 24).mapToObj(i -> "berth-" + i).toList();
