@@ -8,9 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * One member of a group. Poll it, handle the records, and commit the cursor. It keeps its place
- * alive, follows the coordinator through failovers, and hands keys to other members once their
- * records are committed. It never commits by itself.
+ * One member of a consumer group. Poll, handle the records, and commit the cursor. The consumer
+ * sends heartbeats, follows the coordinator through failovers, and in a rebalance releases keys
+ * once their records are committed. It never commits by itself.
  *
  * <p>A record is covered by the successful commit of exactly one member. One that was delivered and
  * not committed may be delivered again, to this member or another.
@@ -36,7 +36,7 @@ public interface GroupConsumer extends AutoCloseable {
 
   /**
    * Commits a delivery's cursor. The group's cursor never moves back, so commits may overlap or be
-   * repeated. It fails with {@code UNKNOWN_MEMBER} if the member has lost its place since the
+   * repeated. It fails with {@code UNKNOWN_MEMBER} if the member has lost its session since the
    * delivery; and that is a refusal only if no earlier commit of the cursor took effect.
    */
   CompletableFuture<Done> commit(Cursor cursor);

@@ -3,5 +3,5 @@ package dev.keel.client;
 import dev.keel.common.Cursor;
 import java.util.List;
 
-/** Records, perhaps none, and the cursor from which reading goes on exactly after them. */
+/** The result of a reader's poll: records, perhaps none, and the cursor just after them. */
 public record Page(List<ReadRecord> records, Cursor cursor) {}

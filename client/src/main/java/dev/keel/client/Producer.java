@@ -12,11 +12,12 @@ import java.util.concurrent.CompletableFuture;
 public interface Producer extends AutoCloseable {
   CompletableFuture<Done> send(String topic, String key, String value);
 
-  /** Completes once a majority of replicas has flushed the record. It never blocks. */
+  /** Completes once a majority of replicas has flushed (fsynced) the record. It never blocks. */
   CompletableFuture<Done> send(String topic, NewRecord record);
 
   /**
-   * Whether the next record would be taken. A fast sender waits for {@link #room} when it is not.
+   * Whether the next record would fit the buffer. A fast sender waits for {@link #room} when it is
+   * not.
    */
   boolean hasRoom();
 

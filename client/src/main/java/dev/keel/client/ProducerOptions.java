@@ -8,13 +8,13 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a producer behaves.
+ * A producer's configuration.
  *
- * @param timeout how long a record is tried for
+ * @param timeout how long a record is retried for
  * @param bufferBytes how much may be unacknowledged, before more is refused as {@code OVERLOADED}
- * @param name makes two producers the same one, so that what both send under a number is stored
- *     once
- * @param firstSequence the number of a named producer's first record in each topic
+ * @param name the producer's identity for deduplication: records that two producers send under the
+ *     same name and sequence number are stored once
+ * @param firstSequence the sequence number of a named producer's first record in each topic
  */
 public record ProducerOptions(
     Duration timeout, long bufferBytes, @Nullable String name, long firstSequence) {

@@ -4,9 +4,9 @@ import dev.keel.common.Bytes;
 import java.util.Map;
 
 /**
- * A record as a reader gets it.
+ * A record that a reader or a group consumer has received.
  *
- * @param timestampMillis when a broker took it
+ * @param timestampMillis when the writer appended the record
  */
 public record ReadRecord(
     String topic,

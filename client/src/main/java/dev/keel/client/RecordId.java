@@ -5,8 +5,8 @@ import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record's identity, which is the same for every reader and never changes. A sink that stores it
- * with what it does for the record can make sure of doing that only once.
+ * A record's identity, which is the same for every reader and never changes. A sink that stores the
+ * id with the record's effect can deduplicate redeliveries.
  */
 public final class RecordId {
   private final long topic;

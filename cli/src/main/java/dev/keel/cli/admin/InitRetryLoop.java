@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Forms a cluster, with patience for brokers that are still starting or finding each other. */
+/** Initializes a cluster, retrying while brokers are still starting or discovering each other. */
 public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
   public static final int DEFAULT_VNODES = 64;
   public static final int MIN_BROKERS = 3;
@@ -19,19 +19,19 @@ public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
   /**
    * Makes one attempt.
    *
-   * @return the obstacle, or nothing if this attempt has formed the cluster
+   * @return the failure, or nothing if this attempt has initialized the cluster
    */
   public Optional<Failure> attempt(ClusterAdmin admin) {
     return failureOf(admin.initCluster(brokers, vnodes, maxRecordBytes));
   }
 
-  /** Tries until the cluster is formed, the obstacle is a lasting one, or the deadline passes. */
+  /** Tries until the cluster is initialized, the failure is permanent, or the deadline passes. */
   void complete(ClusterAdmin admin, Deadline deadline) {
     Outcome soFar = Outcome.REFUSED;
     for (var result = attempt(admin); result.isPresent(); result = attempt(admin)) {
       Failure failure = result.get();
       if (soFar == Outcome.UNKNOWN && failure.code() == ErrorCode.CONFLICT) {
-        return; // An earlier attempt succeeded unseen.
+        return; // An earlier attempt succeeded, and its response was lost.
       }
       soFar = failure.isRefusal() ? soFar : Outcome.UNKNOWN;
       if (!failure.isTransient() || deadline.hasPassed()) {

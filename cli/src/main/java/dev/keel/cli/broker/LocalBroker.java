@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
 
-/** This process's broker, which is begun again within the process if it disowns its disk. */
+/** Runs this process's broker, and restarts it within the process if it quarantines its disk. */
 final class LocalBroker implements ProcessSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(LocalBroker.class);
 
@@ -44,7 +44,7 @@ final class LocalBroker implements ProcessSupervisor {
     this.stop = stop;
   }
 
-  /** It waits for room, if the disk has none even for the first small files. */
+  /** Waits for free space, if the disk has none even for the first small files. */
   synchronized void start() {
     for (boolean warned = false; ; warned = true) {
       try {

@@ -12,7 +12,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 
-/** One run of one broker. All that it prints is added to its log. */
+/** One broker's child process in a dev cluster. Its output is appended to its log. */
 final class BrokerProcess {
   private static final int MAX_READ_BYTES = 1 << 20;
 
@@ -43,12 +43,12 @@ final class BrokerProcess {
         layout.command(index));
   }
 
-  /** Its own word is the only proof, since whatever answers on its ports may be another. */
+  /** Only the broker's log proves this, since another process may be answering on its ports. */
   boolean isListening() {
     return output().contains(BrokerCommand.LISTENING);
   }
 
-  /** Throws a {@link CommandException} with the broker's last words, if it has ended. */
+  /** Throws a {@link CommandException} with the broker's last message, if it has ended. */
   void requireAlive() {
     if (!process.isAlive()) {
       String lastMessage =
@@ -71,7 +71,7 @@ final class BrokerProcess {
     process.destroy();
   }
 
-  /** A process that is paused ignores every request, but not this. */
+  /** Sends SIGKILL after the grace period, since a paused process ignores SIGTERM. */
   void killAfter(Deadline grace) {
     grace.await(() -> !process.isAlive());
     process.destroyForcibly().onExit().join();

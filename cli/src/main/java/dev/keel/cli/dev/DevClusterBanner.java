@@ -4,7 +4,7 @@ import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.TextTable;
 import java.nio.file.Path;
 
-/** What a dev cluster says once it serves. */
+/** The text that {@code keel dev} prints once the cluster is serving. */
 final class DevClusterBanner {
   private DevClusterBanner() {}
 

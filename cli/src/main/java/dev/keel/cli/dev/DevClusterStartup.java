@@ -25,7 +25,9 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes brokers that have just been started to a cluster that serves. */
+/**
+ * Waits for a dev cluster's brokers to start, initializes the cluster, and waits until it serves.
+ */
 final class DevClusterStartup {
   private static final Logger LOG = LoggerFactory.getLogger(DevClusterStartup.class);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

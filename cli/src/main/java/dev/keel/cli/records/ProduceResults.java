@@ -8,7 +8,9 @@ import dev.keel.protocol.result.Failure;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** What became of the lines that were sent. Any thread may report. */
+/**
+ * Counts the stored records of {@code keel produce}, and keeps the earliest failure. Thread-safe.
+ */
 final class ProduceResults {
   private final CompletableFuture<Done> firstFailure = new CompletableFuture<>();
   private long stored;

@@ -23,7 +23,7 @@ sealed interface RecordSource {
 
   void finish();
 
-  /** Outside any group, the place to resume from is the user's to keep. */
+  /** Outside any group, the user keeps the cursor to resume from. */
   final class Standalone implements RecordSource {
     private final Reader reader;
     private @Nullable Cursor reached;

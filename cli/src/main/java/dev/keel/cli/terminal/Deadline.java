@@ -17,7 +17,7 @@ public record Deadline(long nanos) {
     return System.nanoTime() - nanos >= 0;
   }
 
-  /** Asks again and again, and says whether the answer was yes in time. */
+  /** Polls the condition, and says whether it held before the deadline. */
   public boolean await(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       if (hasPassed()) {

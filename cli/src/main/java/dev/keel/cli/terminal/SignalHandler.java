@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lets a command end in its own way, and with its own exit status, on SIGINT or SIGTERM. A command
- * that never asks is ended at once.
+ * that never calls {@link #watch} is ended at once.
  */
 public final class SignalHandler {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);

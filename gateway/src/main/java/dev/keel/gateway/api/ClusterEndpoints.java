@@ -9,7 +9,7 @@ import dev.keel.gateway.json.ClusterJson;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The state of the cluster, for operators and for probes. */
+/** The endpoints for cluster status, and for liveness and readiness probes. */
 record ClusterEndpoints(ClusterAdmin admin) {
   PendingResponse describe() {
     return PendingResponse.reading(admin.clusterStatus().thenApply(ClusterJson::of));

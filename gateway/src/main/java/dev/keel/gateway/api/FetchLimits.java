@@ -3,8 +3,8 @@ package dev.keel.gateway.api;
 import java.time.Duration;
 
 /**
- * How much a read or a fetch asks for. Too much is cut down rather than refused, since its caller
- * must be ready for fewer records, or none, in any case.
+ * The record count and wait of a read or a fetch. Excessive values are clamped rather than refused,
+ * since the HTTP client must be ready for fewer records, or none, in any case.
  */
 record FetchLimits(int max, Duration maxWait, boolean skipExpired) {
   private static final long DEFAULT_RECORDS = 500;

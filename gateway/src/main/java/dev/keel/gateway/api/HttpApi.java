@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Every call, in one table. */
+/** The route table of the HTTP API. */
 public final class HttpApi {
   private static final String TOPIC = "/v1/topics/{topic}";
   private static final String GROUP = "/v1/groups/{group}";
@@ -81,7 +81,7 @@ public final class HttpApi {
         });
   }
 
-  /** A caller can try another broker sooner than this one's client would give up. */
+  /** Refuses at once in a minority, so that the HTTP client can try another broker. */
   private static HttpRoute refuseInMinority(BooleanSupplier inMinority, HttpRoute route) {
     return new HttpRoute(
         route.method(),

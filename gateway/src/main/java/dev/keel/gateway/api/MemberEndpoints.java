@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of a group's member. Each passes on the caller's token exactly as it came. */
+/** The endpoints of a group's member. Each passes on the HTTP client's token exactly as it came. */
 record MemberEndpoints(GroupCalls calls) {
   record MembershipResponse(String member, long term, long generation, boolean revoking) {
     static MembershipResponse of(Assignment assignment) {

@@ -24,14 +24,15 @@ import java.util.concurrent.Executor;
  */
 final class PublishEndpoint {
   /**
-   * The buffer is never full, as that could refuse half of a request. The allowance refuses all.
+   * The buffer is unbounded, since a full one could refuse half of a request. The memory budget
+   * refuses whole requests.
    */
   private static final ProducerOptions OPTIONS =
       ProducerOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).withBufferBytes(Long.MAX_VALUE);
 
   private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
 
-  /** A producer remembers each name that it has tried, so it is replaced after this many. */
+  /** A producer remembers each topic name that it has tried, so it is replaced after this many. */
   private static final int MAX_TOPICS_TRIED = 50_000;
 
   private final InternalClient client;

@@ -7,7 +7,7 @@ import dev.keel.protocol.result.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** What became of a request, given what became of each of its records. */
+/** Combines the results of a request's records into the request's outcome. */
 final class PublishOutcome {
   private PublishOutcome() {}
 

@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request to publish, checked as a whole before any of it is sent.
  *
- * @param idempotentOptions set if a resend is to be harmless
+ * @param idempotentOptions set if the request names a producer and a sequence, so that a retry is
+ *     deduplicated
  */
 record PublishRequest(
     String topic, List<NewRecord> records, @Nullable ProducerOptions idempotentOptions) {
-  /** About how much memory a record on its way takes, beyond its own bytes. */
+  /** About how much memory a record in flight takes, beyond its own bytes. */
   private static final int OVERHEAD_BYTES = 400;
 
   static PublishRequest in(RoutedRequest request, ProducerOptions options) {

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Makes, changes, describes and deletes topics. */
+/** The endpoints that create, alter, describe and delete topics. */
 record TopicEndpoints(ClusterAdmin admin) {
   PendingResponse list() {
     return PendingResponse.reading(admin.listTopics().thenApply(names -> Map.of("topics", names)));

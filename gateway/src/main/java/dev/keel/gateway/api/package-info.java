@@ -1,4 +1,6 @@
-/** The calls of the HTTP API. Each checks its whole request, and then asks the Java client. */
+/**
+ * The endpoints of the HTTP API. Each validates its whole request, and then calls the Java client.
+ */
 @NullMarked
 package dev.keel.gateway.api;
 

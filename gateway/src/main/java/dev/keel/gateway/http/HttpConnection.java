@@ -20,9 +20,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection. Its requests are served one at a time, so that pipelined ones take effect in
- * their order too. It goes on reading during a request, to notice if the caller leaves, and stops
- * once another is waiting. Whatever it is doing, one timer is running.
+ * One HTTP connection. Its requests are served one at a time, so that pipelined requests take
+ * effect in order. It keeps reading during a request, to notice a disconnect, and stops once
+ * another request is queued. One timeout is always running.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> {
   private static final Failure TIMED_OUT =
@@ -76,7 +76,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
     stopTimer();
   }
 
-  /** The connection has broken, which is the caller's affair. */
+  /** The connection has broken, which only the HTTP client can act on. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     close();
@@ -138,7 +138,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
 
   private void answer(Exchange exchange, @Nullable Object body, @Nullable Throwable thrown) {
     if (!exchange.equals(current)) {
-      return; // Its time ran out, or its caller left.
+      return; // Its time ran out, or the HTTP client disconnected.
     }
     PendingResponse pendingResponse = exchange.pendingResponse();
     FullHttpResponse response =

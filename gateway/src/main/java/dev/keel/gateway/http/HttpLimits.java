@@ -4,7 +4,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import java.time.Duration;
 
 /**
- * What callers can cost the server.
+ * The server's limits on connections, memory and time.
  *
  * @param bodyBytes the size of one request's body
  * @param bytesInFlight the size of all large bodies and answers together
@@ -22,7 +22,9 @@ public record HttpLimits(
   /** JSON spells a control character in this many bytes. */
   private static final int WORST_ESCAPE_BYTES = 6;
 
-  /** The grace lets the client give up first, with its better reason, and stays under 10 s. */
+  /**
+   * The grace lets the Java client time out first, with its more exact error, and stays under 10 s.
+   */
   public static final HttpLimits DEFAULT =
       new HttpLimits(
           10_000,

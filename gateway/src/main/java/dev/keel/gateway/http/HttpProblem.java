@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A failure as RFC 9457 has it.
+ * An error response, as RFC 9457 problem details.
  *
- * @param allow the methods that would have done, if the method was the problem
+ * @param allow the allowed methods, for a 405 response
  */
 record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String allow) {
   private static final Logger LOG = LoggerFactory.getLogger(HttpProblem.class);

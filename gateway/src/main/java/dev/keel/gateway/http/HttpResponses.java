@@ -10,7 +10,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 
-/** Puts answers and problems into HTTP. */
+/** Builds HTTP responses from results and problems. */
 final class HttpResponses {
   private HttpResponses() {}
 

@@ -8,14 +8,14 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * One call of an API.
+ * A method and a path pattern, with their handler.
  *
  * @param path such as {@code /v1/topics/{topic}}
  * @param handler checks the request, throwing a {@link KeelException} before it has any effect
  */
 public record HttpRoute(
     String method, String path, Function<RoutedRequest, PendingResponse> handler) {
-  /** What stands for each placeholder, if these are the parts of a path of this route. */
+  /** The value of each path parameter, if the path's parts match this route. */
   Optional<Map<String, String>> match(List<String> parts) {
     String[] wanted = path.split("/", -1);
     if (wanted.length != parts.size()) {

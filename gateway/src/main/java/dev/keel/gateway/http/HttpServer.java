@@ -18,21 +18,23 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
 
-/** Takes connections, as many as the limits allow, and starts a conversation on each. */
+/** Accepts connections, up to the limit, and gives each an {@link HttpConnection}. */
 public final class HttpServer {
   /** Room for the cursor of a topic with thousands of ranges. */
   private static final int MAX_URL_BYTES = 128 << 10;
 
   private static final int MAX_HEADER_BYTES = 32 << 10;
 
-  /** More than one read from a socket can bring; a conversation reads no more while any wait. */
+  /** More than one read from a socket can bring; a connection reads no more while any wait. */
   private static final int MAX_PIPELINED = 8192;
 
   private final HttpRouter router;
   private final HttpLimits limits;
   private final MemoryBudget memoryBudget;
 
-  /** Work outlives a caller that hangs up or is told "late", so connections do not bound it. */
+  /**
+   * A request's work outlives a disconnect or a timeout, so the connection limit does not bound it.
+   */
   private final Semaphore requestPermits;
 
   private int connections;

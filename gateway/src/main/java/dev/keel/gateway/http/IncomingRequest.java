@@ -4,14 +4,14 @@ import dev.keel.common.Bytes;
 import dev.keel.protocol.result.Failure;
 import io.netty.handler.codec.http.HttpRequest;
 
-/** Something that a caller has sent, and that must be answered in its turn. */
+/** What a connection has received, and must respond to in order. */
 sealed interface IncomingRequest {
-  /** The head of a request. Its caller may want a go-ahead before sending the body. */
+  /** The head of a request. The HTTP client may wait for 100 Continue before sending the body. */
   record Head(boolean expectsContinue) implements IncomingRequest {}
 
   /** A whole request, with the memory that it holds. */
   record Whole(HttpRequest head, Bytes body, MemoryBudget.Share share) implements IncomingRequest {}
 
-  /** A request that could not be taken in. Nothing after it is understood. */
+  /** A request that is malformed or over a limit. All later input is discarded. */
   record Refused(Failure failure) implements IncomingRequest {}
 }

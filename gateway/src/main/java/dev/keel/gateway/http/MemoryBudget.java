@@ -4,7 +4,8 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
 
 /**
- * Memory that requests share. It is taken as it is used, so a mere promise of a body costs none.
+ * A limit on the memory of all requests together. Bytes are charged as they arrive, so a
+ * Content-Length alone costs nothing.
  */
 public final class MemoryBudget {
   public static final Failure EXHAUSTED =

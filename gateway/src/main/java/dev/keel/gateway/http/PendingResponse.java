@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What a request has set going.
+ * The response to a request that is still running.
  *
- * @param answer completes with the shape to print, on any thread
+ * @param answer completes with the value to print as JSON, on any thread
  * @param maxWait how long the caller asked to wait
  * @param cleanUp runs once the request is answered or its caller has gone
  */

@@ -18,7 +18,8 @@ import java.io.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers the pieces of one connection's requests into {@link IncomingRequest}s, within the limits.
+ * Assembles the chunks of one connection's requests into {@link IncomingRequest}s, within the
+ * limits.
  */
 final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private static final Failure MALFORMED =

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A request that has found its route.
+ * A request that has matched a route.
  *
- * @param names what stood in the path for each {@code {name}} of the route
+ * @param names the path's value for each {@code {name}} of the route
  */
 public record RoutedRequest(
     Map<String, String> names, Map<String, List<String>> query, Bytes body) {

@@ -1,7 +1,7 @@
 /**
- * An HTTP/1.1 server for JSON that knows none of Keel's calls. It bounds what a connection can
- * cost, answers each one's requests in order and in time, and turns every failure into a problem.
- * All of it runs on one thread.
+ * An HTTP/1.1 server for JSON that knows none of Keel's endpoints. It bounds what a connection can
+ * cost, answers each connection's requests in order and within a timeout, and turns every failure
+ * into RFC 9457 problem details. All of it runs on one thread.
  */
 @NullMarked
 package dev.keel.gateway.http;

@@ -19,7 +19,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster.
+ * The cluster's status, as JSON.
  *
  * @param serving whether every vnode has a leader
  * @param underReplicated see {@link ClusterStatus#underReplicated}

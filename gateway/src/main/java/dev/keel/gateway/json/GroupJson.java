@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A group.
+ * A consumer group's status, as JSON.
  *
  * @param coordinator a broker's id
  * @param cursor the committed one

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A record that has been read. Its key and its value are each text if they are valid UTF-8, and
  * base64 if not.
  *
- * @param timestamp when a broker took it, in milliseconds since 1970
+ * @param timestamp when the writer appended the record, in milliseconds since 1970
  */
 public record RecordJson(
     String topic,

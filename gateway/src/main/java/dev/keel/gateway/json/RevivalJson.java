@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The ranges that were revived. */
+/** The result of reviving a topic's offline ranges, as JSON. */
 public record RevivalJson(List<RevivalJson.RevivedRange> revived) {
   /** {@code mayBeLost} is a sentence for people. */
   public record RevivedRange(

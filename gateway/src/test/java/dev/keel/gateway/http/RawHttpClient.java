@@ -16,7 +16,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 
-/** A caller with a bare socket, which can send what no HTTP library would. */
+/** An HTTP client on a bare socket, which can send what no HTTP library would. */
 public final class RawHttpClient implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
 

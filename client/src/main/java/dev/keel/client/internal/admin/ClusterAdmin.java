@@ -57,7 +57,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** Forms the cluster, and makes, changes, describes and deletes its topics and groups. */
+/**
+ * Sends every administrative request: for the cluster, its topics, its groups and orphaned tails.
+ */
 public final class ClusterAdmin {
 
   private static final int MAX_ATTEMPTS = 32;
@@ -68,7 +70,7 @@ public final class ClusterAdmin {
     this.session = session;
   }
 
-  /** Founds a cluster of the brokers that the client's seeds have found. */
+  /** Initializes a cluster of the brokers that the client's seeds have found. */
   public CompletableFuture<ClusterView> initCluster(
       int expectedBrokers, int vnodes, int maxRecordBytes) {
     return session.submit(
@@ -79,14 +81,14 @@ public final class ClusterAdmin {
                 done));
   }
 
-  /** The picture of the cluster that the client has. It asks a broker only the first time. */
+  /** The client's cached cluster view. It asks a broker only the first time. */
   public CompletableFuture<ClusterView> view() {
     return session.submit(session::view);
   }
 
   /**
-   * A view in which to look up the names of a topic's brokers. The client's own may be older than
-   * their disks, and then a new one is asked for. This never fails for want of a new one.
+   * A view in which to look up the names of a topic's brokers. If the cached view lacks one of the
+   * topic's disks, a fresh view is requested; if that request fails, the cached view is returned.
    */
   public CompletableFuture<ClusterView> viewFor(TopicDescription topic) {
     List<DiskId> disks =
@@ -151,7 +153,7 @@ public final class ClusterAdmin {
         found -> new Split(found.name(), found.id(), found.layoutVersion(), found.rangeOf(key)));
   }
 
-  /** Joins the range that holds a key with its buddy. */
+  /** Merges the range that holds a key with the other half of its parent range. */
   public CompletableFuture<TopicDescription> merge(String topic, Bytes key) {
     requireNonNull(key);
     return conditionally(
@@ -266,7 +268,7 @@ public final class ClusterAdmin {
           if (Failure.of(conflict).isRefusal()) {
             return latest.thenCompose(now -> alter(now, change, attemptsLeft - 1));
           }
-          // What got in first may have been this very change, which must not be applied twice.
+          // The conflicting change may have been this same one, which must not be applied twice.
           return latest
               .handle((now, failed) -> now != null && now.settings().equals(request.settings()))
               .thenCompose(applied -> applied ? latest : attempt);

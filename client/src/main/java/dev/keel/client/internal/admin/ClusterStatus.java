@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster at a glance.
+ * The cluster view, with the status that the root's leader and each vnode's leader reported.
  *
  * @param root null if its leader did not answer
  * @param vnodes those whose leaders answered; the map says how many there should be
@@ -22,9 +22,9 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
   }
 
   /**
-   * How many segments and Raft groups lack a replica that is up and whole. Zero means that any one
-   * disk may be lost, so doubt counts too: a group that gave no answer, or gave it by an old map,
-   * and a broker that is silent but not yet taken for lost.
+   * How many segments and Raft groups lack a replica that is up and complete. Zero means that any
+   * one disk may be lost, so uncertain cases count too: a Raft group that did not answer or used an
+   * old cluster map, and a broker that is down but not yet declared lost.
    */
   public int underReplicated() {
     ClusterMap map = view.map();

@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the root and every vnode side by side, so that those with no leader cost one wait in all.
+ * Queries the root and every vnode in parallel, so that leaderless vnodes cost one timeout in all.
  */
 final class ClusterStatusQuery {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);

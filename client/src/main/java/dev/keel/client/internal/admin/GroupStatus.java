@@ -6,7 +6,7 @@ import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.topic.Lag;
 
 /**
- * A group, with how far it is behind.
+ * A consumer group's description, committed cursor and lag.
  *
  * @param committed the committed cursor, from which a reader or another group may start
  */

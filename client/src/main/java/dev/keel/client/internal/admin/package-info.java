@@ -1,4 +1,4 @@
-/** What operators do: form the cluster, and look after its topics and groups. */
+/** Administration: initializing the cluster, and managing its topics and groups. */
 @NullMarked
 package dev.keel.client.internal.admin;
 

@@ -14,12 +14,13 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Keeps a cursor from the future, which would make a group skip records, out of {@link GroupCalls}.
- * A position needs no question if the group has committed it, or if this client has handed it out
- * or asked about it before. So only a member that moves between gateways costs the topic a request.
+ * A cache of positions known to be acknowledged. {@link GroupCalls} checks cursors against it,
+ * since a cursor beyond the log's end would make a group skip records. A position needs no request
+ * if the group has committed it, or if this client has delivered or checked it before. So only a
+ * member that moves between gateways costs the topic's vnode a request.
  */
 final class AcknowledgedPositions {
-  /** About 4 MiB. Beyond that all is forgotten, which costs only more requests. */
+  /** About 4 MiB. Beyond that the cache is cleared, which costs only more requests. */
   private static final int MAX_STEPS = 1 << 18;
 
   private final ClientSession session;

@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Asks the coordinator for one member's assignment, with one request in flight at most. It asks
- * until it is answered, and backs off for as long as the answers bring nothing new.
+ * Asks the coordinator for one member's assignment, with one request in flight at most. It retries
+ * until the coordinator answers, and backs off while the token does not advance.
  */
 final class AssignmentSync {
   private final ClientSession session;
@@ -27,7 +27,10 @@ final class AssignmentSync {
   private boolean recheck;
   private boolean stopped;
 
-  /** {@code onAssignment} hears each assignment, and a failure only when it has lost its place. */
+  /**
+   * {@code onAssignment} gets each assignment, and a failure only when the member's session has
+   * expired.
+   */
   AssignmentSync(
       ClientSession session,
       MemberRef memberRef,
@@ -53,7 +56,7 @@ final class AssignmentSync {
     request();
   }
 
-  /** Has the coordinator look first whether the topics have been made again. */
+  /** Has the coordinator first check whether the topics have been recreated. */
   void recheckTopics() {
     recheck = true;
     attemptsWithoutProgress++;

@@ -29,9 +29,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A consumer's side of the loop. It goes through one {@link MemberSession} in the group after
- * another: when it loses its place, it drops all that it had not committed and joins as a new
- * member.
+ * A group consumer's state on the client's loop. It holds one {@link MemberSession} at a time: when
+ * that session expires, it drops all uncommitted records and rejoins as a new member.
  */
 final class ConsumerMembership implements ClientSession.Resource, PollDispatcher.Owner {
   private static final Duration BACKOFF = Duration.ofSeconds(1);
@@ -127,7 +126,7 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
     MemberSession current = requireNonNull(memberSession, "Only a member reads.");
     switch (failure.code()) {
       case STALE_TERM, STALE_GENERATION, UNKNOWN_MEMBER -> current.sync();
-      case INVALID_CURSOR -> current.recheckTopics(); // The topic was made again.
+      case INVALID_CURSOR -> current.recheckTopics(); // The topic was recreated.
       default -> dispatcher.report(failure);
     }
   }

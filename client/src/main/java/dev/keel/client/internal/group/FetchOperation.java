@@ -30,12 +30,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out one {@link FetchRequest}. The brokers that serve its records have each batch
- * confirmed; an answer with no records is confirmed here, by asking the coordinator once more at
+ * Carries out one {@link FetchRequest}. The brokers that serve records have the coordinator confirm
+ * the token for each batch. For an empty response the token is checked here, by one more sync at
  * the end.
  */
 final class FetchOperation implements PollDispatcher.Owner {
-  /** How often a waiting fetch shows that its member is alive, and looks for a new generation. */
+  /** How often a waiting fetch sends a heartbeat, and checks for a new generation. */
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
   private final ClientSession session;
@@ -94,16 +94,15 @@ final class FetchOperation implements PollDispatcher.Owner {
   public void halted(PollDispatcher from, Failure failure) {
     if (failure.code() == ErrorCode.INVALID_CURSOR) {
       checkToken(
-          true,
-          assignment -> dispatcher.report(failure)); // A topic made again is a new generation.
+          true, assignment -> dispatcher.report(failure)); // A recreated topic is a new generation.
     } else {
       dispatcher.report(failure);
     }
   }
 
   /**
-   * The next cursor stands for all that was handed out under this one, yet says nothing of keys
-   * that have been lost. So a fetch fails, as a commit would, unless their records were committed.
+   * The next cursor covers all records delivered under this one, yet says nothing of keys that have
+   * been lost. So a fetch fails, as a commit would, unless their records were committed.
    */
   private void resumeFrom(
       Assignment assignment, DecodedCursor cursor, DecodedCursor.Issuer issuer) {

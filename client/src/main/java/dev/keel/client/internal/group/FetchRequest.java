@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One fetch by a member that keeps its own token.
  *
- * @param cursor its last fetch's; keys for which that does not speak come from the committed
- *     cursor. It fails with {@code NOT_OWNER} if the cursor has uncommitted records of keys that
- *     the member has lost
+ * @param cursor the previous fetch's cursor; keys that it does not cover start from the committed
+ *     cursor. The fetch fails with {@code NOT_OWNER} if the cursor has uncommitted records of keys
+ *     that the member has lost
  * @param skipExpired whether to carry on from the oldest records, if retention has overtaken it
  */
 public record FetchRequest(

@@ -30,9 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The group protocol one call at a time, for a member that lives elsewhere, such as behind the HTTP
- * API. No call depends on an earlier one's having come here, and no token is ever refreshed for the
- * caller.
+ * The group protocol as stateless calls, for a remote member such as an HTTP client. Each call may
+ * go through a different gateway, and the member's token is never refreshed for it.
  */
 public final class GroupCalls {
   private final ClientSession session;
@@ -52,7 +51,7 @@ public final class GroupCalls {
     return session.submit(done -> session.call(joinRequest(session, group, names, position), done));
   }
 
-  /** Keeps the member's place for another ten seconds, and gives its current token. */
+  /** Extends the member's session by ten seconds, and gives its current token. */
   public CompletableFuture<Assignment> heartbeat(MemberRef memberRef) {
     requireNonNull(memberRef);
     return session.submit(
@@ -86,7 +85,7 @@ public final class GroupCalls {
 
   /**
    * Commits a cursor, if there is one. With {@code release} it then gives up the revoked keys. It
-   * fails with {@code NOT_OWNER} unless it can cover all that was handed out under the cursor.
+   * fails with {@code NOT_OWNER} unless it can cover all records delivered under the cursor.
    */
   public CompletableFuture<Done> commit(
       MemberRef memberRef, FencingToken token, @Nullable Cursor cursor, boolean release) {

@@ -90,7 +90,7 @@ public final class KeelConsumer implements GroupConsumer {
     return session.submit(membership::skipExpired);
   }
 
-  /** The member's id, token and keys as it last heard them; empty while it is joining again. */
+  /** The member's id, token and keys from its latest assignment; empty while it is rejoining. */
   public static CompletableFuture<Optional<Assignment>> assignmentOf(GroupConsumer consumer) {
     KeelConsumer member = (KeelConsumer) consumer;
     return member.session.submit(done -> done.ok(member.membership.assignment()));

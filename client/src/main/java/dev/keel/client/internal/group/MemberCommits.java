@@ -27,9 +27,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One member's commits and releases. It gives up keys only by its own release, and only once their
- * records are committed. So it has held throughout whatever it has not committed, and may answer a
- * stale token by getting the current one and trying again.
+ * Sends one member's commits, and releases its revoked keys. The member loses keys only by its own
+ * release, after their records are committed. So it has owned every uncommitted record's key
+ * throughout, and may retry a commit under a newer token.
  */
 final class MemberCommits {
   private static final Failure BEYOND_DELIVERED =
@@ -59,7 +59,7 @@ final class MemberCommits {
     this.memberSession = memberSession;
   }
 
-  /** Whether keys that are being revoked have records that were given out and not committed. */
+  /** Whether keys that are being revoked have records that were delivered and not committed. */
   boolean hasUncommittedRevokedRecords() {
     for (Assignment.TopicAssignment share : memberSession.assignment().topics()) {
       KeySet revoking = share.ownedKeys().revoking();
@@ -108,7 +108,7 @@ final class MemberCommits {
     checkCoverage(session, group, cursor, coverage -> done.fail(coverage.unknownMember()));
   }
 
-  /** Gives up the keys that are being revoked, unless a commit is owed first. */
+  /** Releases the revoked keys, unless their records must be committed first. */
   void releaseIfDue() {
     if (!assignmentSync.isStopped()
         && !releasing

@@ -23,8 +23,8 @@ import dev.keel.protocol.wire.Request.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One member, from its join until it leaves or loses its place. It keeps the inbox reading the keys
- * of its latest assignment.
+ * One member's session in a group, from its join until it leaves or expires. It keeps the {@link
+ * PollDispatcher} reading the keys of the latest assignment.
  */
 final class MemberSession {
   private final ClientSession session;
@@ -42,7 +42,7 @@ final class MemberSession {
   private Heartbeat.Beat beat;
   private boolean revoking;
 
-  /** The latest under which its streams were opened. */
+  /** The latest term under which the member's streams were opened. */
   private Term streamTerm;
 
   MemberSession(
@@ -112,8 +112,9 @@ final class MemberSession {
   }
 
   /**
-   * A failover changes only the term, which is the vnode's. So the latest that the client has heard
-   * of is worth a try, and spares a question. It is shown to nobody until it has been accepted.
+   * A failover changes only the term, which is the vnode's. So the member tries the latest term
+   * that the client knows, and saves a sync. The assignment shows that term only once the
+   * coordinator has accepted it.
    */
   FencingToken token() {
     LeaderHint leader = lastLeader();
@@ -123,7 +124,7 @@ final class MemberSession {
         : given;
   }
 
-  /** Opens its streams again if the term has changed, and says whether it has. */
+  /** Reopens the member's streams if the term has changed, and says whether it has. */
   boolean followTerm() {
     Term latest = token().term();
     if (!latest.isAfter(streamTerm)) {
@@ -187,7 +188,7 @@ final class MemberSession {
       Assignment.TopicAssignment was = old.topics().get(i);
       Assignment.TopicAssignment now = next.topics().get(i);
       if (!now.topic().equals(was.topic())) {
-        expire(); // The topic was made again, so this member's cursors are void.
+        expire(); // The topic was recreated, so this member's cursors are void.
         return;
       }
       if (!now.ownedKeys().equals(was.ownedKeys())) {

@@ -1,4 +1,4 @@
-/** Consuming as a member of a group. */
+/** Consumer groups: a member's session, heartbeats, rebalances and commits. */
 @NullMarked
 package dev.keel.client.internal.group;
 

@@ -15,10 +15,10 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Decides how much a client has in flight to one broker. The window halves when the broker refuses
- * or is slow, and grows while it keeps up. So under overload records wait in their lanes, where
- * they form larger batches and cost the broker nothing, and other requests do not queue behind
- * them.
+ * Congestion control for a client's produce requests to one broker. The window halves when the
+ * broker is overloaded or slow, and grows while it keeps up. So under overload records wait in
+ * their {@link ProducePipeline}s, where they form larger batches and cost the broker nothing, and
+ * other requests do not queue behind them.
  */
 final class InFlightWindow {
   private static final long MIN_WINDOW_BYTES = 4 << 10;
@@ -48,7 +48,7 @@ final class InFlightWindow {
     this.sending = new Deferred(session.loop(), this::sendReady);
   }
 
-  /** Gives the lane a turn, after those that are waiting already. */
+  /** Queues the pipeline to send a batch, in round-robin order. */
   void enqueue(ProducePipeline pipeline) {
     ready.add(pipeline);
     sending.request();
@@ -90,8 +90,9 @@ final class InFlightWindow {
   }
 
   /**
-   * When even a lone batch is refused, room comes seldom, and in rotation a lane could keep missing
-   * it. The rotation still follows, since this lane may be refused for a reason of its own.
+   * When even a single batch is refused, the broker seldom has capacity, and round-robin could
+   * starve a pipeline. A round-robin batch still follows, since this pipeline may be refused for a
+   * reason of its own.
    */
   private void sendLongestWaiting() {
     long now = session.loop().nanoTime();

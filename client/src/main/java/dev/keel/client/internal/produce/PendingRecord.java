@@ -11,7 +11,7 @@ import dev.keel.protocol.wire.DataRequest.Produce;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A record on its way. */
+/** A record that the application has sent, and whose future is not yet complete. */
 final class PendingRecord {
   private static final int OVERHEAD_BYTES = 160;
 
@@ -20,10 +20,10 @@ final class PendingRecord {
   final long keyHash;
   final CompletableFuture<Done> future = new CompletableFuture<>();
 
-  /** Its place among all that its producer has sent. */
+  /** The record's index among all that its producer has sent, to any topic. */
   long sendIndex;
 
-  /** Its number in its topic. */
+  /** The record's sequence number in its topic. */
   long sequence;
 
   long enqueuedNanos;
@@ -35,7 +35,7 @@ final class PendingRecord {
   /** The topic of that segment. */
   private @Nullable TopicId triedIn;
 
-  /** Whether its sender has been told what became of it. */
+  /** Whether the producer has reported the record's result. */
   boolean completed;
 
   PendingRecord(NewRecord record) {

@@ -18,9 +18,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pipeline from one producer to one active segment. Each batch names the one before it, so the
- * writer takes none out of turn. At the first failure the lane is broken: it sends no more, waits
- * for its answers, and has everything unacknowledged sent again in order.
+ * The pipeline from one producer to one active segment. Each batch carries the previous batch's
+ * last sequence number, so the writer accepts none out of order. At the first failure the pipeline
+ * stops sending, waits for the outstanding responses, and has every unacknowledged record resent in
+ * order.
  */
 final class ProducePipeline {
   private static final int MAX_BATCHES_IN_FLIGHT = 8;
@@ -69,13 +70,13 @@ final class ProducePipeline {
     }
   }
 
-  /** Breaks the lane, because its segment is known to be sealed. */
+  /** Fails the pipeline, because its segment is known to be sealed. */
   void retire() {
     firstFailure = RANGE_MERGED;
     proceed();
   }
 
-  /** Gives up everything at once, without waiting to hear what became of the batches in flight. */
+  /** Returns all unacknowledged records at once, without waiting for the batches in flight. */
   List<PendingRecord> stop() {
     while (!inFlight.isEmpty()) {
       requeue(inFlight.removeFirst().records, true);
@@ -87,7 +88,7 @@ final class ProducePipeline {
     return all;
   }
 
-  /** Gives up the records that {@code overdue} accepts. The others carry on undisturbed. */
+  /** Drops the records that match {@code overdue}. The others carry on undisturbed. */
   void dropOverdue(Predicate<PendingRecord> overdue) {
     for (InFlightBatch batch : inFlight) {
       batch.records.stream().filter(overdue).forEach(record -> record.markMaybeStoredIn(segment()));
@@ -140,10 +141,13 @@ final class ProducePipeline {
         location.segment(), producer, previous, sequences, packer.finish(), triedSince);
   }
 
-  /** Answers count in the order of their batches, so that acknowledgments are reported in order. */
+  /**
+   * Responses are handled in the order of their batches, so that acknowledgments are reported in
+   * order.
+   */
   private void answered(InFlightBatch batch, Result<Done> result) {
     if (!inFlight.contains(batch)) {
-      return; // The lane was stopped.
+      return; // The pipeline was stopped.
     }
     batch.result = result;
     while (!inFlight.isEmpty() && inFlight.getFirst().result != null) {
@@ -168,7 +172,7 @@ final class ProducePipeline {
     records.stream().filter(record -> !record.completed).forEach(unacknowledged::add);
   }
 
-  /** A writer that is overloaded is still the right one, so its vnode is not troubled. */
+  /** A writer that is overloaded is still the right one, so the vnode is not asked again. */
   private void proceed() {
     if (firstFailure == null || !inFlight.isEmpty()) {
       enqueueIfReady();

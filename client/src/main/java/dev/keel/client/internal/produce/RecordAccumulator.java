@@ -22,7 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A producer's side of the loop: an outbox for each topic, and those who wait for them to empty.
+ * A producer's state on the client's loop: a {@link TopicAccumulator} for each topic, record
+ * timeouts, and the callers that wait for a flush or for buffer space.
  */
 final class RecordAccumulator implements ClientSession.Resource {
   private static final Failure FULL =
@@ -30,10 +31,10 @@ final class RecordAccumulator implements ClientSession.Resource {
           ErrorCode.OVERLOADED,
           "The producer's buffer is full: wait for room before sending more.");
 
-  /** How long after its deadline a record may be failed, so that many share one look. */
+  /** How long after its deadline a record may be failed, so that many share one expiry scan. */
   private static final long SLACK_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Waits for the records up to a ticket, of which {@code remaining} have not settled. */
+  /** Waits for the records up to a send index, of which {@code remaining} are incomplete. */
   private static final class Flush {
     final long upToSendIndex;
     final Callback<Done> done;
@@ -100,7 +101,10 @@ final class RecordAccumulator implements ClientSession.Resource {
     }
   }
 
-  /** Drops an outbox that is empty and leads nowhere, so that mistaken names do not pile up. */
+  /**
+   * Drops the empty accumulator of a topic that does not exist, so that mistaken names do not pile
+   * up.
+   */
   void forget(TopicName topic, TopicAccumulator accumulator) {
     byTopic.remove(topic.value(), accumulator);
   }
@@ -130,7 +134,9 @@ final class RecordAccumulator implements ClientSession.Resource {
     stop(ClientSession.CLOSED);
   }
 
-  /** A record that got no number leaves no gap among the earlier ones, so they carry on. */
+  /**
+   * A record that got no sequence number leaves no gap among the earlier ones, so they carry on.
+   */
   private void reject(PendingRecord record, Failure why) {
     if (options.name() != null) {
       refusal = why;
@@ -164,7 +170,7 @@ final class RecordAccumulator implements ClientSession.Resource {
     }
   }
 
-  /** Only the first word on a record counts: one that timed out in flight may yet be answered. */
+  /** Only a record's first result counts: one that timed out in flight may yet be answered. */
   private void complete(PendingRecord record, Result<Done> result) {
     if (record.completed) {
       return;

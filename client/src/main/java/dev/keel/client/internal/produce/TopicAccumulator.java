@@ -25,8 +25,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One producer's records for one topic. Each goes into the lane of its key's range. When a lane
- * breaks, its records wait here, in order, until the topic's vnode has said where they go now.
+ * Routes one producer's records for one topic, each to the {@link ProducePipeline} of its key's
+ * range. When a pipeline fails, its records wait here, in order, until the topic's vnode has
+ * located the new active segment.
  */
 final class TopicAccumulator {
   private static final Failure TIMED_OUT =
@@ -39,7 +40,9 @@ final class TopicAccumulator {
           ErrorCode.CONFLICT,
           "The topic was deleted, perhaps with this record in it, and has been made again.");
 
-  /** A look-up may outlive the records that began it, so that later ones find their lane open. */
+  /**
+   * A look-up may outlive the records that began it, so that later ones find their pipeline open.
+   */
   private static final Duration MIN_LOCATE_TIMEOUT = Duration.ofSeconds(1);
 
   private final ClientSession session;
@@ -76,8 +79,7 @@ final class TopicAccumulator {
     record.sequence = ++lastSequence;
     ProducePipeline pipeline = pipelineOf(record);
     if (pipeline == null) {
-      // If nothing waits, those that failed have given up. Their backoff might outlast this one
-      // too.
+      // Reset the backoff of records that have timed out, or it might outlast this record too.
       failures = locating ? failures : 0;
       unrouted.add(record);
       locateSoon();
@@ -88,13 +90,13 @@ final class TopicAccumulator {
     }
   }
 
-  /** Only a new lane's success ends the backing off: that of others says nothing of what failed. */
+  /** Only a new pipeline's first success resets the backoff: the others were not failing. */
   void acknowledged(List<PendingRecord> records, boolean firstOfPipeline) {
     failures = firstOfPipeline ? 0 : failures;
     records.forEach(owner::succeed);
   }
 
-  /** Takes back the records of a broken lane, which has nothing in flight any more. */
+  /** Takes back the records of a failed pipeline, which has nothing in flight any more. */
   void reroute(ProducePipeline pipeline, List<PendingRecord> records, Failure why) {
     pipelines.remove(pipeline.range().from());
     if (why.code() == ErrorCode.CONFLICT) {
@@ -222,8 +224,9 @@ final class TopicAccumulator {
   }
 
   /**
-   * After a merge, the other half's old lane may still hold earlier records. It is broken first,
-   * and the merged range gets a lane only once they are back here to go ahead of the later ones.
+   * After a merge, the other half's old pipeline may still hold earlier records. It is retired
+   * first, and the merged range gets a pipeline only once those records are back here, ahead of the
+   * later ones.
    */
   private void openPipeline(SegmentLocation location) {
     KeyRange range = location.range();
@@ -242,7 +245,8 @@ final class TopicAccumulator {
   }
 
   /**
-   * "No such topic" says nothing of records sent since the question: it may have been made since.
+   * "No such topic" says nothing of records sent after the look-up began: the topic may have been
+   * created since.
    */
   private void notLocated(long askedAfter, Failure failure) {
     locating = false;

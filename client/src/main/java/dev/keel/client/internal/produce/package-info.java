@@ -1,6 +1,6 @@
 /**
- * Publishing. A producer numbers its records in each topic, and never lets one overtake an earlier
- * one of the same range; that is what lets a writer tell a resent record by its number alone.
+ * Producing. A producer gives its records sequence numbers in each topic, and never reorders the
+ * records of a range; so a writer can deduplicate a retry by its sequence number alone.
  */
 @NullMarked
 package dev.keel.client.internal.produce;

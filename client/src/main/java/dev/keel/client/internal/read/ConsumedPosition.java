@@ -4,7 +4,7 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 
 /**
- * How far the application has got in one topic.
+ * How far the application has consumed one topic.
  *
  * @param wanted those of its keys that are still being read
  * @param handedOut the positions as of the last record given out; only these have to be committed

@@ -12,8 +12,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What has arrived and not been taken, and the bookmarks that lie just before it. Nothing that
- * merely waits here has moved any cursor.
+ * The batches that have been fetched and not yet polled, and each topic's consumed position. A
+ * batch moves the cursor only when it is polled.
  */
 final class FetchBuffer {
   /**
@@ -23,12 +23,12 @@ final class FetchBuffer {
 
   private final Map<TopicId, TopicFetcher> fetchers = new LinkedHashMap<>();
 
-  /** How far the feeds that were replaced had got. */
+  /** The positions that replaced fetchers had reached. */
   private final Map<TopicId, StepFunction> replacedPositions = new HashMap<>();
 
   /**
-   * Most read one topic, and for each delivery a walk through the map would cost more than the
-   * rest.
+   * A fast path: most consumers read one topic, and a map traversal would dominate a delivery's
+   * cost.
    */
   private @Nullable TopicFetcher onlyFetcher;
 
@@ -77,7 +77,7 @@ final class FetchBuffer {
     return fetchers.values().stream().allMatch(TopicFetcher::isCaughtUp);
   }
 
-  /** Gives a topic a new feed, and drops the old one with all that it brought. */
+  /** Gives a topic a new fetcher, and drops the old fetcher with its batches. */
   void replace(TopicFetcher fetcher) {
     TopicFetcher old = fetchers.put(fetcher.id(), fetcher);
     onlyFetcher = fetchers.size() == 1 ? fetcher : null;

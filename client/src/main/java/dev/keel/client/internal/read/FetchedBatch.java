@@ -8,7 +8,7 @@ import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.wire.Notice;
 import org.jspecify.annotations.Nullable;
 
-/** One delivery, of which the application may take only a part at a time. */
+/** One batch of records from a stream, which the application may poll in parts. */
 final class FetchedBatch {
   private final TopicFetcher fetcher;
   private final RecordStream recordStream;
@@ -18,7 +18,7 @@ final class FetchedBatch {
   private @Nullable RecordScanner scanner;
   private long position;
 
-  /** The next in its backlog. */
+  /** The next batch in the {@link FetchBuffer}. */
   @Nullable FetchedBatch next;
 
   FetchedBatch(TopicFetcher fetcher, RecordStream recordStream, Notice.Deliver delivery) {
@@ -64,7 +64,7 @@ final class FetchedBatch {
     return recordStream.positionsAt(remaining == 0 ? delivery.next() : position);
   }
 
-  /** Gives back its room, once all of it is taken. */
+  /** Returns the batch's bytes to the flow-control window, once it is fully polled. */
   void release() {
     recordStream.consumed(weight());
     fetcher.consumed(weight());

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /** One call of {@code poll} that has not been answered. */
 final class PendingPoll {
-  /** How long past its wait a first poll holds out for the brokers, before it fails. */
+  /** How long past its wait a first poll waits for unreachable brokers, before it fails. */
   private static final long GRACE_NANOS = Duration.ofSeconds(8).toNanos();
 
   private static final Duration MAX_WAIT = Duration.ofDays(1);
@@ -44,8 +44,8 @@ final class PendingPoll {
   }
 
   /**
-   * When it will have waited, or if it has, when it will be overdue. It is rounded up, so that
-   * polls that wait for the same moment can share an alarm.
+   * The end of the poll's wait or, after that, of its grace period. It is rounded up, so that polls
+   * with about the same deadline share a timer.
    */
   long nextDeadlineNanos(long now) {
     return (waitsUntilNanos + (hasWaited(now) ? GRACE_NANOS : 0)) | ROUNDING_NANOS;

@@ -30,7 +30,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Where feeds and polls meet. It decides when a poll is answered, and with what. */
+/**
+ * Completes a reader's or consumer's polls from the batches that its {@link TopicFetcher}s bring.
+ */
 public final class PollDispatcher {
   /** How long the first records wait for those of other ranges, so that a one-off read gets all. */
   private static final Duration FIRST_POLL_LINGER = Duration.ofMillis(250);
@@ -46,7 +48,7 @@ public final class PollDispatcher {
       return null;
     }
 
-    /** A feed has stopped. Unless the owner can mend that, the application must be told. */
+    /** A fetcher has halted. Unless the owner can recover, the application must be told. */
     default void halted(PollDispatcher dispatcher, Failure failure) {
       dispatcher.report(failure);
     }
@@ -85,7 +87,7 @@ public final class PollDispatcher {
     read(topic, id, new ConsumedPosition(wanted, positions, handedOut(id)));
   }
 
-  /** Forgets every topic, and any trouble with them. */
+  /** Forgets every topic, and any pending failure. */
   public void clear() {
     fetchBuffer.clear();
     pendingFailure = null;
@@ -129,7 +131,7 @@ public final class PollDispatcher {
     return lagging ? Optional.of(new TopicName(taken.getLast().topic())) : Optional.empty();
   }
 
-  /** If the answer turns out to be abandoned, its records are read again for the next poll. */
+  /** If the poll turns out to be cancelled, its records are read again for the next poll. */
   public void poll(int max, Duration wait, CancellableCallback<List<ReadRecord>> done) {
     if (poll != null && poll.isCancelled()) {
       answer(poll, Result.failed(ClientSession.CLOSED));
@@ -150,7 +152,9 @@ public final class PollDispatcher {
     pollCheck.request();
   }
 
-  /** Has a poll fail, once what has arrived so far is taken. Halted feeds try again after that. */
+  /**
+   * Has a poll fail, once what has arrived so far is taken. Halted fetchers try again after that.
+   */
   public void report(Failure failure) {
     if (pendingFailure == null) {
       recordsBeforeFailure = fetchBuffer.records();

@@ -10,7 +10,9 @@ import dev.keel.protocol.wire.Notice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One stream: some keys of one segment, pushed by one broker within a window. */
+/**
+ * A subscription to some keys of one segment, which one broker pushes within a flow-control window.
+ */
 final class RecordStream {
   static final Failure SOURCE_UNREACHABLE =
       Failure.refused(ErrorCode.UNAVAILABLE, "The broker that has the records does not answer.");
@@ -81,7 +83,7 @@ final class RecordStream {
     successors = next;
   }
 
-  /** Where some of its keys go on, once it has brought all that it has. */
+  /** The segments in which some of this stream's keys continue, after this segment's end. */
   List<SegmentLocation> successors() {
     return successors;
   }
@@ -105,7 +107,7 @@ final class RecordStream {
     return from.raisedTo(position);
   }
 
-  /** Where its keys stand after all that it has brought. */
+  /** The positions of this stream's keys after the last batch received. */
   StepFunction reached() {
     return positionsAt(next);
   }
@@ -118,8 +120,8 @@ final class RecordStream {
   }
 
   /**
-   * Opens the window again by what the application has taken, and widens it by as much. So a short
-   * read has little sent in vain, and a long one keeps up with a broker that is slow to hear of it.
+   * Grants the broker as many bytes as the application has consumed, and grows the window by as
+   * much. So a short read wastes little transfer, and a long read is not limited by the round trip.
    */
   void consumed(int bytes) {
     consumedBytes += bytes;

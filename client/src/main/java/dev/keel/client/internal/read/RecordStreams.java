@@ -14,13 +14,13 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All of a client's open streams of records, by the numbers that they go by on the wire. */
+/** A client's open {@link RecordStream}s, by stream number. It routes incoming batches to them. */
 public final class RecordStreams implements ConnectionPool.Listener {
   private static final int SHARED_BYTES = 128 << 20;
 
   private final ClientSession session;
 
-  /** Each is given a number whose low bits name a free slot, so finding it takes one look. */
+  /** The low bits of a stream's number are its slot, so a look-up is one array access. */
   private @Nullable RecordStream[] slots = new RecordStream[8];
 
   private int count;

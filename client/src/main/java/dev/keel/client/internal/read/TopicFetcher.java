@@ -20,9 +20,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows some keys of one topic down their lineage. Each key is either on one stream or waiting to
- * be located, and a stream's keys are located afresh only when it has ended. So a key's records
- * arrive in order, whatever splits, merges or fails.
+ * Fetches some keys of one topic, following them from segment to segment. Each key is either on one
+ * stream or waiting to be located, and a stream's keys are located afresh only when it has ended.
+ * So a key's records arrive in order, whatever splits, merges or fails.
  */
 final class TopicFetcher {
   private static final int BUFFER_BYTES = 8 << 20;
@@ -38,7 +38,10 @@ final class TopicFetcher {
   private final Map<SegmentId, RecordStream> recordStreams = new LinkedHashMap<>();
   private final List<SegmentId> failedSegments = new ArrayList<>();
 
-  /** Legs that need no look-up: they follow one that has ended, or were stopped for their token. */
+  /**
+   * Locations that need no look-up: they succeed a segment that has ended, or were stopped for
+   * their token.
+   */
   private final List<SegmentLocation> knownLocations = new ArrayList<>();
 
   private ConsumedPosition consumedPosition;
@@ -87,7 +90,7 @@ final class TopicFetcher {
     consumedPosition = consumedPosition.advancedTo(reached, overRecords);
   }
 
-  /** Whether all that may be had has come. What is withheld may stay so for a member's timeout. */
+  /** Whether all readable records have arrived. Withheld keys may stay so for a session timeout. */
   boolean isCaughtUp() {
     return withheld.containsAll(new KeySet(unlocated))
         && recordStreams.values().stream()
@@ -98,8 +101,8 @@ final class TopicFetcher {
   }
 
   /**
-   * Starts, or goes on after a failure that the inbox's owner has dealt with. Streams under an old
-   * token are opened afresh now, or their next record would wait for that.
+   * Starts, or goes on after a failure that the dispatcher's owner has dealt with. Streams under an
+   * old token are opened afresh now, or their next record would wait for that.
    */
   void resume() {
     halted = false;
@@ -119,9 +122,7 @@ final class TopicFetcher {
     recordStreams.clear();
   }
 
-  /**
-   * Only a new stream's success ends the backing off: that of others says nothing of what failed.
-   */
+  /** Only a new stream's first batch resets the backoff: the other streams were not failing. */
   void received(FetchedBatch fetchedBatch, boolean firstOfStream) {
     failures = firstOfStream ? 0 : failures;
     bufferedBytes += fetchedBatch.weight();
@@ -170,7 +171,8 @@ final class TopicFetcher {
 
   private void failed(Failure failure) {
     failures++;
-    // NOT_OWNER passes: a range was merged, and the group has yet to give all of it to one member.
+    // NOT_OWNER is temporary: a range was merged, and the group has yet to give all of it to one
+    // member.
     if (failure.isTransient() || failure.code() == ErrorCode.NOT_OWNER) {
       locateSoon();
     } else if (!halted) {

@@ -1,7 +1,7 @@
 /**
- * Reading, with or without a group. A {@code Feed} follows a topic's keys from segment to segment
- * over {@code Inflow}s, and an {@code Inbox} keeps what they bring in a {@code Backlog} until the
- * application polls.
+ * Reading, with or without a group. A {@code TopicFetcher} follows a topic's keys from segment to
+ * segment over {@code RecordStream}s, and a {@code PollDispatcher} keeps the batches in a {@code
+ * FetchBuffer} until the application polls.
  */
 @NullMarked
 package dev.keel.client.internal.read;

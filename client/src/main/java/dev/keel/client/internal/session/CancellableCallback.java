@@ -5,7 +5,7 @@ import dev.keel.protocol.result.Result;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
-/** Takes an answer for an application, which may have stopped waiting for it. */
+/** A callback whose application may have stopped waiting for the result. */
 public interface CancellableCallback<T> extends Callback<T> {
   /**
    * Whether the application has cancelled its future or timed it out, and so will never see the
@@ -14,12 +14,12 @@ public interface CancellableCallback<T> extends Callback<T> {
    */
   boolean isCancelled();
 
-  /** One that waits for as long as it takes. */
+  /** A callback that is never cancelled. */
   static <T> CancellableCallback<T> of(Callback<T> done) {
     return of(done, () -> false);
   }
 
-  /** A recipient for what this one's answer is made from. */
+  /** A callback that converts its result with {@code maker}, and then completes this one. */
   default <U> CancellableCallback<U> mapFrom(Function<U, T> maker) {
     return of(result -> complete(result.map(maker)), this::isCancelled);
   }

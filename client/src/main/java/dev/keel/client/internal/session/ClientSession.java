@@ -29,9 +29,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One client's hold on the cluster. Applications never see it. Other threads may use only {@link
- * #submit}, {@link #submitPoll}, {@link #execute} and {@link #shutDown}; everything else belongs to
- * the loop.
+ * What a client's producers, readers and consumers share: the loop, connections, request routing
+ * and shutdown. Other threads may use only {@link #submit}, {@link #submitPoll}, {@link #execute}
+ * and {@link #shutDown}; everything else belongs to the loop.
  */
 public final class ClientSession {
   /** How long one request may take, retries included. */
@@ -39,7 +39,7 @@ public final class ClientSession {
 
   public static final Failure CLOSED = Failure.refused(ErrorCode.CLOSED, "It has been closed.");
 
-  /** A producer, reader or member, which has work to finish before the client goes. */
+  /** A producer, reader or member, which has work to finish before the client closes. */
   public interface Resource {
     void finish(Callback<Done> done);
 
@@ -135,7 +135,10 @@ public final class ClientSession {
                     Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))))));
   }
 
-  /** For a member, which has a picture of the cluster, and a request that carries its token. */
+  /**
+   * Rebuilds the request for each attempt, so that it carries a member's current token. The client
+   * must have a cluster view already.
+   */
   public <R> void callRebuilding(
       VnodeId vnode, Supplier<VnodeRequest<R>> request, Callback<R> done) {
     router.callRebuilding(
@@ -145,7 +148,7 @@ public final class ClientSession {
         Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))));
   }
 
-  /** The picture of the cluster that the client has, or its first. */
+  /** The cached cluster view, which is fetched if there is none yet. */
   public void view(Callback<ClusterView> done) {
     discovery.view(done);
   }

@@ -22,7 +22,7 @@ final class ClientTaskQueue {
   }
 
   void add(CompletableFuture<?> future, Runnable task) {
-    // Added first: either this thread sees that it is closed, or the closing one sees the errand.
+    // Added first: either this thread sees that it is closed, or the closing one sees the task.
     waiting.add(new Task(future, task));
     if (closed) {
       refuseAll();

@@ -4,7 +4,10 @@ import dev.keel.protocol.result.Result;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** The loop's end of a future that an application holds. */
+/**
+ * Completes an application's future from the loop, and notices if the application cancelled it
+ * first.
+ */
 public final class FutureCallback<T> implements CancellableCallback<T> {
   private final CompletableFuture<T> future;
   private final Consumer<FutureCallback<T>> onAnswer;

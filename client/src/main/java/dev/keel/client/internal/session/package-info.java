@@ -1,4 +1,7 @@
-/** What a client's parts share: its loop, its links and routes, and its picture of the cluster. */
+/**
+ * What a client's producers, readers and consumers share: the loop, connections and the cluster
+ * view.
+ */
 @NullMarked
 package dev.keel.client.internal.session;
 
