@@ -71,7 +71,10 @@ class ReplicationTest {
   @Test
   void aVoteLeavesOnlyOnceItIsFlushed() {
     cluster.nodes.get(2).raftLogs().stick();
-    cluster.transport.hold(packet -> packet.message() instanceof RaftRpc.Vote);
+    // The first election needed only one follower's vote, so the other's may not have left yet.
+    long firstTerm = cluster.history(GROUP).latestTerm().value();
+    cluster.transport.hold(
+        packet -> packet.message() instanceof RaftRpc.Vote vote && vote.term() > firstTerm);
 
     cluster.kill(leader);
     world.runFor(ofMillis(200));
