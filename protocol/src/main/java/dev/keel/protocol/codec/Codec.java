@@ -14,7 +14,7 @@ import dev.keel.protocol.Tag;
  * their {@link Tag}. So anything may be renamed, and a component may be added at the end. An old
  * reader skips a new component. A new reader takes a missing one as null if it may be, and
  * otherwise as zero, false or empty; a missing record has no such default, so add one as
- * {@code @Nullable}.
+ * {@code @Nullable}. The build pins the schema of every shipped codec, in {@code formats/}.
  */
 public final class Codec<T> {
   private static final ClassValue<Codec<?>> CODECS =

@@ -8,15 +8,16 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An enum, as its constant's {@link Tag}. */
 final class EnumShape implements Shape {
+  private final Class<?> type;
   private final SortedMap<Long, Enum<?>> byTag = new TreeMap<>();
   private final Map<Object, Long> tags = new HashMap<>();
 
   EnumShape(Class<?> type) {
+    this.type = type;
     for (Object each : type.getEnumConstants()) {
       Enum<?> constant = (Enum<?>) each;
       long tag = Shapes.tagOf(fieldOf(constant), 0);
@@ -55,9 +56,10 @@ final class EnumShape implements Shape {
 
   @Override
   public String describe(Schema schema) {
-    return byTag.entrySet().stream()
-        .map(entry -> entry.getKey() + " " + entry.getValue().name())
-        .collect(Collectors.joining(", ", "enum(", ")"));
+    return schema.declare(
+        type,
+        "enum",
+        () -> byTag.forEach((tag, constant) -> schema.addMember(type, tag, constant.name())));
   }
 
   private static Field fieldOf(Enum<?> constant) {

@@ -83,7 +83,7 @@ final class MapShape implements Shape {
 
     @Override
     public String describe(Schema schema) {
-      return keys.describe(schema) + ", " + values.describe(schema);
+      return keys.describe(schema) + "," + values.describe(schema);
     }
   }
 }

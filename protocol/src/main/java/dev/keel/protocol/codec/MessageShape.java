@@ -6,9 +6,6 @@ interface MessageShape extends Shape {
 
   Object readFields(WireInput in);
 
-  /** The lines that this type adds to a schema. */
-  String define(Schema schema);
-
   @Override
   default void write(WireOutput out, int field, Object value) {
     int message = out.begin();

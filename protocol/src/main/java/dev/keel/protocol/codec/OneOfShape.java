@@ -15,7 +15,7 @@ import java.util.TreeMap;
 final class OneOfShape implements MessageShape {
   private record Variant(Class<?> type, int field, MessageShape shape) {}
 
-  private final String name;
+  private final Class<?> sealedType;
 
   @SuppressWarnings("IdentityHashMapUsage") // Classes are equal only to themselves.
   private final Map<Class<?>, Variant> byType = new IdentityHashMap<>();
@@ -24,7 +24,7 @@ final class OneOfShape implements MessageShape {
   private final int[] fields;
 
   OneOfShape(Class<?> type) {
-    this.name = type.getSimpleName();
+    this.sealedType = type;
     Map<Integer, Variant> byField = new TreeMap<>();
     addLeavesOf(type, byField);
     this.variants = byField.values().toArray(new Variant[0]);
@@ -44,7 +44,7 @@ final class OneOfShape implements MessageShape {
       if (duplicate != null) {
         throw new IllegalArgumentException(
             "%s and %s have the same tag in %s: change that of the newer."
-                .formatted(duplicate.type().getName(), type.getName(), name));
+                .formatted(duplicate.type().getName(), type.getName(), sealedType.getSimpleName()));
       }
     }
   }
@@ -82,21 +82,18 @@ final class OneOfShape implements MessageShape {
   }
 
   private MalformedException unknown() {
-    return new MalformedException("This is no known kind of " + name + ".");
+    return new MalformedException("This is no known kind of " + sealedType.getSimpleName() + ".");
   }
 
   @Override
   public String describe(Schema schema) {
-    schema.mention(this);
-    return name;
-  }
-
-  @Override
-  public String define(Schema schema) {
-    StringBuilder text = new StringBuilder("oneof " + name + "\n");
-    for (Variant variant : variants) {
-      text.append("  " + variant.field() + " " + variant.shape().describe(schema) + "\n");
-    }
-    return text.toString();
+    return schema.declare(
+        sealedType,
+        "oneof",
+        () -> {
+          for (Variant variant : variants) {
+            schema.addMember(sealedType, variant.field(), variant.shape().describe(schema));
+          }
+        });
   }
 }

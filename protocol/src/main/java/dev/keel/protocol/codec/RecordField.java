@@ -48,7 +48,7 @@ public record RecordField(
   }
 
   String describe(Schema schema) {
-    return name + ": " + shape.describe(schema) + (nullable ? "?" : "");
+    return name + " " + shape.describe(schema) + (nullable ? "?" : "");
   }
 
   private Object zero() {

@@ -29,17 +29,13 @@ final class RecordShape implements MessageShape {
 
   @Override
   public String describe(Schema schema) {
-    schema.mention(this);
-    return type.getSimpleName();
-  }
-
-  @Override
-  public String define(Schema schema) {
-    StringBuilder text = new StringBuilder("record " + type.getSimpleName() + "\n");
-    for (RecordField component : layout().components()) {
-      text.append("  " + component.number() + " " + component.describe(schema) + "\n");
-    }
-    return text.toString();
+    return schema.declare(
+        type,
+        "record",
+        () ->
+            layout()
+                .components()
+                .forEach(field -> schema.addMember(type, field.number(), field.describe(schema))));
   }
 
   private Layout layout() {

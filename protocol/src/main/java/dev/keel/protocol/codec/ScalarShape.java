@@ -57,7 +57,7 @@ enum ScalarShape implements Shape {
 
   @Override
   public String describe(Schema schema) {
-    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    return name().toLowerCase(Locale.ROOT);
   }
 
   private static String text(Bytes bytes) {

@@ -44,7 +44,7 @@ final class Shapes {
         @Override
         protected Shape computeValue(Class<?> type) {
           RecordField only = RecordField.allOf(type).getFirst();
-          return new InlineShape(type.getSimpleName(), only, RecordCompiler.wrapper(type, only));
+          return new InlineShape(Schema.nameOf(type), only, RecordCompiler.wrapper(type, only));
         }
       };
 

@@ -174,15 +174,15 @@ class CodecTest {
     assertThat(Codec.of(Call.class).schema())
         .isEqualTo(
             """
-            oneof Call
-              1 Put
-              2 Ping
-              300 Forward
-            record Put
-              1 value: string
-            record Ping
-            record Forward
-              1 call: Call
+            protocol.codec.Samples.Call - oneof
+            protocol.codec.Samples.Call 001 protocol.codec.Samples.Put
+            protocol.codec.Samples.Call 002 protocol.codec.Samples.Ping
+            protocol.codec.Samples.Call 300 protocol.codec.Samples.Forward
+            protocol.codec.Samples.Forward - record
+            protocol.codec.Samples.Forward 001 call protocol.codec.Samples.Call
+            protocol.codec.Samples.Ping - record
+            protocol.codec.Samples.Put - record
+            protocol.codec.Samples.Put 001 value string
             """);
   }
 
