@@ -130,7 +130,7 @@
 | The resend of a commit that had taken effect was refused once its member had expired, so its caller would skip the bill. | The checker judged each attempt alone, and an attempt that changes nothing may be refused. | It is unknown, unless the group knows that no copy took effect. The checker holds a refusal against the earlier copies. | `CommitCoverageTest`, `BillingPromisesTest` |
 | A cursor forged to lie in the future could be committed, or start a group, which then skipped records for good. | Histories use only cursors that Keel gave, and the forged ones of `HugeCursorTest` were judged only by their size. | Positions that the client has not handed out are checked against the acknowledged ones. | `CommitCoverageTest.aCursorFromTheFutureMovesNoGroup` |
 | `Start.from(null)` threw on the client's thread, and so aborted a client that others shared. | The test of nulls tried each argument, but not the parts of one, and NullAway checks only Keel's own callers. | `Start`, `Cursor`, `MemberRef`, `MemberId` and `FencingToken` check their parts when they are made, and `Admin` its other arguments. | `ClientTest.aNullIsThrownBackAtItsCallerAndHarmsNobodyElse` |
-| Doubling a group of 256 expelled 62 members that had answered at once. Each release was a generation, and made the others stale. | No story rebalanced a large group under load. `simulate` has a handful of members in a group, and its checker allows any member that was asked to release to be expelled. Both are still so. | [Many changes share a generation](batched-rebalances.md), and the deadline for a release stands still during a revocation. | `LargeRebalanceTest`, `ReleaseTest` |
+| Doubling a group of 256 expelled 62 members that had answered at once. Each release was a generation, and made the others stale. | No story rebalanced a large group under load. `simulate` has a handful of members in a group, and its checker allowed any member that was asked to release to be expelled. It no longer does (`LibraryExpulsions`, `MemberPromisesTest`). | [Many changes share a generation](batched-rebalances.md), and the deadline for a release stands still during a revocation. | `LargeRebalanceTest`, `ReleaseTest` |
 | A silent member kept its keys for up to 16.6 s if its coordinator was paused and then took its vnode back. | It was seen, and the test and documents were loosened to match. The checker gave a member a new timeout at the start and end of each fault. | [The silence is recorded against a replicated count of ticks](session-timeouts.md). The checker holds it to 12 s through one broker's loss and return. | `SessionTimeoutTest`, `StalledConsumerTest`, `MemberPromisesTest` |
 | `PausedCoordinatorTest` allowed waits of 2 s, and not 1,100 ms, from 120e83d on. | The limit was raised with no note, and not lowered again when failover became quicker. | The limit is restored. At 4d7dfc3 the longest wait in seeds 1 to 12 is 806 ms, so the system needed no change. | `PausedCoordinatorTest` |
 | With 80 brokers a lost disk was never rebuilt. `RepairReadQueue` queued 256 requests, which took longer than a call's 10 s, so every chunk went to a caller that had given up. | The simulator has at most 30 brokers and little data, and the stories of pacing had two callers and large batches. | The queue is bounded by time: a request that has waited 4 s is refused. | `RepairSourceQueueTest`, with the requests of 80, 400 and 4,000 brokers |
@@ -144,3 +144,8 @@
 | A timestamp from the future was inherited for good, which ended retention and spoilt starting from a time. A seal by such a clock also stopped producers from aging. | Nothing checked timestamps, or that anything is ever deleted. | Writers correct their clocks by their followers', and inherit no timestamp far ahead. `simulate` checks each key's last timestamp. | `WrongClockTest`, `ProducerTableTest` |
 | A committed cursor was called expired though it had missed nothing: the floor rose over keys with no record in the deleted segment. | The checker accepted `CURSOR_EXPIRED` if any record of the topic was gone. | The floor lies after each slice's last deleted record. The checker wants a deleted record that the cursor had not passed. | `CursorExpiryTest`, `RetentionPromisesTest` |
 | A resent change of settings, creation, split, merge or HTTP `PUT` undid a later call that had reversed it. | The stories lost an answer but never reversed the call before its resend, and the checker does not judge settings or layouts. | Each request quotes a version that only rises. | `ResentAdminCallsTest` |
+| The resend of a commit that took effect was `refused` if its token had gone stale, so a caller that read only the outcome skipped a bill. | The checker judged resends only when they failed with `NOT_OWNER` or `UNKNOWN_MEMBER`. | A stale commit is refused only if its cursor is uncommitted, and is otherwise unknown. The checker demands that. | `CommitCoverageTest`, `WokenCoordinatorIT` |
+| Such a resend was also `refused`, with `UNKNOWN_MEMBER`, if it arrived while its member's expiry was being replicated. Clearing the member's missed heartbeat failed, and that failure was given as the answer. | The window is one Raft round. `simulate` hit it once in 20,160 seeds (10393 at 55d8b01). | The state machine drops a heartbeat record of a member that has gone, and the commit is judged as usual. | `CommitCoverageTest` |
+| `skipExpired` moved keys that the library had already released, so its next commit was refused with `NOT_OWNER`. | The window is the wait for a rebalance. `simulate` hit it in seeds 6806 and 16337 at 55d8b01. | Only keys that are still being read are skipped. | `CommitCoverageTest` |
+| A `GroupConsumer`'s commit failed as unknown, with no fault, if 16 handovers had followed its release. An HTTP member was told unknown where its kept keys proved a refusal. | The checker forbade the library only a *refused* `NOT_OWNER`, and `simulate` has few handovers between a poll and its commit. | The library leaves released keys out of a commit, and the coordinator judges the whole cursor. The checker forbids both outcomes. | `CommitCoverageTest`, `BillingPromisesTest` |
+| After a topic was made again, a fetch went on from a cursor that was ahead of an early release, and the next commit billed records that another member had billed. | The fetch checked only the topics of the current assignment, and no story combined the two. | It checks every topic of the cursor. | `CommitCoverageTest` |

@@ -14,10 +14,12 @@ The opposite mistake is as bad: a caller that is refused does not bill, so the r
 
 A fetch is judged like a commit, since the next cursor stands for the earlier records and no longer names their keys. The cursor of
 another member is never ok to commit, even if it was covered: the coordinator cannot know that the two members are one application.
-A stale token is still refused, because that answer tells the caller to send the same commit again.
+A stale token was at first always refused, since that answer asks for a resend. But a caller that reads only the outcome would skip a bill, so it is now
+refused only if the cursor is uncommitted. A new commit of a cursor that has not moved cannot be told from a resend, and is unknown too.
 
 The coordinator sees positions, not records. So it also refuses a cursor that has moved over no record of the lost keys, which costs a
 fetch from the committed cursor. The library avoids that by committing such stretches with its release.
+It then leaves released keys out of later commits, which so do not depend on the handovers that the group remembers.
 
 ## Cursors from the future
 

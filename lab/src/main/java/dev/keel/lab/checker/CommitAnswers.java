@@ -83,22 +83,22 @@ final class CommitAnswers {
   }
 
   private void checkResend(Commit commit, VerdictBuilder findings) {
-    if (!saysGone(commit.call())
+    if (!(saysGone(commit.call()) || commit.call().isStale())
         || copiesOf(commit).noneMatch(first -> first.call().precedes(commit.call()))) {
       return;
     }
     if (commit.call().isRefused()) {
       findings.breach(Promise.NO_WRONG_ANSWERS, "%s was refused, though it had been ok", commit);
-    } else {
+    } else if (saysGone(commit.call())) {
       findings.reach(CoverageCase.COMMIT_RESENT_AFTER_LOSS);
     }
   }
 
   private static void checkOwn(Commit commit, VerdictBuilder findings) {
-    if (commit.call().isRefused() && commit.call().failedWith(ErrorCode.NOT_OWNER)) {
+    if (commit.call().failedWith(ErrorCode.NOT_OWNER)) {
       if (commit.token() == null) {
         findings.breach(Promise.NO_WRONG_ANSWERS, "%s came after its library's release", commit);
-      } else {
+      } else if (commit.call().isRefused()) {
         findings.reach(CoverageCase.COMMIT_AFTER_EARLY_RELEASE);
       }
     }

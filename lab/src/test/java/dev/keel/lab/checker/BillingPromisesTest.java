@@ -3,6 +3,7 @@ package dev.keel.lab.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Failure;
 import java.util.List;
@@ -120,7 +121,7 @@ class BillingPromisesTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NOT_OWNER", "UNKNOWN_MEMBER"})
+  @EnumSource(names = {"NOT_OWNER", "UNKNOWN_MEMBER", "STALE_TERM", "STALE_GENERATION"})
   void findsTheRefusedResendOfAnOkCommit(ErrorCode code) {
     story.commit(inHand);
     story.commit(story.failed("ann-again", Failure.unknown(code, "Perhaps.")), inHand);
@@ -138,9 +139,11 @@ class BillingPromisesTest {
     assertThat(story.broken(LOG)).contains(Promise.NO_GAPS);
   }
 
-  @Test
-  void findsALibraryThatReleasedRecordsInHand() {
-    story.commit(story.refused("ann", ErrorCode.NOT_OWNER), inHand);
+  @ParameterizedTest
+  @EnumSource
+  void findsALibraryThatReleasedRecordsInHand(Outcome outcome) {
+    Failure notOwner = Failure.refused(ErrorCode.NOT_OWNER, "No.").withOutcome(outcome);
+    story.commit(story.failed("ann", notOwner), inHand);
     assertThat(story.broken(LOG)).containsExactly(Promise.NO_WRONG_ANSWERS);
   }
 

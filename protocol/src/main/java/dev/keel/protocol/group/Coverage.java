@@ -1,6 +1,7 @@
 package dev.keel.protocol.group;
 
 import dev.keel.common.ErrorCode;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.result.Failure;
 
@@ -38,6 +39,11 @@ public enum Coverage {
               code,
               cause + ": an earlier commit may have covered it, so go on without this cursor.");
     };
+  }
+
+  /** For a commit with a stale token, which may be the resend of one that took effect. */
+  public Failure staleToken(Failure refusal) {
+    return this == UNCOMMITTED ? refusal : refusal.withOutcome(Outcome.UNKNOWN);
   }
 
   /** For a cursor that names keys which the member presenting it has not held ever since. */

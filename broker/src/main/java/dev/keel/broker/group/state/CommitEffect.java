@@ -1,7 +1,6 @@
 package dev.keel.broker.group.state;
 
 import dev.keel.common.ErrorCode;
-import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
@@ -22,15 +21,16 @@ record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
   private static final String NOT_READ =
       "The cursor is for a topic that the member does not read, or that has been deleted";
 
-  static Result<CommitEffect> plan(Group group, GroupCommand.CommitCursor commit, Term term) {
-    return switch (group.member(commit.member(), commit.token(), term)) {
-      case Result.Failed<Member>(var refusal) -> Result.failed(refusal);
-      case Result.Ok<Member>(var member) ->
-          commit
-              .cursor()
-              .issuerIn(group.name(), group.generation())
-              .then(issuer -> plan(group, member, issuer, commit));
-    };
+  /** For a commit whose token is the current one. */
+  static Result<CommitEffect> plan(Group group, GroupCommand.CommitCursor commit) {
+    return group
+        .member(commit.member())
+        .then(
+            member ->
+                commit
+                    .cursor()
+                    .issuerIn(group.name(), group.generation())
+                    .then(issuer -> plan(group, member, issuer, commit)));
   }
 
   boolean changesAnything() {
@@ -64,7 +64,8 @@ record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
               ? Coverage.COMMITTED
               : group.handovers().coverageOf(topic.getKey(), lost, issued, subscribedTopic);
       if (coverage != Coverage.COMMITTED) {
-        return Result.failed(coverage.notOwner());
+        // The keys that it still holds may show that no copy of this commit took effect.
+        return Result.failed(group.coverageOf(positions, issued).notOwner());
       }
       StepFunction before = subscribedTopic.committed();
       StepFunction after = before.max(owned.heldSince(issued).select(topic.getValue()));

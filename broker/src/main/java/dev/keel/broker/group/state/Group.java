@@ -173,12 +173,12 @@ public record Group(
   }
 
   /** Whether a commit would change anything, or why it would be refused. */
-  Result<Boolean> isChangedBy(GroupCommand.CommitCursor commit, Term term) {
-    return CommitEffect.plan(this, commit, term).map(CommitEffect::changesAnything);
+  Result<Boolean> isChangedBy(GroupCommand.CommitCursor commit) {
+    return CommitEffect.plan(this, commit).map(CommitEffect::changesAnything);
   }
 
-  Result<Group> commit(GroupCommand.CommitCursor commit, Term term) {
-    return CommitEffect.plan(this, commit, term).map(this::apply);
+  Result<Group> commit(GroupCommand.CommitCursor commit) {
+    return CommitEffect.plan(this, commit).map(this::apply);
   }
 
   static Failure unknownMember(GroupName group) {

@@ -5,9 +5,11 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Coverage;
+import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.util.Collection;
 import java.util.Collections;
@@ -61,7 +63,7 @@ public final class GroupStateMachine {
 
   /** Whether a commit would change anything, or why it would fail. */
   public Result<Boolean> isChangedBy(GroupCommand.CommitCursor commit, Term term) {
-    return findToCommit(commit).then(group -> group.isChangedBy(commit, term));
+    return findToCommit(commit, term).then(group -> group.isChangedBy(commit));
   }
 
   /** Whether a cursor's member had committed its positions by the time that it lost those keys. */
@@ -106,32 +108,36 @@ public final class GroupStateMachine {
   /** Most commits leave the same group in place, and so write nothing to the map. */
   @SuppressWarnings("ReferenceEquality")
   private Result<Done> commit(GroupCommand.CommitCursor commit, Term term) {
-    return findToCommit(commit)
+    return findToCommit(commit, term)
         .then(
             group -> {
-              Result<Group> next = group.commit(commit, term);
+              Result<Group> next = group.commit(commit);
               return next instanceof Result.Ok<Group>(var same) && same == group
                   ? Result.ok(Done.DONE)
                   : keep(next);
             });
   }
 
-  /** A commit of a member that is gone may be the resend of one that took effect. */
-  private Result<Group> findToCommit(GroupCommand.CommitCursor commit) {
+  /** A commit that is stale, or whose member is gone, may be the resend of one that took effect. */
+  private Result<Group> findToCommit(GroupCommand.CommitCursor commit, Term term) {
     Group group = byName.get(commit.group());
-    return group != null && group.member(commit.member()) instanceof Result.Ok
+    if (group == null || group.member(commit.member()) instanceof Result.Failed) {
+      return Result.failed(coverageOf(commit.group(), commit.cursor()).unknownMember());
+    }
+    Failure stale = commit.token().refusalIfStale(new FencingToken(term, group.generation()));
+    return stale == null
         ? Result.ok(group)
-        : Result.failed(coverageOf(commit.group(), commit.cursor()).unknownMember());
+        : Result.failed(coverageOf(commit.group(), commit.cursor()).staleToken(stale));
   }
 
+  /** A record of a member that has gone is dropped, so that its request gets the real answer. */
   private Result<Done> recordMissedHeartbeat(MissedHeartbeatRecord update) {
-    if (update instanceof MissedHeartbeatRecord.OfMember about
-        && findAsMember(about.memberRef().group())
+    if (!(update instanceof MissedHeartbeatRecord.OfMember about)
+        || findAsMember(about.memberRef().group())
                 .then(group -> group.member(about.memberRef().member()))
-            instanceof Result.Failed<?>(var gone)) {
-      return Result.failed(gone);
+            instanceof Result.Ok) {
+      missedHeartbeats.apply(update);
     }
-    missedHeartbeats.apply(update);
     return Result.ok(Done.DONE);
   }
 

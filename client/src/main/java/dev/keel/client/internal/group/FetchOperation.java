@@ -107,7 +107,7 @@ final class FetchOperation implements PollDispatcher.Owner {
   private void resumeFrom(
       Assignment assignment, DecodedCursor cursor, DecodedCursor.Issuer issuer) {
     boolean own = issuer.member().equals(assignment.member());
-    Map<TopicId, StepFunction> lost = new LinkedHashMap<>(own ? Map.of() : cursor.positions());
+    Map<TopicId, StepFunction> lost = new LinkedHashMap<>(cursor.positions());
     if (own) {
       for (Assignment.TopicAssignment share : assignment.topics()) {
         StepFunction positions = cursor.positions().getOrDefault(share.topic(), StepFunction.NONE);

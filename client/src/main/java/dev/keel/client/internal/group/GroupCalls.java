@@ -119,7 +119,11 @@ public final class GroupCalls {
             assignment -> {
               Failure stale = commit.token().refusalIfStale(assignment.token());
               if (stale != null) {
-                done.fail(stale);
+                MemberCommits.checkCoverage(
+                    session,
+                    commit.group(),
+                    commit.cursor(),
+                    coverage -> done.fail(coverage.staleToken(stale)));
               } else {
                 acknowledged.check(
                     assignment,

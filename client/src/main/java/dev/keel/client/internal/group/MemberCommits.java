@@ -1,5 +1,7 @@
 package dev.keel.client.internal.group;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.internal.read.PollDispatcher;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
@@ -9,6 +11,7 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.FencingToken;
+import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeySet;
@@ -143,7 +146,7 @@ final class MemberCommits {
     return new DecodedCursor(positions, memberSession.issuer());
   }
 
-  private static void checkCoverage(
+  static void checkCoverage(
       ClientSession session, GroupName group, DecodedCursor cursor, Consumer<Coverage> next) {
     session.call(
         new CheckCoverage(group, cursor),
@@ -190,6 +193,24 @@ final class MemberCommits {
             }));
   }
 
+  /**
+   * Every key that has been released since the cursor was issued was committed that far by its
+   * release. The coordinator would have to take that from its handovers, and may have forgotten.
+   */
+  private DecodedCursor restrictToHeldKeys(DecodedCursor cursor) {
+    Generation issued = requireNonNull(cursor.issuer()).generation();
+    if (issued.equals(memberSession.issuer().generation())) {
+      return cursor;
+    }
+    Map<TopicId, StepFunction> held = new LinkedHashMap<>(cursor.positions());
+    for (Assignment.TopicAssignment assigned : memberSession.assignment().topics()) {
+      held.computeIfPresent(
+          assigned.topic(),
+          (topic, positions) -> assigned.ownedKeys().heldSince(issued).select(positions));
+    }
+    return new DecodedCursor(held, cursor.issuer());
+  }
+
   private FencingToken token() {
     return memberSession.token();
   }
@@ -206,7 +227,8 @@ final class MemberCommits {
     @Override
     public Commit get() {
       token = token();
-      return new Commit(memberRef.group(), memberRef.member(), token, cursor, false);
+      return new Commit(
+          memberRef.group(), memberRef.member(), token, restrictToHeldKeys(cursor), false);
     }
   }
 }

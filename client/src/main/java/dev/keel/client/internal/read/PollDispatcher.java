@@ -219,7 +219,9 @@ public final class PollDispatcher {
     TopicLayout layout = oldest.layout();
     ConsumedPosition now = fetchBuffer.consumedPosition(layout.id());
     if (now != null) {
-      read(layout.topic(), layout.id(), now.positions().raisedTo(oldest.positions()), now.wanted());
+      // Keys that are being revoked stay where their release may have committed them already.
+      StepFunction floor = now.wanted().select(oldest.positions());
+      read(layout.topic(), layout.id(), now.positions().raisedTo(floor), now.wanted());
     }
   }
 

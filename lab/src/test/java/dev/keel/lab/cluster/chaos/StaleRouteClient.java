@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Fetches and commits for all of a group's members, with the token and route of one moment. */
@@ -53,6 +54,8 @@ final class StaleRouteClient implements AutoCloseable {
 
   /** The keys of a segment that can be read at the coordinator's broker, and how far. */
   record Source(Segment segment, KeyRange keys, long until) {}
+
+  private static final long FAR_AHEAD = 1L << 30;
 
   private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
   private final RealHost host = new RealHost("old-route", fatal::complete);
@@ -81,11 +84,24 @@ final class StaleRouteClient implements AutoCloseable {
 
   /** Sends one of each for every line. None would disturb the group if it were served. */
   List<Probe> send() {
+    return sendForEach(this::send);
+  }
+
+  /** Sends commits that would move the group, so no earlier copy of them can have taken effect. */
+  List<Probe> sendNewCommits() {
+    return sendForEach(
+        (line, member) -> commits("new commit", line, member, cursorOf(member, FAR_AHEAD)));
+  }
+
+  private List<Probe> sendForEach(BiFunction<RawConnection, Member, List<Probe>> requests) {
     List<Probe> probes = new ArrayList<>();
     CompletableFuture.runAsync(
             () ->
                 lines.forEach(
-                    line -> group.members().forEach(member -> send(line, member, probes))),
+                    line ->
+                        group
+                            .members()
+                            .forEach(member -> probes.addAll(requests.apply(line, member)))),
             loop::execute)
         .join();
     return probes;
@@ -97,17 +113,11 @@ final class StaleRouteClient implements AutoCloseable {
     assertThat(fatal).isNotDone();
   }
 
-  private void send(RawConnection line, Member member, List<Probe> probes) {
+  private List<Probe> send(RawConnection line, Member member) {
     MemberRef memberRef = new MemberRef(group.name(), member.id());
     FencingToken token = group.token();
-    Map<TopicId, StepFunction> own = new HashMap<>(committed.positions());
-    own.replaceAll((topic, positions) -> member.ownedKeys().getFirst().keys().select(positions));
-    DecodedCursor cursor =
-        new DecodedCursor(own, DecodedCursor.Issuer.of(memberRef, token.generation()));
-    probes.add(
-        new Probe(
-            "commit",
-            line.call(new GroupRequest.Commit(group.name(), member.id(), token, cursor, false))));
+    DecodedCursor cursor = cursorOf(member, 0);
+    List<Probe> probes = new ArrayList<>(commits("commit", line, member, cursor));
     for (Source source : sources) {
       if (member.ownedKeys().getFirst().holdsAll(KeySet.of(source.keys()))) {
         probes.add(
@@ -120,10 +130,27 @@ final class StaleRouteClient implements AutoCloseable {
                     new Notice.Subscribe.MemberToken(memberRef, token))));
       }
     }
-    probes.add(new Probe("HTTP commit", http.commit(memberRef, token, cursor, false)));
     probes.add(
         new Probe(
             "HTTP fetch",
             http.fetch(new FetchRequest(memberRef, token, cursor, 500, Duration.ZERO, false))));
+    return probes;
+  }
+
+  private List<Probe> commits(
+      String kind, RawConnection line, Member member, DecodedCursor cursor) {
+    MemberRef memberRef = new MemberRef(group.name(), member.id());
+    var commit = new GroupRequest.Commit(group.name(), member.id(), group.token(), cursor, false);
+    return List.of(
+        new Probe(kind, line.call(commit)),
+        new Probe("HTTP " + kind, http.commit(memberRef, group.token(), cursor, false)));
+  }
+
+  private DecodedCursor cursorOf(Member member, long beyondCommitted) {
+    KeySet keys = member.ownedKeys().getFirst().keys();
+    Map<TopicId, StepFunction> own = new HashMap<>(committed.positions());
+    own.replaceAll((topic, positions) -> keys.select(positions).map(at -> at + beyondCommitted));
+    return new DecodedCursor(
+        own, new DecodedCursor.Issuer(group.name(), group.token().generation(), member.id()));
   }
 }

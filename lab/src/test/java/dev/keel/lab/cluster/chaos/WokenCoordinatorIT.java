@@ -74,10 +74,12 @@ class WokenCoordinatorIT {
         assertThat(during.coordinator()).isNotEqualTo(before.coordinator());
         assertThat(during.description().token().term().value())
             .isGreaterThan(before.description().token().term().value());
-        List<Probe> queued = route.send();
+        List<Probe> queued = new ArrayList<>(route.send());
+        queued.addAll(route.sendNewCommits());
         TIMEOUT.until("it is time to wake", waking::hasPassed);
         cluster.resume(victim);
-        List<Probe> late = route.send();
+        List<Probe> late = new ArrayList<>(route.send());
+        late.addAll(route.sendNewCommits());
 
         assertRefused("Queued", queued);
         assertRefused("Sent after waking", late);
@@ -141,6 +143,10 @@ class WokenCoordinatorIT {
     System.out.println(when + ": " + answers);
     assertThat(answers.keySet())
         .as("%s: %s", when, answers)
-        .allMatch(answer -> answer.contains(" REFUSED "));
+        // That very commit was ok before the pause, so its resend may not be called refused.
+        .allMatch(
+            answer ->
+                answer.contains(" REFUSED ")
+                    || answer.matches("(HTTP )?commit UNKNOWN STALE_TERM"));
   }
 }

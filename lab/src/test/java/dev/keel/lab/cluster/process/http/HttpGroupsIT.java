@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.HttpMember;
 import dev.keel.lab.cluster.process.fixture.HttpScript;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -55,7 +56,9 @@ class HttpGroupsIT {
     first.with("commit", Map.of("release", true)).ok();
 
     assertThat(first.with("fetch", Map.of()).problem()).isEqualTo("409 STALE_GENERATION refused");
-    assertThat(second.with("commit", Map.of()).problem()).isEqualTo("409 STALE_GENERATION refused");
+    assertThat(first.with("commit", Map.of()).problem()).isEqualTo("409 STALE_GENERATION unknown");
+    assertThat(second.with("commit", Collections.singletonMap("cursor", null)).problem())
+        .isEqualTo("409 STALE_GENERATION refused");
     assertThat(first.heartbeat().get("revoking").asBoolean()).isFalse();
     second.heartbeat();
     httpScript.publish(topic, 100, 200);

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,51 @@ class CommitCoverageTest {
   }
 
   @Test
+  void andWhenTheyComeBackUncommittedTheirRecordsAreDeliveredAgain() {
+    MemberRef first = join();
+    Cursor ahead = fetch(first);
+    MemberRef second = join();
+    cluster.await(commit(first, null, true));
+    cluster.await(calls.leave(second));
+
+    assertFails(commit(first, ahead, false), "REFUSED NOT_OWNER");
+    assertThat(recordsFor(first)).isEqualTo(ALPHABET.length);
+  }
+
+  @Test
+  void andWhenTheTopicIsMadeAgainNoFetchGoesOnFromIt() {
+    MemberRef first = join();
+    Cursor ahead = fetch(first);
+    MemberRef second = join();
+    cluster.await(commit(first, null, true));
+    cluster.await(commit(second, fetch(second), false));
+    cluster.await(cluster.admin().deleteTopic("arrivals"));
+    cluster.createTopic("arrivals");
+    join();
+
+    assertFails(fetchFrom(first, ahead), "REFUSED NOT_OWNER");
+  }
+
+  @Test
+  void aStaleTokenIsARefusalOnlyIfNoCopyOfTheCommitTookEffect() {
+    MemberRef member = join();
+    FencingToken old = tokenOf(member);
+    Cursor committed = fetch(member);
+    cluster.await(commit(member, committed, false));
+    cluster.publish("arrivals", "q");
+    Cursor inHand = fetch(member);
+    join();
+
+    for (GroupCalls gateway : List.of(calls, otherGateway())) {
+      assertFails(gateway.commit(member, old, committed, false), "UNKNOWN STALE_GENERATION");
+      assertFails(gateway.commit(member, old, inHand, false), "REFUSED STALE_GENERATION");
+    }
+    cluster.brokers().forEach(SimBroker::restart);
+    assertFails(calls.commit(member, old, committed, false), "UNKNOWN STALE_TERM");
+    cluster.await(commit(member, committed, false));
+  }
+
+  @Test
   void theResendOfACommitThatReleasedIsOkUnderANewTerm() {
     MemberRef first = join();
     Cursor cursor = fetch(first);
@@ -95,6 +141,23 @@ class CommitCoverageTest {
     MemberRef again = join();
     assertFails(commit(again, cursor, false), "UNKNOWN NOT_OWNER");
     assertThat(cluster.await(fetchFrom(again, cursor)).records()).isEmpty();
+  }
+
+  @Test
+  void norIsItWhileTheExpiryIsOnItsWayIntoTheLog() {
+    MemberRef gone = join();
+    FencingToken token = tokenOf(gone);
+    Cursor cursor = fetch(gone);
+    cluster.await(commit(gone, cursor, false));
+    cluster.runFor(Member.SESSION_TIMEOUT.minusSeconds(1));
+    SimBroker coordinator = cluster.coordinatorOf("billing");
+    Duration oneWay = Duration.ofMillis(200);
+    for (SimBroker other : cluster.othersThan(coordinator)) {
+      cluster.world().setLatency(coordinator.machine(), other.machine(), oneWay, oneWay);
+    }
+    cluster.runFor(Duration.ofMillis(1_175));
+
+    assertFails(calls.commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
   }
 
   @Test
@@ -124,7 +187,57 @@ class CommitCoverageTest {
       cluster.await(commit(first, null, true));
     }
 
+    // Its kept keys show that no copy of this commit took effect, until they are committed too.
+    assertFails(commit(first, ahead, false), "REFUSED NOT_OWNER");
+    cluster.await(commit(first, fetch(first), false));
     assertFails(commit(first, ahead, false), "UNKNOWN NOT_OWNER");
+  }
+
+  @Test
+  void theLibraryCommitsHoweverManyHandoversAgoItReleased() {
+    var member = cluster.await(cluster.client().join("billing", ARRIVALS, Start.EARLIEST));
+    Cursor cursor = cluster.await(member.poll(100, Duration.ofSeconds(1))).cursor();
+    cluster.await(member.commit(cursor));
+    for (int i = 0; i < 15; i++) {
+      MemberRef visitor = join();
+      cluster.runFor(Duration.ofMillis(200));
+      cluster.await(calls.leave(visitor));
+    }
+
+    cluster.await(member.commit(cursor));
+  }
+
+  @Test
+  void skippingExpiredRecordsMovesNoKeyThatTheLibraryHasReleased() {
+    // So many members make the rebalance that follows the release wait.
+    Stream.generate(() -> calls.join("billing", ARRIVALS, Start.EARLIEST))
+        .limit(100)
+        .toList()
+        .forEach(cluster::await);
+    List<String> quiet = List.of("quiet");
+    cluster.createTopic("quiet");
+    cluster.await(calls.leave(joinTo(quiet)));
+    cluster.publish("quiet", "a1", "a2");
+    cluster.await(cluster.admin().alterTopic("quiet", old -> old.withRetention(1000, 0)));
+    cluster.await(cluster.admin().split("quiet", Bytes.utf8("a")));
+    cluster.runFor(Duration.ofSeconds(6));
+    var client = cluster.newClient();
+    var member = cluster.await(client.keel().join("billing", quiet, Start.EARLIEST));
+    joinTo(quiet);
+    cluster.runFor(Duration.ofMillis(50));
+
+    cluster.await(member.skipExpired());
+    Cursor cursor = cluster.await(member.poll(100, Duration.ZERO)).cursor();
+    assertThat(cluster.await(KeelConsumer.assignmentOf(member)).orElseThrow().isRevoking())
+        .isTrue();
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.await(member.commit(cursor));
+
+    client.machine().pause();
+    cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(2));
+    client.machine().resume();
+    cluster.runFor(Duration.ofSeconds(3));
+    assertFails(member.commit(cursor), "UNKNOWN UNKNOWN_MEMBER");
   }
 
   @Test
@@ -208,7 +321,11 @@ class CommitCoverageTest {
   }
 
   private MemberRef join() {
-    var joined = cluster.await(calls.join("billing", ARRIVALS, Start.EARLIEST));
+    return joinTo(ARRIVALS);
+  }
+
+  private MemberRef joinTo(List<String> topics) {
+    var joined = cluster.await(calls.join("billing", topics, Start.EARLIEST));
     return new MemberRef(new GroupName("billing"), joined.member());
   }
 
