@@ -2,9 +2,9 @@
 
 | What was wrong | How it was found | The test |
 |---|---|---|
-| Each side of a partition could found a cluster, though all the brokers had met. | Review; 25 seeds of 25 then failed | `ClusterInitializerTest.theTwoSidesOfAPartitionDoNotEachFoundACluster` |
-| New brokers that met each other before their seed had answered could found a rival to its cluster. | Review; 25 seeds of 25 then failed | `ClusterInitializerTest.newcomersThatMeetEachOtherFirstDoNotFoundARivalToTheirSeed` |
-| After an hour gossip forgot a founder that was down, and a second init made a second cluster. | Review | `ClusterInitializerTest.aFounderThatIsCutOffIsRememberedForLongerThanTheDead` |
+| Each side of a partition could found a cluster, though all the brokers had met. | Review; 25 seeds of 25 then failed | `ClusterInitializerTest.theTwoSidesOfAPartitionDoNotEachInitializeACluster` |
+| New brokers that met each other before their seed had answered could found a rival to its cluster. | Review; 25 seeds of 25 then failed | `ClusterInitializerTest.newcomersThatMeetEachOtherFirstDoNotInitializeARivalToTheirSeed` |
+| After an hour gossip forgot a founder that was down, and a second init made a second cluster. | Review | `ClusterInitializerTest.anInitializerThatIsCutOffIsRememberedForLongerThanTheDead` |
 | A snapshot's pieces ended only between groups. A group of over 8 MiB, which any client could build by commits, stopped each replica of its vnode at the next snapshot. | Review | `HugeCursorTest.aGroupLargerThanAFrameIsSavedAndRestored` |
 | Forged cursors could cut a committed cursor finer without end, and look-ups and streams took cursors of any size. | Review | `HugeCursorTest.commitsCannotCutTheCommittedCursorEverFiner`, `aCursorCutTooFineIsRefusedWhereverItIsShown` |
 | Streams were limited by their number but not by the size of their cursors, so one connection could fill the heap. | Review | `HugeCursorTest.aConnectionsStreamsAreBoundedByTheSizeOfTheirCursors` |
@@ -68,7 +68,7 @@
 | A link that had once been wrong about a death stayed more patient for 20 s, which took the next real failover past 2 s. | The checker, in about one seed in 1,100 | `BusyServerTest.aPeerThatKeepsBeingWronglyGivenUpIsWaitedForLongerUntilItHasBeenCalm` |
 | A replacement disk that died before it held anything was dropped from a roster of three. New segments then named two disks, counted as whole, and could never be sealed once either was lost. | Review | `VnodeRepairTest.aReplacementThatDiesUnusedStaysOnTheRosterSoThatSegmentsStillNameThreeDisks` |
 | A full disk that was replaced within a round by another full one looked like no change, so its sealed segments were not rebuilt until their vnodes changed leaders. | Review | `ReReplicationTest.aFullDiskThatIsReplacedAtOnceByAnotherFullOneIsStillRebuilt` |
-| If the only broker that could take a lost Raft replica was limping, the group stayed at two of three for as long as it limped. | Review | `VnodeRepairTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
+| If the only broker that could take a lost Raft replica was limping, the group stayed at two of three for as long as it limped. | Review | `VnodeRepairTest.replicasAreRebuiltOnADegradedBrokerIfThereIsNoOther` |
 | Ranges that split at once were each placed without knowing of the others' halves, so 24 ranges fell 5, 10 and 9 on three brokers, and a broker could be left with none. | `SplitMergeTest.aHundredfoldLoadSpreadsOverTheBrokersAndThenMergesBack`, once other changes had reshuffled its run | `SplitMergeTest.rangesThatSplitAtOnceAreSharedEvenly` |
 | A start waited for a majority of the whole roster. If a second broker of four went after the first was rebuilt but before it was dropped, one that restarted never served again, nor did the root. | `simulate`, seeds 6189 and 16293 | `VnodeRepairTest.aBrokerThatIsRebuiltButNotYetDroppedHoldsUpNoStartAfterTheNextLoss` |
 | A wiped broker, which has no reserve yet, crashed if there was no room for its identity or the map. | `simulate`, seeds 1008515, 1009236 and 1012039 | `FullDiskClusterTest.aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome` |
@@ -86,7 +86,7 @@
 | A broker whose tasks were slow took 6 s to find that it was in a minority, since it measured its grace in rounds. | `simulate`, seed 53552 | `MinorityDetectorTest.aSlowBrokerKnowsItInTimeToo` |
 | A producer whose timeout was shorter than a look-up gave each look-up up with its records, and never learnt the way. | Histories of `chaos` on a loaded machine | `ProducerTest.aProducerWhoseTimeoutIsShorterThanALookUpStillLearnsTheWay` |
 | A client's lanes tried an overloaded broker in rotation, so one could miss each bit of room while younger records got in. | `simulate`, seed 1008627 again, at 96a38b0 | `FailedSeedsTest` |
-| A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `VnodeRepairTest.replicasAreRebuiltOnALimpingBrokerIfThereIsNoOther` |
+| A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `VnodeRepairTest.replicasAreRebuiltOnADegradedBrokerIfThereIsNoOther` |
 | A leader whose Raft link had given a dead writer up waited out the same silence again on its link to that data plane, after the client had too. | `simulate`, seed 33315 | `SilentWriterTest` |
 | Most likely not the broker's: a story waited for ever for its members to bill certain records, though a probe's commit can cover one for a member that then leaves. This was inferred by reading; the run kept no history. | `CrashIT`, once | none |
 | Each change of coordinator gave a dead member its whole timeout again, so its keys could wait 20 s and more. | Reading the paused leader's long waits against its churn windows | `SessionTimeoutTest`, `PausedCoordinatorTest` |
@@ -106,12 +106,12 @@
 | Where a broker is overloaded by each batch, each segment ends after one, and a roll takes 0.4 s, a producer can lose the race for five segments in a row: it waited 2.1 s. With that seed's scenario held fixed, 50 runs of 1,000 miss the 2 s, and 43 did at 6587f31. Ending the backoff at `OVERLOADED` (50), sending the longest waiting first (45) and both (52) did not help, so none was kept. It came once more in 12,000 seeds while followers' replacement was built, though none was replaced in that run: two of three brokers limped, the third was cut off, and a produce ended 2.1 s after that. Both seeds then passed, but only because they got other runs: [their scenarios still failed](overload.md#the-race-for-room). Seed 40086244 showed it at 2b750d3. | `simulate`, seeds 517103, 6806 and 40086244 | `OverloadedStoreTest`, since the mend in the last section |
 | A lookout vouched for a broker that had lost power and was back within 0.2 s, while the client's connection to its old process was half open. A member waited 9.6 s. | `simulate`, seed 11084 | `LookoutTest.aConnectionThatAPowerCutLeftHalfOpenIsNotVouchedFor` |
 | In `chaos`, members still polled during the audit. Eight produces of unknown outcome, from a marooned client, were first delivered 13 s after their sending and 65 ms after the audit, which is legal. `check` took them for lost. The run had judged its history just before, and passed; so does `check` without the two reads that ended after the audit. Nothing shows whether those eight then stayed. The history is now concluded when the audit has read all, and the audit then reads on to each topic's end. | Checking a round's history again after its clients had closed: seed 9234001 on 7 brokers, at 102665e | `HistoryRecorderTest.noCallEndsAfterTheConclusion` |
-| A writer dismissed one follower while the other was down, if that one lacked nothing. It could then commit nothing until it had its substitute, and did not give the segment up. | Review | `DroppedFollowerTest.recordsDoNotWaitForASubstituteWhileTheOtherFollowerIsDown` |
-| The sorter rested for three times as long as its last step, with no limit. So after a stall of the disk, deleted records kept their room for three times that long. | Review | `SortAndCompactionTest.aStallOfTheDiskDoesNotPutTidyingOffOnceItIsOver` |
+| A writer dismissed one follower while the other was down, if that one lacked nothing. It could then commit nothing until it had its substitute, and did not give the segment up. | Review | `DroppedFollowerTest.recordsDoNotWaitForAReplacementWhileTheOtherFollowerIsDown` |
+| The sorter rested for three times as long as its last step, with no limit. So after a stall of the disk, deleted records kept their room for three times that long. | Review | `SortAndCompactionTest.aStallOfTheDiskDoesNotPutCompactionOffOnceItIsOver` |
 | After a power cut and a quick restart, a client that had just heard from the broker could have its voucher renewed before it pinged, and so kept the half-open connection: at 3 of 20 moments between two pulses. | Review | `LookoutTest.norIsOneThatBroughtARecordJustBefore` |
 | Word that a broker was missed made a link give it up even while a large frame was arriving from it. | Review | `SlowConnectionTest.aClientKeepsToABrokerThatOthersHaveMissedWhileItIsHearingFromIt` |
 | Only the last broker that was missed was remembered, so with several gone, word of each was spread and cried again. | Review | `MissingBrokerTest.wordOfSeveralThatFreezeTogetherIsNotRepeatedOverAndOver` |
-| A checkpoint that was cut short four bytes into its body passed its checksum, since four zeros are a sound empty chunk. The scrub let it be, and every start then crashed instead of quarantining the disk. | `simulate`, seed 44240 | `JournalTest.soDoesOneThatIsCutShortAtAnyByte` |
+| A checkpoint that was cut short four bytes into its body passed its checksum, since four zeros are a sound empty chunk. The scrub let it be, and every start then crashed instead of quarantining the disk. | `simulate`, seed 44240 | `JournalTest.aCheckpointTruncatedAtAnyByteRefusesTheStart` |
 | [Mended later](session-timeouts.md). A coordinator that is paused and takes its vnode back just before a dead member's time runs out restarts the count at 7 s, the longest silence on record. On the simulator, with a pause of 7 s that began 2.9 s into the silence, the member went after 16.6 s, here and at 19a36c9. That may be the handover of 15.3 s in one run of the paused leader, whose crashed members leave after 15 s. | `bench`, then a sweep of the pause's start and length | none |
 | A broker that kept stalling took records 5.7 s after it was cut off with one other of 24. A count that could decide had to wait for one that could not. That made it [shorter, but gave it no bound](counting-the-reachable.md). | `simulate`, seed 516608 | `MinorityDetectorTest.soDoesOneThatKeepsStalling` |
 | Once the audit concluded the history, a rehearsal's closing reads came after it and were not checked. Two reviews by reading missed it. | `bin/test` | `ExactResumeIT`, `WokenCoordinatorIT` |

@@ -14,7 +14,7 @@ class's name, and an enum constant's was its ordinal. So a rename silently chang
 **The check.** `simulate` hashes every frame's bytes and every loop's name into `trace_hash`. So a rename that changes no behaviour leaves it the same: seeds 1 to 24
 gave 0ff3dff2a1d22644 before and after 55d8b01, as that commit's message records. Threads were renamed apart, since their names are in the hash.
 
-**What it costs.** Fields are still numbered by position, so reordering a record's components still changes the format.
+**What it costs.** Fields are still numbered by position, so reordering a record's components still changes the format. The formats are therefore [pinned by a test](../formats/README.md) (5954db5d).
 
 ## Earlier words
 
