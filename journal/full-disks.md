@@ -61,7 +61,8 @@ Three brokers, each on a tmpfs of 600 MiB, one run, on a shared machine.
 ## Limits
 
 - A broker needs a disk of about half a gigabyte to be of any use, and a new one needs room to begin.
-- Nothing refuses new topics or groups on a full disk. Metadata that about doubles there can still use up its room.
+- New topics, groups, subscriptions and requested splits are refused once a replica of their vnode has less free than a quarter of the headroom plus the
+  metadata's space. Members of existing groups may still join, so that reading goes on. Very many of them could use up that space.
 - Someone who takes each byte as it is freed can drain the reserve. The broker then stalls until there is room.
 - A file system that compresses zeros, or needs room to overwrite, gets no help from the reserve. One that
   reports a lack of room only at the flush stops the broker.

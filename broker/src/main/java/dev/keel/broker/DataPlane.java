@@ -114,7 +114,8 @@ final class DataPlane implements RpcHandler {
   }
 
   DataLoopStatus status() {
-    return new DataLoopStatus(!writers.isEmpty(), store.isFull(), store.flushDelay());
+    return new DataLoopStatus(
+        !writers.isEmpty(), store.isFull(), store.isFullForMetadata(), store.flushDelay());
   }
 
   void update(ClusterView next) {

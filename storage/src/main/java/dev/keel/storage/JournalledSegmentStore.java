@@ -46,6 +46,11 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
+  public boolean isFullForMetadata() {
+    return localSegments.freeSpace().isFullForMetadata();
+  }
+
+  @Override
   public boolean hasHeadroom() {
     return localSegments.freeSpace().hasHeadroom();
   }

@@ -33,6 +33,9 @@ public interface SegmentStore {
    */
   boolean isFull();
 
+  /** Whether more metadata would take the space that the disk needs in order to be emptied. */
+  boolean isFullForMetadata();
+
   /** Whether even a full disk can still take the few records that a seal may be waiting for. */
   boolean hasHeadroom();
 

@@ -262,7 +262,9 @@ final class WriteBufferSorter {
   private DiskUsage measure() {
     long keptBytes =
         settings.headroomBytes() + compactor.fileSet().largestFileBytes() + metadata.bytes();
-    return new DiskUsage(retryNeeded ? 0 : disk.freeBytes(), keptBytes);
+    // Less than the reserve, so that a device which something else has filled still takes groups.
+    long metadataKeptBytes = settings.headroomBytes() / 4 + metadata.bytes();
+    return new DiskUsage(retryNeeded ? 0 : disk.freeBytes(), keptBytes, metadataKeptBytes);
   }
 
   /**

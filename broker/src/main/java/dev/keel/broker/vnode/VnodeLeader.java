@@ -1,6 +1,7 @@
 package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.Coordinator;
+import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
@@ -9,11 +10,13 @@ import dev.keel.broker.topic.leader.TopicLeader;
 import dev.keel.broker.topic.repair.ReplicationStatus;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.TopicRequest;
@@ -115,6 +118,12 @@ final class VnodeLeader {
   }
 
   void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
+    if (addsMetadata(request) && context.view().get().isFullForMetadata(self.vnode())) {
+      done.refuse(
+          ErrorCode.DISK_FULL,
+          "A broker has no space for more topics, ranges or groups: delete some, or add space.");
+      return;
+    }
     switch (request) {
       case TopicRequest<?> aboutTopic -> topicLeader.handle(aboutTopic, done);
       case GroupRequest<?> aboutGroup -> coordinator.handle(aboutGroup, reply, done);
@@ -137,6 +146,18 @@ final class VnodeLeader {
         report.replyTo(done).ok(Done.DONE);
       }
     }
+  }
+
+  /** A group's members may still come and go, or a full disk would stop it from reading. */
+  private boolean addsMetadata(VnodeRequest<?> request) {
+    return switch (request) {
+      case TopicRequest.CreateTopic create -> topics.find(create.topic()) instanceof Result.Failed;
+      case TopicRequest.Split split -> true;
+      case GroupRequest.Join join ->
+          !(groups.find(join.group()) instanceof Result.Ok<Group>(var group))
+              || join.topics().stream().anyMatch(topic -> group.subscribedTopic(topic).isEmpty());
+      default -> false;
+    };
   }
 
   private VnodeStatus status(boolean whole) {

@@ -119,7 +119,7 @@ final class PlannerFixture {
     for (Broker broker : map.roster()) {
       DiskId disk = broker.disk();
       BrokerCondition condition =
-          new BrokerCondition(false, false, degraded.contains(disk), full.contains(disk));
+          new BrokerCondition(false, false, degraded.contains(disk), full.contains(disk), false);
       liveness.put(
           disk,
           new BrokerLiveness(

@@ -8,11 +8,14 @@ package dev.keel.protocol.cluster;
  * @param slow it is somewhat slow, as every broker is when the whole cluster is overloaded
  * @param degraded its process keeps stalling, its disk is slow, or it is in a minority
  * @param full its disk has no free space for more records
+ * @param fullForMetadata nor has it any for new topics or groups
  */
-public record BrokerCondition(boolean stopping, boolean slow, boolean degraded, boolean full) {
-  public static final BrokerCondition HEALTHY = new BrokerCondition(false, false, false, false);
+public record BrokerCondition(
+    boolean stopping, boolean slow, boolean degraded, boolean full, boolean fullForMetadata) {
+  public static final BrokerCondition HEALTHY =
+      new BrokerCondition(false, false, false, false, false);
 
   public BrokerCondition withDegraded(boolean isDegraded) {
-    return new BrokerCondition(stopping, slow, isDegraded, full);
+    return new BrokerCondition(stopping, slow, isDegraded, full, fullForMetadata);
   }
 }

@@ -38,6 +38,15 @@ public record ClusterView(
     return seen != null && seen.condition().slow();
   }
 
+  /** Whether a replica of the vnode that is up has no free space for more metadata. */
+  public boolean isFullForMetadata(VnodeId vnode) {
+    ReplicaSet replicas = map.replicaSets().get(vnode);
+    return replicas != null
+        && replicas.disks().stream()
+            .map(liveness::get)
+            .anyMatch(seen -> seen != null && seen.up() && seen.condition().fullForMetadata());
+  }
+
   /**
    * The operator's name for the broker that has this disk. There is none if the disk has been
    * replaced or dropped, or has joined since this view was taken.

@@ -6,8 +6,9 @@ package dev.keel.storage.space;
  * @param keptBytes how much of what is free must stay free of records: the headroom, the {@link
  *     MetadataHeadroom}, and space to write the largest file again without what has been deleted
  *     from it
+ * @param metadataKeptBytes the part of that which must also stay free of new topics and groups
  */
-public record DiskUsage(long freeBytes, long keptBytes) {
+public record DiskUsage(long freeBytes, long keptBytes, long metadataKeptBytes) {
   /** A full disk must gain this part of what is kept before it takes records, so as not to flap. */
   private static final int MARGIN_DIVISOR = 4;
 

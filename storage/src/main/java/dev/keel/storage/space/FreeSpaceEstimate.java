@@ -13,12 +13,16 @@ public final class FreeSpaceEstimate {
   /** An unsorted record takes space in the journal, and then again in a sorted file. */
   private static final int WRITES_PER_RECORD = 2;
 
-  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0);
+  private DiskUsage usage = new DiskUsage(Long.MAX_VALUE, 0, 0);
   private long unsortedBytes;
   private boolean full;
 
   public boolean isFull() {
     return full;
+  }
+
+  public boolean isFullForMetadata() {
+    return usage.freeBytes() < usage.metadataKeptBytes();
   }
 
   /** Whether all that has been taken would fit, were the headroom used too. */

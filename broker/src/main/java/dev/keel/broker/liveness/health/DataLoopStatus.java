@@ -7,8 +7,9 @@ import java.time.Duration;
  *
  * @param writing whether it is the writer of any open segment
  */
-public record DataLoopStatus(boolean writing, boolean full, Duration flushDelay) {
+public record DataLoopStatus(
+    boolean writing, boolean full, boolean fullForMetadata, Duration flushDelay) {
   public static final Duration PERIOD = Duration.ofMillis(200);
 
-  static final DataLoopStatus NONE = new DataLoopStatus(false, false, Duration.ZERO);
+  static final DataLoopStatus NONE = new DataLoopStatus(false, false, false, Duration.ZERO);
 }

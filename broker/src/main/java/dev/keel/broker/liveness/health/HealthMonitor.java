@@ -87,7 +87,11 @@ public final class HealthMonitor {
   private void updateCondition() {
     BrokerCondition now =
         new BrokerCondition(
-            shutdown != null, slow.isStalling(), degraded.isStalling(), data.full());
+            shutdown != null,
+            slow.isStalling(),
+            degraded.isStalling(),
+            data.full(),
+            data.fullForMetadata());
     if (now.degraded() && !condition.degraded()) {
       LOG.warn(
           "This broker keeps stalling, or its disk is slow, so it asks others to take its work.");

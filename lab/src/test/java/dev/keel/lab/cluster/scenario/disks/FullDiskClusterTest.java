@@ -20,6 +20,7 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.simulator.Drive;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,38 @@ class FullDiskClusterTest {
     cluster.await(cluster.admin().deleteTopic("bulk"));
     cluster.publish("kept", "a2");
     assertThat(cluster.readValues("kept", Start.EARLIEST)).containsExactly("a1", "a2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newTopicsAndGroupsAreRefusedWhileTheClusterCanStillBeEmptied(boolean topics) {
+    var cluster = new SimCluster(1);
+    cluster.createTopic("kept");
+    cluster.createTopic("bulk");
+    cluster.publish("kept", "a1");
+    cluster.await(
+        cluster.await(cluster.client().join("billing", List.of("kept"), Start.EARLIEST)).leave());
+    cluster.brokers().forEach(broker -> broker.machine().drive().limitTo(2 << 20));
+    fill(cluster, "bulk");
+
+    CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+    for (int made = 0; !last.isCompletedExceptionally(); made++) {
+      assertThat(made).isLessThan(20_000);
+      String name = "n".repeat(190) + made;
+      last =
+          topics
+              ? cluster.admin().createTopic(name, TopicSettings.DEFAULT)
+              : cluster
+                  .client()
+                  .join(name, List.of("kept"), Start.LATEST)
+                  .thenCompose(GroupConsumer::leave);
+      cluster.runUntil(last::isDone);
+    }
+
+    assertThat(cluster.awaitFailure(last).code()).isEqualTo(ErrorCode.DISK_FULL);
+    assertCommitsGoThrough(cluster, "kept");
+    cluster.await(cluster.admin().deleteTopic("bulk"));
+    cluster.createTopic("later");
   }
 
   @Test
