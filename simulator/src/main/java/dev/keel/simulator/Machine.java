@@ -24,6 +24,9 @@ public final class Machine {
   private @Nullable SimulatedHost process;
   private @Nullable Consumer<RuntimeException> crashListener;
   private long maxTaskNanos;
+  private NetworkCost networkCost = NetworkCost.FREE;
+  private long coreBusyUntilNanos;
+  private long coreBusyNanos;
 
   Machine(String name, Timeline timeline, Fabric fabric) {
     this.name = name;
@@ -121,6 +124,15 @@ public final class Machine {
     crashListener = listener;
   }
 
+  public void setNetworkCost(NetworkCost cost) {
+    networkCost = cost;
+  }
+
+  /** How much CPU time its {@link NetworkCost} has taken so far. */
+  public Duration networkTime() {
+    return Duration.ofNanos(coreBusyNanos);
+  }
+
   public int pendingTimers() {
     return process == null ? 0 : process.pendingTimers();
   }
@@ -146,6 +158,22 @@ public final class Machine {
   /** How many bytes those frames held. */
   public long bytesSent() {
     return card.bytesSent();
+  }
+
+  /** How many connections its processes have begun to open. */
+  public long dials() {
+    return card.dials();
+  }
+
+  NetworkCost networkCost() {
+    return networkCost;
+  }
+
+  /** Queues work for the core, and says when it will be done. */
+  long occupyCore(long fromNanos, long nanos) {
+    coreBusyNanos += nanos;
+    coreBusyUntilNanos = Math.max(coreBusyUntilNanos, fromNanos) + nanos;
+    return coreBusyUntilNanos;
   }
 
   long maxTaskNanos() {

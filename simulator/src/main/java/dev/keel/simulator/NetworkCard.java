@@ -36,6 +36,7 @@ final class NetworkCard implements Network {
   private boolean powered = true;
   private long framesSent;
   private long bytesSent;
+  private long dials;
 
   NetworkCard(String name, Timeline timeline, Fabric fabric) {
     this.name = name;
@@ -53,6 +54,7 @@ final class NetworkCard implements Network {
 
   @Override
   public Connection connect(Loop loop, Address address, Plane plane, Connection.Handler handler) {
+    dials++;
     var near = new SimulatedConnection(timeline, fabric, this, fabric.find(address.host()));
     near.dial((SimulatedLoop) loop, handler, new Packet.Open(address.port(), plane));
     return near;
@@ -158,6 +160,10 @@ final class NetworkCard implements Network {
 
   long framesSent() {
     return framesSent;
+  }
+
+  long dials() {
+    return dials;
   }
 
   long bytesSent() {

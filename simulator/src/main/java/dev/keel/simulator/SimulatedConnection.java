@@ -41,6 +41,8 @@ final class SimulatedConnection implements Connection {
   private @Nullable Bytes firstFrame;
   private boolean closedByOwner;
   private boolean closeSent;
+  private long lastSendTurn = -1;
+  private long lastReceiveTurn = -1;
 
   /** Makes both ends. The far one comes to life when an {@link Packet.Open} reaches it. */
   SimulatedConnection(Timeline timeline, Fabric fabric, NetworkCard card, NetworkCard far) {
@@ -65,6 +67,7 @@ final class SimulatedConnection implements Connection {
   void dial(SimulatedLoop owner, Handler listener, Packet.Open open) {
     owner.checkCaller();
     if (owner.isAlive()) {
+      owner.spend(owner.machine().networkCost().handshake());
       attach(owner);
       handler = listener;
       dialling = new Dialling(owner, open);
@@ -76,6 +79,7 @@ final class SimulatedConnection implements Connection {
   public void send(Bytes frame) {
     if (loop != null) {
       loop.checkCaller();
+      lastSendTurn = payForPacket(loop, lastSendTurn);
       firstFrame = firstFrame == null ? frame : firstFrame;
       transmit(new Packet.Frame(new Transmission(this, frame)));
     }
@@ -180,6 +184,7 @@ final class SimulatedConnection implements Connection {
     attach(owner);
     owner.enqueue(
         () -> {
+          owner.spend(owner.machine().networkCost().handshake());
           Handler accepted = acceptor.accept().apply(this);
           handler = closedByOwner ? null : accepted;
         });
@@ -194,7 +199,8 @@ final class SimulatedConnection implements Connection {
     var checksum = new CRC32C();
     checksum.update(frame.array(), frame.offset(), frame.length());
     timeline.trace(checksum.getValue());
-    loop.enqueue(() -> deliver(frame));
+    SimulatedLoop owner = loop;
+    owner.enqueue(() -> deliver(owner, frame));
   }
 
   private void receivePart(int soFarBytes) {
@@ -208,7 +214,15 @@ final class SimulatedConnection implements Connection {
     }
   }
 
-  private void deliver(Bytes frame) {
+  private static long payForPacket(SimulatedLoop owner, long lastPaidTurn) {
+    if (owner.turn() != lastPaidTurn) {
+      owner.spend(owner.machine().networkCost().packet());
+    }
+    return owner.turn();
+  }
+
+  private void deliver(SimulatedLoop owner, Bytes frame) {
+    lastReceiveTurn = payForPacket(owner, lastReceiveTurn);
     peer.out.markRead(frame);
     if (handler != null) {
       handler.onFrame(frame);

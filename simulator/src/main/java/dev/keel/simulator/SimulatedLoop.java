@@ -26,6 +26,7 @@ final class SimulatedLoop implements Loop {
   private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
   private final ArrayDeque<Runnable> deferred = new ArrayDeque<>();
   private int leftInTurn;
+  private long turn;
   private boolean awake;
   private long blockedUntilNanos;
   private long lastReadingNanos;
@@ -99,6 +100,18 @@ final class SimulatedLoop implements Loop {
     blockedUntilNanos = nanos;
   }
 
+  /** Blocks the running task while the machine's core does this much work. */
+  void spend(Duration cpuTime) {
+    if (cpuTime.isPositive()) {
+      blockUntil(machine().occupyCore(nowNanos(), cpuTime.toNanos()));
+    }
+  }
+
+  /** Counts this loop's turns. */
+  long turn() {
+    return turn;
+  }
+
   boolean isAlive() {
     return host.isAlive();
   }
@@ -130,6 +143,7 @@ final class SimulatedLoop implements Loop {
   }
 
   private void beginTurn() {
+    turn++;
     leftInTurn = ready.size();
     continueTurn();
   }

@@ -79,6 +79,19 @@ public record StorageSettings(
           /* scrubBytesPerSecond= */ 256 * KIB,
           /* readers= */ 2);
 
+  /** For simulating hundreds of brokers in one heap. */
+  public static final StorageSettings SMALL =
+      new StorageSettings(
+          new JournalSettings(512 * KIB, 8, 64 * KIB),
+          DEFAULT.sorted(),
+          256 * KIB,
+          DEFAULT.sortPeriod(),
+          512 * KIB,
+          16 * MIB,
+          4 * MIB,
+          64 * KIB,
+          1);
+
   public StorageSettings {
     check(
         Math.max(sortBytes, cacheBytes) < overloadBytes,

@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
       CheckCommand.class,
       GenerateCommand.class,
       ReportCommand.class,
+      ScaleCommand.class,
       SimulateCommand.class,
       SoakCommand.class
     })

@@ -43,6 +43,7 @@ public final class SimCluster {
   private final List<Address> seeds = new ArrayList<>();
   private final StorageSettings storage;
   private final InternalClient operator;
+  private final int founders;
   private int clients;
 
   /** Three brokers, whose storage is so small that every story rolls journals and sorts files. */
@@ -55,15 +56,24 @@ public final class SimCluster {
   }
 
   public SimCluster(World world, int brokerCount, int vnodes, StorageSettings storage) {
+    this(world, brokerCount, brokerCount, vnodes, storage);
+  }
+
+  /** Only the first {@code seedCount} brokers are seeds, as in a cluster too large to list. */
+  public SimCluster(
+      World world, int brokerCount, int seedCount, int vnodes, StorageSettings storage) {
+    this.founders = brokerCount;
     this.world = world;
     this.storage = storage;
-    for (int i = 0; i < brokerCount; i++) {
+    for (int i = 0; i < seedCount; i++) {
       seeds.add(SimBroker.addressOf("broker-" + i));
     }
-    seeds.forEach(address -> addMachine(address.host()));
+    for (int i = 0; i < brokerCount; i++) {
+      addMachine("broker-" + i);
+    }
     brokers.forEach(SimBroker::start);
     operator = newClient().keel();
-    runFor(Duration.ofSeconds(2));
+    runFor(Duration.ofSeconds(seedCount == brokerCount ? 2 : 10));
     await(admin().initCluster(brokerCount, vnodes, ClusterMap.DEFAULT_MAX_RECORD_BYTES));
     awaitStatus(ClusterStatus::isServing);
   }
@@ -92,7 +102,7 @@ public final class SimCluster {
   }
 
   public boolean isNewcomer(SimBroker broker) {
-    return !seeds.contains(broker.address());
+    return brokers.indexOf(broker) >= founders;
   }
 
   private SimBroker addMachine(String name) {
@@ -110,6 +120,10 @@ public final class SimCluster {
   }
 
   public SimClient newClient() {
+    return newClient(seeds);
+  }
+
+  public SimClient newClient(List<Address> seeds) {
     Machine machine = world.addMachine("client-" + clients++);
     Host host = machine.start();
     Loop loop = host.newLoop("client");

@@ -1,0 +1,82 @@
+package dev.keel.lab.scale;
+
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+
+/**
+ * One run at scale: all members join at once, records flow, something goes wrong, and it ends.
+ *
+ * @param rate records a second in each topic
+ * @param seconds how long the disturbance lasts
+ * @param recoverySeconds how long the run goes on after that
+ */
+public record ScaleRun(
+    long seed,
+    int brokers,
+    int topicsPerBroker,
+    int perClient,
+    double rate,
+    Disturbance disturbance,
+    int seconds,
+    int recoverySeconds) {
+  public static final String COLUMNS =
+      "second,phase,unjoined,delivered,undelivered,p99_ms,max_ms,frames_per_broker,dials,cpu_share,connections_per_broker,sessions_lost";
+
+  private static final int LONGEST_JOIN_SECONDS = 40;
+  private static final int STEADY_SECONDS = 6;
+  private static final int DRAIN_SECONDS = 2;
+
+  /**
+   * Prints a line of {@link #COLUMNS} for each simulated second, and says whether every member got
+   * every record once, in order.
+   */
+  public boolean run(Consumer<String> lines) {
+    ScaleCluster cluster = new ScaleCluster(seed, brokers);
+    ScaleLoad load = new ScaleLoad(cluster, brokers * topicsPerBroker, perClient);
+    lines.accept(COLUMNS);
+    load.joinAll();
+    for (int i = 0; i < LONGEST_JOIN_SECONDS && load.unjoined() > 0; i++) {
+      runPhase("join", 1, cluster, load, lines);
+    }
+    load.sendAt(rate);
+    double cpuShare = runPhase("steady", STEADY_SECONDS, cluster, load, lines);
+    Runnable end = disturbance.begin(cluster, cpuShare);
+    runPhase("disturbed", seconds, cluster, load, lines);
+    end.run();
+    runPhase("recovery", recoverySeconds, cluster, load, lines);
+    load.sendAt(0);
+    runPhase("drain", DRAIN_SECONDS, cluster, load, lines);
+    return load.undelivered() == 0 && load.outOfOrder() == 0;
+  }
+
+  /** Returns the share of its core that the average broker used in the last second. */
+  private double runPhase(
+      String phase, int length, ScaleCluster cluster, ScaleLoad load, Consumer<String> lines) {
+    double cpuShare = 0;
+    for (int i = 0; i < length; i++) {
+      long deliveredBefore = load.delivered();
+      ScaleCluster.Totals second = cluster.measure(Duration.ofSeconds(1));
+      Histogram waits = load.takeWaitsMillis();
+      cpuShare = second.brokerCpu().toNanos() / 1e9 / brokers;
+      lines.accept(
+          String.format(
+              Locale.ROOT,
+              "%d,%s,%d,%d,%d,%d,%d,%d,%d,%.3f,%d,%d",
+              cluster.world().now().toSeconds(),
+              phase,
+              load.unjoined(),
+              load.delivered() - deliveredBefore,
+              load.undelivered(),
+              waits.getValueAtPercentile(99),
+              waits.getMaxValue(),
+              second.brokerFrames() / brokers,
+              second.dials(),
+              cpuShare,
+              cluster.connectionsPerBroker(),
+              load.sessionsLost()));
+    }
+    return cpuShare;
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Hundreds of simulated brokers with their clients, on machines where every packet and every
+ * connection costs CPU time. It shows whether trouble ends when its cause does.
+ */
+@NullMarked
+package dev.keel.lab.scale;
+
+import org.jspecify.annotations.NullMarked;
