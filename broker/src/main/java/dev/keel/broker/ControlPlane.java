@@ -6,6 +6,7 @@ import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.group.CommitLinger;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
+import dev.keel.broker.liveness.PeerWatcher;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.vnode.ControlContext;
@@ -36,6 +37,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.FairQueue;
+import dev.keel.runtime.rpc.PeerDirectory;
 import dev.keel.runtime.rpc.RetryBudget;
 import dev.keel.runtime.rpc.RpcHandler;
 import dev.keel.runtime.rpc.RpcServer;
@@ -56,7 +58,7 @@ final class ControlPlane implements RpcHandler {
 
   private final Loop loop;
   private final Membership membership;
-  private final Grapevine grapevine;
+  private final PeerWatcher watcher;
   private final RaftHost raft;
   private final VnodeRouter router;
   private final RootReplica root;
@@ -78,7 +80,7 @@ final class ControlPlane implements RpcHandler {
     ConnectionPool peers = membership.connections();
     ConnectionPool replicas =
         new ConnectionPool(
-            loop, network, Plane.DATA, self, watermarks, disk -> view().addressOf(disk));
+            loop, network, Plane.DATA, self, watermarks, PeerDirectory.of(() -> view));
     RetryBudget retries = new RetryBudget(loop);
     this.loop = loop;
     this.membership = membership;
@@ -91,7 +93,7 @@ final class ControlPlane implements RpcHandler {
             disk -> view().isFit(disk),
             disk -> view().isSlow(disk));
     this.router = new VnodeRouter(loop, peers, retries);
-    this.grapevine = new Grapevine(loop, self, peers, replicas, router);
+    this.watcher = new PeerWatcher(self, peers);
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
     this.vnodes =
         new VnodeHost(
@@ -121,12 +123,16 @@ final class ControlPlane implements RpcHandler {
           @Override
           public void down(DiskId peer) {
             // Pause topic requests: the coming burst of look-ups would make turns so long that
+
             // elections time out.
             topicRequests.pause();
             vnodes.afterElections(peer, topicRequests::resume);
             raft.suspect(peer);
-            if (view != null && peers.wentSilent(peer)) {
-              grapevine.report(peer, view.map());
+            if (peers.wentSilent(peer)) {
+              // The connection to its data loop is mostly idle, and would wait out the same silence
+
+              // anew.
+              replicas.giveUp(peer);
             }
           }
         });
@@ -183,7 +189,7 @@ final class ControlPlane implements RpcHandler {
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
       case Heartbeat heartbeat -> vnodes.onHeartbeat(heartbeat, reply, heartbeat.replyTo(done));
-      case Request.Renew renew -> renew.replyTo(done).ok(vnodes.renew(renew));
+
       case DataRequest<?> misdirected ->
           done.refuse(ErrorCode.BAD_REQUEST, "Records do not travel on a control connection.");
     }
@@ -194,9 +200,14 @@ final class ControlPlane implements RpcHandler {
     DiskId from = caller.broker();
     if (from != null && notice instanceof Notice.Raft(var group, var message)) {
       raft.receive(from, group, message);
-    } else if (from != null && view != null && notice instanceof Notice.Missing(var missed)) {
-      grapevine.hear(missed);
+    } else if (notice instanceof Notice.Watch(DiskId peer)) {
+      watcher.subscribe(caller, peer);
     }
+  }
+
+  @Override
+  public void onClosed(ServerConnection caller) {
+    watcher.closed(caller);
   }
 
   private <R> void handle(ClusterRequest<R> request, Callback<?> done) {
@@ -211,6 +222,7 @@ final class ControlPlane implements RpcHandler {
     boolean newMap = view == null || view.map().epoch() < next.map().epoch();
     view = next;
     router.update(next);
+    watcher.update(next.map());
     if (newMap) {
       vnodes.host(next.map());
     }

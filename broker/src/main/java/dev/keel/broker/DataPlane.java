@@ -4,6 +4,7 @@ import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
+import dev.keel.broker.liveness.PeerWatcher;
 import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
@@ -12,7 +13,6 @@ import dev.keel.broker.segment.ReplicaRequestHandler;
 import dev.keel.broker.segment.SegmentWriters;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
-import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -39,6 +39,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.FairQueue;
+import dev.keel.runtime.rpc.PeerDirectory;
 import dev.keel.runtime.rpc.RetryBudget;
 import dev.keel.runtime.rpc.RpcHandler;
 import dev.keel.runtime.rpc.RpcServer;
@@ -46,7 +47,6 @@ import dev.keel.runtime.rpc.ServerConnection;
 import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.runtime.rpc.WatermarkExchange;
 import dev.keel.storage.SegmentStore;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +73,7 @@ final class DataPlane implements RpcHandler {
   private final Subscriptions subscriptions;
   private final FairQueue produces;
   private final RpcServer server;
-  private final Crier crier;
-  private final Lookout lookout;
+  private final PeerWatcher watcher;
   private @Nullable ClusterView view;
 
   /** {@code control} takes the requests that are not about records. */
@@ -86,11 +85,11 @@ final class DataPlane implements RpcHandler {
       SegmentStore store,
       MajorityProof proof,
       RpcHandler control) {
+    PeerDirectory directory = PeerDirectory.of(() -> view);
     ConnectionPool peers =
-        new ConnectionPool(loop, network, Plane.DATA, identity.disk(), watermarks, this::addressOf);
+        new ConnectionPool(loop, network, Plane.DATA, identity.disk(), watermarks, directory);
     ConnectionPool leaders =
-        new ConnectionPool(
-            loop, network, Plane.CONTROL, identity.disk(), watermarks, this::addressOf);
+        new ConnectionPool(loop, network, Plane.CONTROL, identity.disk(), watermarks, directory);
     this.loop = loop;
     this.proof = proof;
     this.identity = identity;
@@ -105,8 +104,7 @@ final class DataPlane implements RpcHandler {
     this.subscriptions = new Subscriptions(context, writers);
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
     this.server = new RpcServer(loop, identity.disk(), watermarks, this);
-    this.crier = new Crier(loop, peers, server);
-    this.lookout = new Lookout(loop, peers, disk -> addressOf(disk).isPresent());
+    this.watcher = new PeerWatcher(identity.disk(), peers);
   }
 
   Connection.Handler accept(Connection connection) {
@@ -119,11 +117,10 @@ final class DataPlane implements RpcHandler {
   }
 
   void update(ClusterView next) {
-    if (view != null) {
-      crier.compare(view, next);
-    }
+
     view = next;
     router.update(next);
+    watcher.update(next.map());
     damage.onRingKnown();
     if (next.inMinority()) {
       writers.abandonUnderReplicated();
@@ -154,10 +151,7 @@ final class DataPlane implements RpcHandler {
       case Notice.Grant grant -> subscriptions.grant(caller, grant);
       case Notice.Cancel cancel -> subscriptions.cancel(caller, cancel);
       case Notice.Fenced fenced -> writers.abandon(fenced.segment());
-      case Notice.Missing(var missed) when caller.broker() != null -> {
-        router.suspect(missed);
-        crier.cry(missed);
-      }
+      case Notice.Watch(DiskId peer) -> watcher.subscribe(caller, peer);
       default -> {}
     }
   }
@@ -165,7 +159,7 @@ final class DataPlane implements RpcHandler {
   @Override
   public void onClosed(ServerConnection caller) {
     subscriptions.closed(caller);
-    lookout.closed(caller);
+    watcher.closed(caller);
   }
 
   private void serve(
@@ -177,7 +171,7 @@ final class DataPlane implements RpcHandler {
               produce.records().length() + BATCH_OVERHEAD_BYTES,
               done,
               () -> writers.produce(produce, produce.replyTo(done)));
-      case DataRequest.Pulse pulse -> lookout.take(caller, pulse, pulse.replyTo(done));
+
       case Replicate replicate -> replicaHandler.replicate(replicate, replicate.replyTo(done));
       case Open open -> writers.open(open, map.maxRecordBytes(), open.replyTo(done));
       case DropFollower dropFollower ->
@@ -204,9 +198,5 @@ final class DataPlane implements RpcHandler {
     } else {
       done.ok(Done.DONE);
     }
-  }
-
-  private Optional<Address> addressOf(DiskId disk) {
-    return view == null ? Optional.empty() : view.addressOf(disk);
   }
 }

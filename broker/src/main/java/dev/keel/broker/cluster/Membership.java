@@ -48,6 +48,7 @@ import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.PeerDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -124,7 +125,7 @@ public final class Membership {
             Plane.CONTROL,
             identity.disk(),
             watermarkTracker.controlWatermarks(),
-            this::addressOf);
+            PeerDirectory.of(this::view));
     var calls = new TimedCalls(loop, connections);
     gossipProtocol = new GossipProtocol(members, mapStore, calls);
     var rosterPeers = new RosterPeers(members, mapStore);

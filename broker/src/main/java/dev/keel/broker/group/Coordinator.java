@@ -103,6 +103,7 @@ public final class Coordinator {
                 SessionTicks.TICK,
                 () -> {
                   // Time in a minority does not count against members, who may be on the other
+
                   // side.
                   if (!inMinority.getAsBoolean()) {
                     expirer.tick();
@@ -160,6 +161,7 @@ public final class Coordinator {
             memberRef, done, () -> serveAfterRevocation(sync, reply, done));
       }
       // A leave reveals no token, so it need not wait for a revocation. But it stays behind the
+
       // member's commit that is lingering or waiting for its missed heartbeats to be cleared.
       case Leave leave -> {
         commitLinger.release();
@@ -220,8 +222,8 @@ public final class Coordinator {
             }));
   }
 
-  /** Records a heartbeat. Returns null unless the member is in the current generation. */
-  public @Nullable Renewal onHeartbeat(Heartbeat.Beat beat, Consumer<Notice> reply) {
+  /** Records a heartbeat, and says whether the member is in the current generation. */
+  public boolean onHeartbeat(Heartbeat.Beat beat, Consumer<Notice> reply) {
     return sessionTimeouts.keepAlive(beat, reply);
   }
 

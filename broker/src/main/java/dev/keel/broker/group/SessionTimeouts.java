@@ -76,15 +76,14 @@ final class SessionTimeouts {
     touch(memberRef, reply);
   }
 
-  /** Records a heartbeat. Returns null unless the member is in the current generation. */
-  @Nullable Renewal keepAlive(Heartbeat.Beat beat, Consumer<Notice> reply) {
+  /** Records a heartbeat, and says whether the member is in the current generation. */
+  boolean keepAlive(Heartbeat.Beat beat, Consumer<Notice> reply) {
     Entry entry = touch(beat.memberRef(), reply);
     if (entry == null) {
-      return null;
+      return false;
     }
     entry.sentHeartbeat = true;
-    long generation = beat.generation().value();
-    return entry.generation == generation ? () -> renew(entry, generation) : null;
+    return entry.generation == beat.generation().value();
   }
 
   /**
@@ -211,11 +210,6 @@ final class SessionTimeouts {
       }
     }
     return entry;
-  }
-
-  private boolean renew(Entry entry, long generation) {
-    entry.heardTick = now;
-    return entry.generation == generation;
   }
 
   private Entry newEntry() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.cluster.map.RootCommand;
-import dev.keel.broker.group.Renewal;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
@@ -22,7 +21,6 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.wire.Notice;
-import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.protocol.wire.VnodeRequest;
@@ -48,7 +46,7 @@ public final class VnodeHost {
   private final Membership membership;
   private final LocalLeaderTable leaders;
   private final RootReplica root;
-  private final Tickets tickets;
+
   private final Map<VnodeId, VnodeLeader> led = new HashMap<>();
 
   public VnodeHost(ControlContext context, RaftHost raft, Membership membership, RootReplica root) {
@@ -57,7 +55,6 @@ public final class VnodeHost {
     this.raft = raft;
     this.membership = membership;
     this.leaders = new LocalLeaderTable(context.loop());
-    this.tickets = new Tickets(context.loop());
   }
 
   /** Runs exactly the replicas that the cluster map assigns to this disk. */
@@ -141,25 +138,13 @@ public final class VnodeHost {
 
   private Heartbeat.Behind onHeartbeat(Heartbeat heartbeat, Consumer<Notice> reply) {
     List<MemberRef> behind = new ArrayList<>();
-    List<Renewal> renewals = new ArrayList<>();
     for (Heartbeat.Beat beat : heartbeat.beats()) {
       VnodeLeader leader = led.get(vnodeOf(beat.memberRef()));
-      Renewal renewal = leader == null ? null : leader.coordinator().onHeartbeat(beat, reply);
-      if (renewal == null) {
+      if (leader == null || !leader.coordinator().onHeartbeat(beat, reply)) {
         behind.add(beat.memberRef());
-      } else {
-        renewals.add(renewal);
       }
     }
-    if (behind.isEmpty()) {
-      tickets.keep(heartbeat.ticket(), renewals);
-    }
     return new Heartbeat.Behind(behind);
-  }
-
-  public Request.Renew.Spent renew(Request.Renew request) {
-    return new Request.Renew.Spent(
-        request.tickets().stream().filter(ticket -> !tickets.renew(ticket)).toList());
   }
 
   private void handle(

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The cluster's roster and vnode placement, which the root Raft group replicates. Every broker
@@ -28,6 +29,8 @@ public record ClusterMap(
    */
   public static final int HIGHEST_MAX_RECORD_BYTES = 8 << 20;
 
+  private static final int WATCHERS = 2;
+
   /** How many replicas the root has, where so many brokers serve. */
   public static int rootReplicasAmong(int brokers) {
     return brokers >= 5 ? 5 : 3;
@@ -45,6 +48,26 @@ public record ClusterMap(
   /** The roster without the lost. */
   public List<Broker> serving() {
     return roster.stream().filter(broker -> !lost.contains(broker.disk())).toList();
+  }
+
+  /**
+   * The brokers that ping this one all the time, and report on it to whoever asks. They are those
+   * before it on the roster, whose segments it follows, so under load the pings cost nothing.
+   */
+  public List<DiskId> watchersOf(DiskId disk) {
+    return neighboursOf(disk, -1);
+  }
+
+  /** The brokers among whose {@link #watchersOf watchers} this one is. */
+  public List<DiskId> watchedBy(DiskId disk) {
+    return neighboursOf(disk, 1);
+  }
+
+  private List<DiskId> neighboursOf(DiskId disk, int direction) {
+    int place = broker(disk).map(roster::indexOf).orElse(-1);
+    return IntStream.range(1, place < 0 ? 1 : Math.min(roster.size(), WATCHERS + 1))
+        .mapToObj(step -> roster.get(Math.floorMod(place + direction * step, roster.size())).disk())
+        .toList();
   }
 
   /** The replicas of a vnode or of the root; none if there is no such vnode. */

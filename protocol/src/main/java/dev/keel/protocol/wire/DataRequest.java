@@ -16,7 +16,6 @@ import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.topic.TopicName;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -30,8 +29,8 @@ public sealed interface DataRequest<R> extends Request<R> {
    * @param sequences the producer's number for each record, rising, from 1
    * @param triedSince the number of the earliest segment that may have stored any of these records
    */
-  @SuppressWarnings(
-      "ArrayRecordComponent") // Never compared, and boxing would cost on every record.
+  @SuppressWarnings("ArrayRecordComponent")
+  // Never compared, and boxing would cost on every record.
   @Tag(101)
   record Produce(
       SegmentId segment,
@@ -51,21 +50,6 @@ public sealed interface DataRequest<R> extends Request<R> {
         SegmentId segment, ProducerId producer, long previous, long[] sequences, Bytes records) {
       this(segment, producer, previous, sequences, records, NEVER_TRIED);
     }
-  }
-
-  /**
-   * From a client to its lookout, in place of a heartbeat to each of its coordinators and of signs
-   * of life from each of its brokers.
-   *
-   * @param tickets for each of those brokers, its last {@link Request.Heartbeat}'s ticket if that
-   *     still holds, or none
-   */
-  @Tag(102)
-  record Pulse(Map<DiskId, Long> tickets) implements DataRequest<Pulse.Echo> {
-    /** For so long after its answer the lookout tells of any that is {@link Notice.Late}. */
-    public static final Duration VOUCHER = Duration.ofSeconds(4);
-
-    public record Echo(List<DiskId> alive, List<DiskId> renewed) {}
   }
 
   /** All that one writing broker has for one follower. It is answered once that is flushed. */

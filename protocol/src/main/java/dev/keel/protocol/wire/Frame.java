@@ -18,8 +18,6 @@ public sealed interface Frame
         Frame.Answer,
         Frame.Refusal,
         Frame.Ping,
-        Frame.Vigil,
-        Frame.Alive,
         Frame.Hearing,
         Frame.Flushed,
         Notice {
@@ -52,25 +50,7 @@ public sealed interface Frame
   @Tag(6)
   record Ping() implements Frame {}
 
-  /** Says how often a client wants {@link Alive} from now on, to spare it from pinging. */
-  @Tag(7)
-  record Vigil(Pace pace) implements Frame {
-    public enum Pace {
-      @Tag(0)
-      NEVER,
-      /** Another broker vouches for this one, so only the path between them is in doubt. */
-      @Tag(1)
-      SELDOM,
-      @Tag(2)
-      OFTEN
-    }
-  }
-
-  /** A sign of life that was not asked for just now, and so does not show that the sender hears. */
-  @Tag(8)
-  record Alive() implements Frame {}
-
-  /** A keepalive for a caller whose ping is held up behind a frame that is slow to arrive. */
+  /** A sign of life for a caller whose ping is held up behind a frame that is slow to arrive. */
   @Tag(9)
   record Hearing() implements Frame {}
 

@@ -24,15 +24,15 @@ public sealed interface Notice extends Frame {
   record Raft(VnodeId group, Bytes message) implements Notice, BetweenBrokers {}
 
   /**
-   * From a broker to its clients and peers: another has stopped answering it, or is said to be
-   * down.
+   * Asks one of a broker's watchers for its {@link PeerStatus}: now, and at each change while this
+   * connection lasts.
    */
-  @Tag(22)
-  record Missing(DiskId broker) implements Notice {}
+  @Tag(40)
+  record Watch(DiskId broker) implements Notice {}
 
-  /** From a lookout to its clients: it no longer vouches for a broker, which is slow to answer. */
-  @Tag(23)
-  record Late(DiskId broker) implements Notice {}
+  /** From a watcher to a subscriber: whether a broker answers the watcher's pings in time. */
+  @Tag(41)
+  record PeerStatus(DiskId broker, boolean responsive) implements Notice {}
 
   /** From a follower to a writer that may not have heard of the fence. */
   @Tag(24)

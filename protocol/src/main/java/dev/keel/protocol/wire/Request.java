@@ -26,8 +26,7 @@ public sealed interface Request<R>
         Request.MoveReplica,
         Request.InspectRoot,
         Request.Relay,
-        Request.Heartbeat,
-        Request.Renew {
+        Request.Heartbeat {
   /**
    * Asks a replica for its vnode's leader. It waits briefly for a leader of a later term than
    * {@code suspectedTerm}.
@@ -60,31 +59,15 @@ public sealed interface Request<R>
     }
   }
 
-  /**
-   * Keeps alive all of a client's members that it takes this broker to coordinate.
-   *
-   * @param ticket a random number by which a {@link DataRequest.Pulse} may soon say the same again
-   */
+  /** Keeps alive all of a client's members that it takes this broker to coordinate. */
   @Tag(5)
-  record Heartbeat(List<Beat> beats, long ticket) implements Request<Heartbeat.Behind> {
-    public static final long NO_TICKET = 0;
-
+  record Heartbeat(List<Beat> beats) implements Request<Heartbeat.Behind> {
     public record Beat(MemberRef memberRef, Generation generation) {}
 
     /**
      * The members that should {@link GroupRequest.Sync}. It is only a hint, so it holds no token.
      */
     public record Behind(List<MemberRef> memberRefs) {}
-  }
-
-  /**
-   * From a lookout to a coordinator: takes the heartbeats of these tickets as sent again. Each then
-   * has the next number.
-   */
-  @Tag(6)
-  record Renew(List<Long> tickets) implements Request<Renew.Spent>, BetweenBrokers {
-    /** The tickets that are unknown or too old, or stand for a member that is now behind. */
-    public record Spent(List<Long> tickets) {}
   }
 
   /** Gives back to a callback the type that a {@code switch} on requests cannot carry along. */

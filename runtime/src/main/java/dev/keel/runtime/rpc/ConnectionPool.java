@@ -9,54 +9,63 @@ import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.Timer;
+import dev.keel.runtime.liveness.ConnectionTimeouts;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's links to one plane of other brokers: one connection each, made when first needed and
- * dropped when idle. A broker is named by its disk, so that no other can answer for it; or by an
- * address, when it is not yet known who is there.
+ * One loop's connections to one plane of other brokers: one each, made when first needed and closed
+ * when idle. A broker is named by its disk, so that no other can answer for it; or by an address,
+ * when it is not yet known who is there.
  */
 public final class ConnectionPool {
+  /** However many peers are down, a pool dials again at a bounded rate. */
+  private static final int REDIALS_PER_TICK = 4;
+
   /** Hears of the brokers that were called by their disks. */
   public interface Listener {
-    /** The link is connected, for the first time or again. */
+    /** The connection is up, for the first time or again. */
     default void up(DiskId peer) {}
 
-    /** The link broke or went silent. Its calls fail next, and so do later ones until it is up. */
+    /**
+     * The connection broke or went silent. Its calls fail next, and so do later ones until it is
+     * up.
+     */
     default void down(DiskId peer) {}
 
-    /** The link has been silent for over half of its usual patience. */
-    default void late(DiskId peer) {}
+    /**
+     * A connection that is up has been silent for over half of its timeout, or has been heard
+     * again.
+     */
+    default void responsive(DiskId peer, boolean responsive) {}
 
     default void hear(DiskId peer, Notice notice) {}
   }
 
+  private record Entry(PeerConnection connection, @Nullable WatcherSubscription subscription) {}
+
   private final PeerConnection.Shared shared;
-  private final Function<DiskId, Optional<Address>> directory;
-  private final Map<DiskId, PeerConnection> byDisk = new LinkedHashMap<>();
-  private final Map<Address, PeerConnection> byAddress = new LinkedHashMap<>();
+  private final PeerDirectory directory;
+  private final Map<DiskId, PeerConnection> byDisk = new HashMap<>();
+  private final Map<Address, PeerConnection> byAddress = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
 
-  /** Replaced and never changed, because what a link reports may make others. */
-  private List<PeerConnection> all = List.of();
+  /** Walked by index, because what a connection reports may make others. */
+  private final List<Entry> all = new ArrayList<>();
 
+  private int lastRedialled;
   private @Nullable Timer ticker;
   private boolean closed;
 
   /**
-   * Any thread may make links, but only {@code loop} may use them.
+   * Any thread may make a pool, but only {@code loop} may use it.
    *
    * @param self this broker's disk, or null in a client
-   * @param directory says where a disk is now
    */
   public ConnectionPool(
       Loop loop,
@@ -64,20 +73,32 @@ public final class ConnectionPool {
       Plane plane,
       @Nullable DiskId self,
       WatermarkExchange watermarks,
-      Function<DiskId, Optional<Address>> directory) {
-    Patience patience = self == null ? Patience.CLIENT : Patience.BROKER;
+      PeerDirectory directory) {
+    ConnectionTimeouts timeouts =
+        self == null ? ConnectionTimeouts.CLIENT : ConnectionTimeouts.BROKER;
     this.shared =
-        new PeerConnection.Shared(loop, network, plane, self, watermarks, patience, listeners);
+        new PeerConnection.Shared(loop, network, plane, self, watermarks, timeouts, listeners);
     this.directory = directory;
+    listen(
+        new Listener() {
+          @Override
+          public void down(DiskId peer) {
+            endSubscriptionsAt(connection(peer));
+          }
+
+          @Override
+          public void hear(DiskId watcher, Notice notice) {
+            if (notice instanceof Notice.PeerStatus(DiskId peer, boolean responsive)
+                && byDisk.containsKey(peer)) {
+              connection(peer).watcherReports(responsive);
+            }
+          }
+        });
   }
 
-  /** Links for one that has no journal. */
+  /** A pool for a process that has no journal. */
   public ConnectionPool(
-      Loop loop,
-      Network network,
-      Plane plane,
-      @Nullable DiskId self,
-      Function<DiskId, Optional<Address>> directory) {
+      Loop loop, Network network, Plane plane, @Nullable DiskId self, PeerDirectory directory) {
     this(loop, network, plane, self, WatermarkExchange.NONE, directory);
   }
 
@@ -86,7 +107,7 @@ public final class ConnectionPool {
   }
 
   /**
-   * Makes one attempt. {@code done} always runs, and never from inside this call. If the link
+   * Makes one attempt. {@code done} always runs, and never from inside this call. If the connection
    * fails, so does the call, with {@code UNAVAILABLE}: refused if it never left, and otherwise
    * unknown.
    */
@@ -96,97 +117,62 @@ public final class ConnectionPool {
 
   /** The same, to whoever is at an address. */
   public <R> void call(Address address, Request<R> request, Callback<R> done) {
-    byAddress
-        .computeIfAbsent(address, unused -> open(null, () -> Optional.of(address)))
-        .call(request, done);
+    PeerConnection connection = byAddress.get(address);
+    if (connection == null) {
+      connection = new PeerConnection(shared, null, () -> Optional.of(address));
+      byAddress.put(address, connection);
+      add(new Entry(connection, null));
+    }
+    connection.call(request, done);
   }
 
-  /** Sends a notice, unless the link is down. If it is lost on the way, listeners hear of that. */
+  /**
+   * Sends a notice, unless the connection is down. If it is lost on the way, listeners hear of
+   * that.
+   */
   public void tell(DiskId peer, Notice notice) {
     connection(peer).tell(notice);
   }
 
-  /** Whether the link has failed and not come back. Asking keeps it trying to. */
+  public boolean isUp(DiskId peer) {
+    PeerConnection connection = byDisk.get(peer);
+    return connection != null && connection.isUp();
+  }
+
+  /** Whether the connection has failed and not come back. Asking keeps it trying to. */
   public boolean isDown(DiskId peer) {
     PeerConnection connection = byDisk.get(peer);
     return connection != null && connection.isDown();
   }
 
-  /** Whether the link was last lost through silence, and not because its connection closed. */
+  /** Whether the connection was last lost through silence, and not because its socket closed. */
   public boolean wentSilent(DiskId peer) {
     return connection(peer).wentSilent();
   }
 
-  /** Fails the link on evidence from elsewhere. It dials again, as after any failure. */
+  /** Fails the connection on evidence from elsewhere. It dials again, as after any failure. */
   public void giveUp(DiskId peer) {
     connection(peer).giveUp();
   }
 
-  /** Finds out quickly whether a peer that others have missed answers here, dialling if need be. */
-  public void checkOn(DiskId peer) {
-    connection(peer).accuse();
-  }
-
-  /** Keeps a link connected and checked for life, even when nothing is asked of it. */
+  /** Keeps a connection open, and detects the peer's failure even when nothing is asked of it. */
   public void watch(DiskId peer) {
-    connection(peer).addWatchers(1);
+    connection(peer).addWatches(1);
   }
 
   /** Undoes one {@link #watch}. */
   public void unwatch(DiskId peer) {
-    connection(peer).addWatchers(-1);
+    connection(peer).addWatches(-1);
   }
 
-  /** The brokers that are watched, and not down. */
-  public List<DiskId> watched() {
-    List<DiskId> watched = new ArrayList<>();
-    byDisk.forEach(
-        (peer, connection) -> {
-          if (connection.isWatched() && !connection.isDown()) {
-            watched.add(peer);
-          }
-        });
-    return watched;
-  }
-
-  /** Whether the link is up, and not {@link Listener#late}. */
-  public boolean isPrompt(DiskId peer) {
-    return connection(peer).isPrompt();
-  }
-
-  /** Spares a watched link its signs of life for a while, since another is watching the peer. */
-  public void vouchFor(DiskId peer, Duration time) {
-    PeerConnection connection = byDisk.get(peer);
-    if (connection != null) {
-      connection.vouchFor(time);
-    }
-  }
-
-  /** Ends that, because the other finds the peer late. The link asks for itself. */
-  public void doubt(DiskId peer) {
-    PeerConnection connection = byDisk.get(peer);
-    if (connection != null) {
-      connection.doubt();
-    }
-  }
-
-  /** Drops every connection, and fails the calls in flight and all later ones. */
+  /** Closes every connection, and fails the calls in flight and all later ones. */
   public void close() {
     closed = true;
     if (ticker != null) {
       ticker.cancel();
     }
     listeners.clear();
-    all.forEach(PeerConnection::close);
-  }
-
-  /** Passes on that others have missed a peer, and says whether there is a link to check that. */
-  boolean accuse(DiskId peer) {
-    PeerConnection connection = byDisk.get(peer);
-    if (connection != null) {
-      connection.accuse();
-    }
-    return connection != null;
+    List.copyOf(all).forEach(entry -> entry.connection().close());
   }
 
   /** Only a broker may have another pass its requests on. */
@@ -194,41 +180,68 @@ public final class ConnectionPool {
     return shared.self() != null && !shared.self().equals(peer);
   }
 
-  private PeerConnection connection(DiskId peer) {
+  PeerConnection connection(DiskId peer) {
     PeerConnection connection = byDisk.get(peer);
     if (connection == null) {
-      connection = open(peer, () -> directory.apply(peer));
+      connection = new PeerConnection(shared, peer, () -> directory.addressOf(peer));
       byDisk.put(peer, connection);
+      add(new Entry(connection, new WatcherSubscription(this, directory, peer, connection)));
     }
     return connection;
   }
 
-  private PeerConnection open(@Nullable DiskId peer, Supplier<Optional<Address>> address) {
-    PeerConnection connection = new PeerConnection(shared, peer, address);
-    all = Stream.concat(all.stream(), Stream.of(connection)).toList();
+  private void add(Entry entry) {
+    all.add(entry);
     if (closed) {
-      connection.close();
+      entry.connection().close();
     } else if (ticker == null) {
       // Clients that kept in step would all dial a broker at the same moment.
-      Duration tick = shared.patience().tick();
+      Duration tick = shared.timeouts().tick();
       ticker =
           shared.self() == null
               ? shared.loop().every(tick, this::tick)
               : shared.loop().everyAligned(tick, this::tick);
     }
-    return connection;
   }
 
   private void tick() {
     boolean anyClosed = false;
-    for (PeerConnection connection : all) {
-      connection.tick();
-      anyClosed |= connection.isClosed();
+    for (int i = 0, count = all.size(); i < count && !closed; i++) {
+      Entry entry = all.get(i);
+      entry.connection().tick();
+      if (entry.connection().isClosed()) {
+        anyClosed = true;
+        endSubscriptionsAt(entry.connection());
+        byDisk.values().remove(entry.connection());
+        byAddress.values().remove(entry.connection());
+      } else if (entry.subscription() != null) {
+        entry.subscription().tick();
+      }
     }
     if (anyClosed) {
-      byDisk.values().removeIf(PeerConnection::isClosed);
-      byAddress.values().removeIf(PeerConnection::isClosed);
-      all = all.stream().filter(connection -> !connection.isClosed()).toList();
+      all.removeIf(entry -> entry.connection().isClosed());
+    }
+    redial();
+  }
+
+  /** Goes on from where it last stopped, so that every connection has its turn. */
+  private void redial() {
+    int dials = 0;
+    for (int left = all.size(); left > 0 && dials < REDIALS_PER_TICK; left--) {
+      lastRedialled = (lastRedialled + 1) % all.size();
+      PeerConnection connection = all.get(lastRedialled).connection();
+      if (connection.isDueToDial()) {
+        connection.dial();
+        dials++;
+      }
+    }
+  }
+
+  private void endSubscriptionsAt(PeerConnection watcher) {
+    for (Entry entry : all) {
+      if (entry.subscription() != null) {
+        entry.subscription().endIfAt(watcher);
+      }
     }
   }
 }

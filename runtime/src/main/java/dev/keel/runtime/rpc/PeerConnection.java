@@ -10,13 +10,17 @@ import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Frame;
-import dev.keel.protocol.wire.Frame.Vigil.Pace;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
+import dev.keel.runtime.liveness.ConnectionTimeouts;
+import dev.keel.runtime.liveness.DialBackoff;
+import dev.keel.runtime.liveness.FailureDetector;
+import dev.keel.runtime.liveness.FailureDetector.Action;
+import dev.keel.runtime.liveness.FailureDetector.Interest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,45 +29,28 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The calling end of a conversation with one broker. When that fails, it dials again by itself. */
+/** The calling end of a connection to one broker. When that fails, it dials again by itself. */
 final class PeerConnection implements Connection.Handler {
-  private static final Duration CALL_LIMIT = Duration.ofSeconds(10);
-
-  /** On a slow line, sending a call again would only put it further back. */
-  private static final Duration SLOW_CALL_LIMIT = Duration.ofMinutes(3);
-
-  /** A {@link RpcServer} closes a connection that says nothing for a minute. */
-  private static final Duration LONGEST_HUSH = Duration.ofSeconds(45);
-
-  private static final Duration SELDOM_SIGN_LIMIT = Vigils.LONG_GAP.plusSeconds(1);
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
-  private static final Duration LONGEST_REDIAL = Duration.ofMillis(400);
-  private static final Duration TURNED_AWAY_REDIAL = Duration.ofMillis(700);
-  private static final Duration UNWANTED_REDIAL = Duration.ofSeconds(2);
-
-  /** A peer that only stalled must be found again soon, or the link would not learn its mistake. */
-  private static final int PROMPT_REDIALS = 3;
-
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
-  private static final int LATE_SIGN_TICKS = 2;
-  private static final long NEVER = Long.MAX_VALUE;
   private static final Failure REQUEST_TOO_LARGE =
       Failure.refused(ErrorCode.TOO_LARGE, "The request is too large to send.");
 
-  /** What all the links of one {@link ConnectionPool} have in common. */
+  /** What all the connections of one {@link ConnectionPool} have in common. */
   record Shared(
       Loop loop,
       Network network,
       Plane plane,
       @Nullable DiskId self,
       WatermarkExchange watermarks,
-      Patience patience,
+      ConnectionTimeouts timeouts,
       List<ConnectionPool.Listener> listeners) {}
 
   private enum State {
     /** Dialling for the first time. Frames wait for the welcome, so a failure is a refusal. */
-    NEW,
+    CONNECTING,
     UP,
+    /** Calls are refused at once. A dial may be under way. */
     DOWN,
     CLOSED
   }
@@ -71,55 +58,37 @@ final class PeerConnection implements Connection.Handler {
   private final Shared shared;
   private final @Nullable DiskId peer;
   private final Supplier<Optional<Address>> address;
-  private final PendingCalls calls = new PendingCalls();
+  private final PendingCalls calls;
   private final List<Frame> unsent = new ArrayList<>();
-  private final Suspicion suspicion;
-  private @Nullable Connection connection;
+  private final FailureDetector detector;
+  private final DialBackoff backoff;
+  private @Nullable Connection socket;
   private @Nullable FlushWatermark told;
-  private State state = State.NEW;
-  private int watchers;
-  private int failures;
-
-  // Times, in ticks.
-  private long now;
-  private long lastUsed;
-  private long lastSent;
-  private long lastHeard;
-  private long vouchedUntil;
-  private long failedAt;
-  private long slowUntil;
-  private long partSince = NEVER;
-  private int silence;
-
-  /** Whether something was sent since the peer was last heard. */
-  private boolean expecting;
-
-  /** Whether the peer was asked for a sign of life since it was last heard. */
-  private boolean pinged;
-
-  /** How often the peer has been asked to send signs of life by itself. */
-  private Pace pace = Pace.NEVER;
-
-  /** Whether it is sending them often. */
-  private boolean vigil;
-
+  private State state = State.CONNECTING;
+  private int watches;
+  private boolean reportedLate;
   private boolean wentSilent;
 
-  /** Whether the last dial was refused: no broker runs there, and none starts in an instant. */
-  private boolean turnedAway;
+  // In ticks.
+  private long now;
+  private long usedAt;
+  private long keptAliveAt = Long.MIN_VALUE;
 
   PeerConnection(Shared shared, @Nullable DiskId peer, Supplier<Optional<Address>> address) {
     this.shared = shared;
     this.peer = peer;
     this.address = address;
-    this.suspicion = new Suspicion(shared.patience());
+    this.calls = new PendingCalls(shared.timeouts());
+    this.detector = new FailureDetector(shared.timeouts());
+    this.backoff = new DialBackoff(shared.timeouts());
     dial();
   }
 
   <R> void call(Request<R> request, Callback<R> done) {
+    usedAt = now;
     if (isDown()) {
       shared.loop().execute(() -> done.fail(unreachable()));
-    } else if (connection != null && connection.backlogBytes() > MAX_BACKLOG_BYTES) {
+    } else if (socket != null && socket.backlogBytes() > MAX_BACKLOG_BYTES) {
       shared
           .loop()
           .execute(
@@ -132,115 +101,115 @@ final class PeerConnection implements Connection.Handler {
   }
 
   void tell(Notice notice) {
+    usedAt = now;
     if (!isDown()) {
       submit(notice);
     }
   }
 
-  boolean isDown() {
-    lastUsed = now;
-    return state == State.DOWN || state == State.CLOSED;
+  boolean isUp() {
+    return state == State.UP;
   }
 
-  /** Whether it was last lost through silence, and not because its connection closed. */
-  boolean wentSilent() {
-    return wentSilent;
+  /** Asking keeps a connection that is down trying to come back. */
+  boolean isDown() {
+    if (state == State.DOWN) {
+      usedAt = now;
+    }
+    return state == State.DOWN || state == State.CLOSED;
   }
 
   boolean isClosed() {
     return state == State.CLOSED;
   }
 
+  /** Whether it was last lost through silence, and not because its socket closed. */
+  boolean wentSilent() {
+    return wentSilent;
+  }
+
+  /** Whether a watcher's report would spare it pings, or shorten a wait. */
+  boolean needsWatcher() {
+    return state != State.DOWN && detector.isSlow();
+  }
+
   boolean isWatched() {
-    return watchers > 0;
+    return watches > 0;
   }
 
-  boolean isPrompt() {
-    return state == State.UP && silence < shared.patience().ticksToBeLate();
+  void addWatches(int change) {
+    watches += change;
+    usedAt = now;
   }
 
-  /** A voucher is for the peer and not for this connection, which may have outlived its process. */
-  void vouchFor(Duration time) {
-    boolean lapsed = vouchedUntil < now;
-    vouchedUntil = now + shared.patience().ticksIn(time);
-    if (lapsed && isVouchedFor() && !pinged) {
-      ping();
-    }
-  }
-
-  /**
-   * Makes up for the silence that was not counted, as far as if it had pinged when that was due.
-   */
-  void doubt() {
-    if (isVouchedFor()) {
-      vouchedUntil = 0;
-      silence = Math.max(silence, (int) Math.min(now - lastHeard, shared.patience().ticksToPing()));
-      if (!pinged && isPingDue()) {
-        ping();
-      }
-    }
-  }
-
-  void addWatchers(int change) {
-    watchers += change;
-    lastUsed = now;
+  /** Holds it open, and checks it now and then, for as long as this is called at every tick. */
+  void keepAlive() {
+    keptAliveAt = now;
+    usedAt = now;
   }
 
   void tick() {
-    Patience patience = shared.patience();
     now++;
-    if (!calls.isEmpty()) {
-      calls.failOlderThan(
-          now - patience.ticksIn(now < slowUntil ? SLOW_CALL_LIMIT : CALL_LIMIT),
-          () ->
-              Failure.unknown(ErrorCode.UNAVAILABLE, "No answer came in time from " + this + "."));
-    }
-    if (watchers == 0 && now - lastUsed > patience.ticksIn(IDLE_LIMIT)) {
+    calls.expire(now, this);
+    Action action = detector.tick(interest());
+    if (watches == 0 && calls.isEmpty() && now - usedAt > shared.timeouts().ticksIn(IDLE_LIMIT)) {
       close();
-    } else if (state == State.DOWN && connection == null) {
-      if (now - failedAt >= ticksToRedial()) {
-        dial();
-      }
-    } else if (watchers > 0 && isVouchedFor() && !isWaiting()) {
-      silence = 0;
-      if (now - lastHeard > patience.ticksIn(SELDOM_SIGN_LIMIT)
-          || now - lastSent > patience.ticksIn(LONGEST_HUSH)) {
-        ping();
-      }
-    } else if (state != State.UP || watchers > 0 || isWaiting()) {
-      silence++;
-      if (state == State.UP && silence == patience.ticksToBeLate()) {
-        report(ConnectionPool.Listener::late);
-      }
-      if (suspicion.isRoused(silence, now)) {
-        failOfSilence();
-      } else if (connection == null) {
-        connect();
-      } else if (state == State.UP && isPingDue()) {
-        ping();
-      }
-    }
-  }
-
-  /** Takes in that others have missed the peer, and finds out now if nothing else would. */
-  void accuse() {
-    doubt();
-    suspicion.accuse(now);
-    if (state == State.UP && suspicion.isRoused(silence, now)) {
-      failOfSilence();
-    } else if (state == State.UP && !pinged) {
-      ping();
-    }
-  }
-
-  void giveUp() {
-    if (!isDown()) {
+    } else if (state != State.DOWN) {
+      act(action);
+    } else if (socket != null && backoff.hasTimedOut(now)) {
       fail();
+    }
+    if (state == State.UP && reportedLate != detector.isLate()) {
+      reportedLate = detector.isLate();
+      report((listener, disk) -> listener.responsive(disk, !reportedLate));
+    }
+  }
+
+  /** Whether it has no socket, for a failure or for want of an address, and may try for one. */
+  boolean isDueToDial() {
+    return socket == null && state != State.CLOSED && backoff.isDue(now);
+  }
+
+  /** Does nothing while the peer's address is not known. */
+  void dial() {
+    backoff.dialled(now);
+    address
+        .get()
+        .ifPresent(
+            found -> socket = shared.network().connect(shared.loop(), found, shared.plane(), this));
+    send(new Frame.Hello(shared.self(), peer));
+    if (state == State.DOWN && socket == null) {
+      backoff.failed(false, shared.loop().random());
+    } else {
+      detector.pinged();
+    }
+  }
+
+  void watcherReports(boolean responsive) {
+    Action action = detector.reported(responsive);
+    if (state != State.DOWN) {
+      act(action);
+    } else if (responsive) {
+      backoff.reset();
+    }
+  }
+
+  void watcherLost() {
+    detector.watcherLost();
+  }
+
+  /** A dial that is under way goes on, since a peer that is only slow will answer it. */
+  void giveUp() {
+    if (state == State.UP) {
+      fail();
+    } else if (state == State.CONNECTING) {
+      become(State.DOWN);
     }
   }
 
   void close() {
-    drop(State.CLOSED);
+    closeSocket();
+    become(State.CLOSED);
   }
 
   @Override
@@ -252,16 +221,8 @@ final class PeerConnection implements Connection.Handler {
       fail();
       return;
     }
-    if (frame instanceof Frame.Alive) {
-      hearSign();
-      return;
-    }
-    suspicion.heardAfter(silence, now);
-    lastHeard = now;
-    silence = 0;
-    pinged = false;
-    expecting = false;
-    partSince = NEVER;
+    detector.heard();
+    calls.frameEnded();
     switch (frame) {
       case Frame.Welcome welcome -> welcomed();
       case Frame.Answer answer -> calls.answer(answer);
@@ -269,9 +230,7 @@ final class PeerConnection implements Connection.Handler {
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
       case Frame.Flushed flushed -> shared.watermarks().onPeerWatermark(flushed.watermark());
       case Frame.Ping echo -> {}
-      case Frame.Alive sign -> {}
-      case Frame.Vigil vigil -> fail();
-      case Frame.Hearing slow -> noteSlowLine();
+      case Frame.Hearing slow -> calls.noteSlowLine(now);
       case Frame.Hello hello -> fail();
       case Frame.Call call -> fail();
     }
@@ -279,104 +238,49 @@ final class PeerConnection implements Connection.Handler {
 
   @Override
   public void onPartOfFrame(int soFarBytes) {
-    suspicion.dropAccusation();
-    silence = 0;
-    pinged = false;
-    partSince = Math.min(partSince, now);
-    if (now - partSince > 1) {
-      noteSlowLine();
-    }
+    detector.heard();
+    calls.frameContinues(now);
   }
 
   @Override
   public void onClosed() {
     wentSilent &= state != State.UP;
-    turnedAway = state != State.UP;
     fail();
   }
 
-  private boolean isVouchedFor() {
-    return now < vouchedUntil && state == State.UP;
-  }
-
-  private boolean isWaiting() {
-    return expecting || !calls.isEmpty();
-  }
-
-  private boolean isPingDue() {
-    Patience patience = shared.patience();
-    int ticks = patience.ticksToPing() + (vigil && !isWaiting() ? LATE_SIGN_TICKS : 0);
-    return (silence >= ticks && !pinged) || now - lastSent > patience.ticksIn(CALL_LIMIT);
-  }
-
-  /** Clients are many, and mostly only watch, so each asks for the signs to come as well. */
-  private void ping() {
-    pinged = true;
-    send(new Frame.Ping());
-    if (shared.self() == null) {
-      askForSigns();
+  /** A broker's few watches are what others rely on, so it never leaves those to a watcher. */
+  private Interest interest() {
+    if (state != State.UP || !calls.isEmpty() || isUrgent()) {
+      return Interest.WAITING;
     }
-  }
-
-  /** It does not show that the peer hears, so it is no excuse for a missing answer. */
-  private void hearSign() {
-    vigil = pace == Pace.OFTEN;
-    askForSigns();
-    if (!isWaiting()) {
-      silence = 0;
-      lastHeard = now;
+    if (watches > 0) {
+      return Interest.WATCHED;
     }
+    return keptAliveAt >= now - 2 ? Interest.KEEP_ALIVE : Interest.NONE;
   }
 
-  private void askForSigns() {
-    Pace wanted = watchers == 0 ? Pace.NEVER : isVouchedFor() ? Pace.SELDOM : Pace.OFTEN;
-    if (wanted != pace) {
-      pace = wanted;
-      vigil = false;
-      send(new Frame.Vigil(pace));
+  private boolean isUrgent() {
+    return watches > 0 && shared.self() != null;
+  }
+
+  private void act(Action action) {
+    if (action == Action.GIVE_UP) {
+      if (state == State.UP) {
+        detector.gaveUp();
+        wentSilent = true;
+      }
+      giveUp();
+    } else if (action == Action.PING && state == State.UP) {
+      send(new Frame.Ping());
+      detector.pinged();
     }
-  }
-
-  private void noteSlowLine() {
-    slowUntil = now + shared.patience().ticksIn(CALL_LIMIT);
-  }
-
-  /** Thousands of clients that have no use for a dead broker should not all keep knocking. */
-  private long ticksToRedial() {
-    Patience patience = shared.patience();
-    boolean wanted =
-        shared.self() != null || watchers > 0 || now - lastUsed <= patience.ticksIn(LONGEST_REDIAL);
-    if (turnedAway && shared.self() == null) {
-      return patience.ticksIn(wanted ? TURNED_AWAY_REDIAL : UNWANTED_REDIAL);
-    }
-    return wanted || failures <= PROMPT_REDIALS
-        ? Math.min(failures, patience.ticksIn(LONGEST_REDIAL))
-        : patience.ticksIn(UNWANTED_REDIAL);
-  }
-
-  private void dial() {
-    turnedAway = false;
-    suspicion.dropAccusation();
-    silence = 0;
-    expecting = true;
-    partSince = NEVER;
-    connect();
-  }
-
-  /** Does nothing while the peer's address is not known. */
-  private void connect() {
-    address
-        .get()
-        .ifPresent(
-            found ->
-                connection = shared.network().connect(shared.loop(), found, shared.plane(), this));
-    send(new Frame.Hello(shared.self(), peer));
   }
 
   private void welcomed() {
     state = State.UP;
-    failures = 0;
-    suspicion.allayed(now);
+    reportedLate = false;
+    backoff.reset();
+    detector.connected();
     unsent.forEach(this::send);
     unsent.clear();
     report(ConnectionPool.Listener::up);
@@ -393,52 +297,44 @@ final class PeerConnection implements Connection.Handler {
   private void send(Frame frame) {
     Bytes bytes = Frame.CODEC.encode(frame);
     if (frame instanceof Frame.Call call && bytes.length() > Network.MAX_FRAME_BYTES) {
-      // Sending it would cost every other call on this link its connection.
+      // Sending it would cost every other call its connection.
       shared.loop().execute(() -> calls.fail(new Frame.Refusal(call.id(), REQUEST_TOO_LARGE)));
-    } else if (connection != null) {
-      told = state == State.UP ? shared.watermarks().sendIfChanged(connection, told) : null;
-      connection.send(bytes);
-      lastSent = now;
-      expecting = true;
+    } else if (socket != null) {
+      told = state == State.UP ? shared.watermarks().sendIfChanged(socket, told) : null;
+      socket.send(bytes);
+      detector.sent();
     }
-  }
-
-  private void failOfSilence() {
-    if (state == State.UP) {
-      suspicion.raised(now);
-      wentSilent = true;
-    }
-    fail();
   }
 
   private void fail() {
-    failures++;
-    failedAt = now;
-    drop(State.DOWN);
+    closeSocket();
+    backoff.failed(isUrgent(), shared.loop().random());
+    become(State.DOWN);
   }
 
-  private void drop(State next) {
+  private void closeSocket() {
+    calls.frameEnded();
+    if (socket != null) {
+      socket.close();
+      socket = null;
+    }
+  }
+
+  private void become(State next) {
     State was = state;
     state = next;
-    pace = Pace.NEVER;
-    vigil = false;
-    vouchedUntil = 0;
     unsent.clear();
-    if (connection != null) {
-      connection.close();
-      connection = null;
-    }
     if (next == State.DOWN && was != State.DOWN) {
       report(ConnectionPool.Listener::down);
     }
-    Failure failure = was == State.UP ? unreachable().withOutcome(Outcome.UNKNOWN) : unreachable();
-    calls.failOlderThan(Long.MAX_VALUE, () -> failure);
+    calls.failAll(
+        () -> was == State.UP ? unreachable().withOutcome(Outcome.UNKNOWN) : unreachable());
   }
 
-  private void report(BiConsumer<ConnectionPool.Listener, DiskId> news) {
+  private void report(BiConsumer<ConnectionPool.Listener, DiskId> event) {
     if (peer != null) {
       for (ConnectionPool.Listener listener : shared.listeners()) {
-        news.accept(listener, peer);
+        event.accept(listener, peer);
       }
     }
   }

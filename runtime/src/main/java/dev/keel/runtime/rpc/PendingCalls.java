@@ -8,6 +8,8 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.liveness.ConnectionTimeouts;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -15,6 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls on one link that have no answer yet, oldest first. */
 final class PendingCalls {
+  private static final Duration CALL_LIMIT = Duration.ofSeconds(10);
+
+  /** On a slow line, sending a call again would only put it further back. */
+  private static final Duration SLOW_CALL_LIMIT = Duration.ofMinutes(3);
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   private record Pending<R>(Request<R> request, Callback<R> done, long tick) {
     void answer(Bytes reply) {
       done.complete(decode(reply));
@@ -31,10 +40,19 @@ final class PendingCalls {
   }
 
   private final SequencedMap<Long, Pending<?>> calls = new LinkedHashMap<>();
+  private final ConnectionTimeouts timeouts;
   private long lastId;
+
+  // In ticks.
+  private long slowUntil;
+  private long frameBeganAt = NEVER;
 
   /** Every link asks at every tick, and need not reach the map for that. */
   private int count;
+
+  PendingCalls(ConnectionTimeouts timeouts) {
+    this.timeouts = timeouts;
+  }
 
   <R> Frame add(Request<R> request, Callback<R> done, long tick) {
     count++;
@@ -60,8 +78,37 @@ final class PendingCalls {
     }
   }
 
-  /** Fails the calls that were made before {@code tick}. */
-  void failOlderThan(long tick, Supplier<Failure> failure) {
+  /** Part of a frame has arrived. If it takes more than a tick or two, the line is slow. */
+  void frameContinues(long now) {
+    frameBeganAt = Math.min(frameBeganAt, now);
+    if (now - frameBeganAt > 1) {
+      noteSlowLine(now);
+    }
+  }
+
+  void frameEnded() {
+    frameBeganAt = NEVER;
+  }
+
+  void noteSlowLine(long now) {
+    slowUntil = now + timeouts.ticksIn(CALL_LIMIT);
+  }
+
+  /** Fails the calls that have waited too long for {@code peer}. */
+  void expire(long now, Object peer) {
+    if (!isEmpty()) {
+      failOlderThan(
+          now - timeouts.ticksIn(now < slowUntil ? SLOW_CALL_LIMIT : CALL_LIMIT),
+          () ->
+              Failure.unknown(ErrorCode.UNAVAILABLE, "No answer came in time from " + peer + "."));
+    }
+  }
+
+  void failAll(Supplier<Failure> failure) {
+    failOlderThan(Long.MAX_VALUE, failure);
+  }
+
+  private void failOlderThan(long tick, Supplier<Failure> failure) {
     while (!calls.isEmpty() && calls.firstEntry().getValue().tick() < tick) {
       count--;
       calls.pollFirstEntry().getValue().done().fail(failure.get());

@@ -1,7 +1,6 @@
 package dev.keel.runtime.rpc;
 
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
@@ -15,26 +14,21 @@ public final class RpcServer {
   private final WatermarkExchange watermarks;
   private final RpcHandler handler;
   private final ServerConnections connections;
-  private final Vigils vigils;
 
   /** Call this on {@code loop}, and give {@link #accept} to the network. */
   public RpcServer(Loop loop, DiskId self, WatermarkExchange watermarks, RpcHandler handler) {
     this.loop = loop;
     this.watermarks = watermarks;
     this.connections = new ServerConnections(loop);
-    this.vigils = new Vigils(loop);
+
     this.self = self;
     this.handler = handler;
     loop.every(IDLE_SWEEP_PERIOD, connections::closeIdle);
   }
 
-  public void tellClients(Notice notice) {
-    connections.tellClients(notice);
-  }
-
   public Connection.Handler accept(Connection connection) {
     ServerConnection accepted =
-        new ServerConnection(loop, connection, self, watermarks, handler, connections, vigils);
+        new ServerConnection(loop, connection, self, watermarks, handler, connections);
     connections.add(accepted);
     return accepted;
   }

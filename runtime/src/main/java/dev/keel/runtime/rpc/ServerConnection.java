@@ -34,7 +34,7 @@ public final class ServerConnection implements Connection.Handler {
 
   private static final Duration HEARING_GAP = Duration.ofMillis(100);
   private static final long MAX_BACKLOG_BYTES = 128 << 20;
-  private static final Bytes ALIVE = Frame.CODEC.encode(new Frame.Alive());
+
   private static final Failure ANSWER_TOO_LARGE =
       Failure.unknown(ErrorCode.TOO_LARGE, "The answer is too large to send.");
 
@@ -44,7 +44,7 @@ public final class ServerConnection implements Connection.Handler {
   private final WatermarkExchange watermarks;
   private final RpcHandler handler;
   private final ServerConnections connections;
-  private final Vigils.Vigil vigil;
+
   private Frame.@Nullable Hello hello;
   private @Nullable FlushWatermark sentWatermark;
   private long openBytes;
@@ -62,24 +62,18 @@ public final class ServerConnection implements Connection.Handler {
       DiskId self,
       WatermarkExchange watermarks,
       RpcHandler handler,
-      ServerConnections connections,
-      Vigils vigils) {
+      ServerConnections connections) {
     this.loop = loop;
     this.connection = connection;
     this.self = self;
     this.watermarks = watermarks;
     this.handler = handler;
     this.connections = connections;
-    this.vigil = vigils.of(() -> send(ALIVE));
   }
 
   /** The disk of the broker that is calling, or null if it is a client. */
   public @Nullable DiskId broker() {
     return hello == null ? null : hello.from();
-  }
-
-  boolean isClient() {
-    return hello != null && hello.from() == null;
   }
 
   public void tell(Notice notice) {
@@ -108,7 +102,7 @@ public final class ServerConnection implements Connection.Handler {
     switch (frame) {
       case Frame.Hello first when hello == null -> onHello(first);
       case Frame.Ping ping when hello != null -> send(bytes);
-      case Frame.Vigil asked when hello != null -> vigil.want(asked.pace());
+
       case Frame.Call call when isAllowed(call.request()) ->
           serve(call.id(), call.request(), bytes.length() + CALL_OVERHEAD_BYTES);
       case Frame.Flushed flushed when isAllowed(flushed) ->
@@ -136,7 +130,7 @@ public final class ServerConnection implements Connection.Handler {
     if (!closed) {
       closed = true;
       connection.close();
-      vigil.want(Frame.Vigil.Pace.NEVER);
+
       connections.remove(this);
       handler.onClosed(this);
     }
@@ -165,7 +159,8 @@ public final class ServerConnection implements Connection.Handler {
       hello = first;
       send(Frame.CODEC.encode(new Frame.Welcome()));
     } else {
-      onClosed(); // It wants a disk that was once at this address.
+      onClosed();
+      // It wants a disk that was once at this address.
     }
   }
 
@@ -207,7 +202,7 @@ public final class ServerConnection implements Connection.Handler {
       sentWatermark = watermarks.sendIfChanged(connection, sentWatermark);
     }
     quietSinceNanos = OptionalLong.empty();
-    vigil.noteSent();
+
     connection.send(frame);
     connections.buffered(frame.length());
   }

@@ -1,6 +1,5 @@
 package dev.keel.runtime.rpc;
 
-import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,13 +46,6 @@ final class ServerConnections {
 
   boolean areTooMany() {
     return all.size() > MAX_CONNECTIONS;
-  }
-
-  void tellClients(Notice notice) {
-    all.keySet().stream()
-        .filter(ServerConnection::isClient)
-        .toList()
-        .forEach(client -> client.tell(notice));
   }
 
   void closeIdle() {

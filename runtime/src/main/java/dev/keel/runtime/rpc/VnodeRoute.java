@@ -104,10 +104,6 @@ final class VnodeRoute {
     }
   }
 
-  void invalidateIfLedBy(DiskId broker) {
-    trusted &= hint == null || !hint.leader().equals(broker);
-  }
-
   /** Notes that {@code used} turned out not to lead. */
   void invalidate(LeaderHint used) {
     if (used.equals(hint)) {

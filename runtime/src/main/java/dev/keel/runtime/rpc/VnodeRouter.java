@@ -10,7 +10,6 @@ import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
-import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
@@ -44,13 +43,6 @@ public final class VnodeRouter {
               routes.values().forEach(VnodeRoute::sendWaiting);
             }
           }
-
-          @Override
-          public void hear(DiskId peer, Notice notice) {
-            if (notice instanceof Notice.Missing(var broker)) {
-              suspect(broker);
-            }
-          }
         });
   }
 
@@ -72,15 +64,6 @@ public final class VnodeRouter {
   /** Takes a hint, if it is newer than what is known. */
   public void learn(LeaderHint hint) {
     route(hint.vnode()).learn(hint);
-  }
-
-  /**
-   * Peers suspect a broker. The connection to it verifies that, or if there is none, its routes do.
-   */
-  public void suspect(DiskId broker) {
-    if (!connections.accuse(broker)) {
-      routes.values().forEach(route -> route.invalidateIfLedBy(broker));
-    }
   }
 
   /** The latest leader of a vnode that has been heard of, trusted or not. */

@@ -1,7 +1,5 @@
 package dev.keel.client.internal.group;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.Member;
@@ -15,7 +13,6 @@ import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,9 +21,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps all of a client's members alive. Each coordinator is sent its members when they change.
- * While they stay the same, one message to the {@link Lookout} does for all coordinators, and any
- * that it fails to do for is sent its own.
+ * Keeps all of a client's members alive. Each coordinator is sent one heartbeat for all the members
+ * that it has.
  */
 public final class Heartbeats implements ConnectionPool.Listener {
   private static final Duration PERIOD = Member.HEARTBEAT_PERIOD;
@@ -34,13 +30,9 @@ public final class Heartbeats implements ConnectionPool.Listener {
   /** By then other requests have mostly found the new coordinators, and no member need ask. */
   private static final Duration AFTER_A_LOSS = Duration.ofMillis(200);
 
-  /** What a coordinator was last sent, and the ticket that will say so again. */
-  private record Standing(List<Heartbeat.Beat> beats, long ticket) {}
-
   private final ClientSession session;
-  private final Lookout lookout;
+
   private final Map<MemberRef, MemberSession> members = new LinkedHashMap<>();
-  private final Map<DiskId, Standing> standings = new HashMap<>();
 
   /**
    * Members whose coordinator has just been found. It can nudge them once it has heard from them.
@@ -57,7 +49,7 @@ public final class Heartbeats implements ConnectionPool.Listener {
 
   public Heartbeats(ClientSession session) {
     this.session = session;
-    this.lookout = new Lookout(session);
+
     this.following = new Deferred(session.loop(), this::followTerms);
     this.greeting = new Deferred(session.loop(), this::greetCoordinators);
     session.connections().listen(this);
@@ -78,8 +70,6 @@ public final class Heartbeats implements ConnectionPool.Listener {
       timer.cancel();
       timer = null;
       watch(List.of());
-      standings.clear();
-      lookout.dismiss();
     }
   }
 
@@ -95,7 +85,7 @@ public final class Heartbeats implements ConnectionPool.Listener {
 
   @Override
   public void down(DiskId peer) {
-    standings.remove(peer);
+
     List<MemberSession> orphans =
         members.values().stream().filter(member -> peer.equals(member.lastCoordinator())).toList();
     if (!orphans.isEmpty()) {
@@ -128,26 +118,13 @@ public final class Heartbeats implements ConnectionPool.Listener {
   private void greetCoordinators() {
     List<MemberSession> these = List.copyOf(rehomed);
     rehomed.clear();
-    byCoordinator(these)
-        .forEach((coordinator, beats) -> send(coordinator, beats, Heartbeat.NO_TICKET));
+    byCoordinator(these).forEach(this::send);
   }
 
   private void beatAll() {
     Map<DiskId, List<Heartbeat.Beat>> due = byCoordinator(members.values());
     watch(List.copyOf(due.keySet()));
-    standings.keySet().retainAll(due.keySet());
-    Map<DiskId, Long> tickets = new LinkedHashMap<>();
-    due.forEach(
-        (coordinator, beats) -> {
-          Standing last = standings.get(coordinator);
-          if (last != null && last.beats().equals(beats)) {
-            tickets.put(coordinator, last.ticket());
-            standings.put(coordinator, new Standing(beats, last.ticket() + 1));
-          } else {
-            sendAfresh(coordinator, beats);
-          }
-        });
-    lookout.pulse(tickets, missed -> sendAfresh(missed, requireNonNull(due.get(missed))));
+    due.forEach(this::send);
   }
 
   private void watch(List<DiskId> coordinators) {
@@ -170,18 +147,12 @@ public final class Heartbeats implements ConnectionPool.Listener {
     return byCoordinator;
   }
 
-  private void sendAfresh(DiskId coordinator, List<Heartbeat.Beat> beats) {
-    long ticket = session.loop().random().nextLong();
-    standings.put(coordinator, new Standing(beats, ticket));
-    send(coordinator, beats, ticket);
-  }
-
-  private void send(DiskId coordinator, List<Heartbeat.Beat> beats, long ticket) {
+  private void send(DiskId coordinator, List<Heartbeat.Beat> beats) {
     session
         .connections()
         .call(
             coordinator,
-            new Heartbeat(beats, ticket),
+            new Heartbeat(beats),
             Callback.of(
                 behind -> behind.memberRefs().forEach(this::sync),
                 failure -> unanswered(coordinator, beats)));

@@ -63,7 +63,7 @@ public final class ClientSession {
     this.seeds = List.copyOf(seeds);
     this.taskQueue = new ClientTaskQueue(loop);
     this.discovery = new ClusterDiscovery(this, this.seeds);
-    this.connections = new ConnectionPool(loop, network, Plane.CLIENTS, null, discovery::addressOf);
+    this.connections = new ConnectionPool(loop, network, Plane.CLIENTS, null, discovery);
     this.retries = new RetryBudget(loop);
     this.router = new VnodeRouter(loop, connections, retries);
     connections.listen(discovery);

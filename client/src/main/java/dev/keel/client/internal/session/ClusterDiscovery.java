@@ -10,6 +10,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.PeerDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a client's picture of the cluster, and asks for a new one only when something is stuck. */
-final class ClusterDiscovery implements ConnectionPool.Listener {
+final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
   private static final Duration SHORTEST_GAP = Duration.ofSeconds(1);
   private static final Duration LONGEST_GAP = Duration.ofSeconds(16);
 
@@ -67,7 +68,8 @@ final class ClusterDiscovery implements ConnectionPool.Listener {
   }
 
   /** Links ask this each time they dial, so a broker that stays away is looked for again. */
-  Optional<Address> addressOf(DiskId disk) {
+  @Override
+  public Optional<Address> addressOf(DiskId disk) {
     Optional<Address> address = view == null ? Optional.empty() : view.addressOf(disk);
     if (address.isEmpty()) {
       lookAgain();
@@ -76,6 +78,11 @@ final class ClusterDiscovery implements ConnectionPool.Listener {
       refreshIfStuck();
     }
     return address;
+  }
+
+  @Override
+  public List<DiskId> watchersOf(DiskId disk) {
+    return view == null ? List.of() : view.map().watchersOf(disk);
   }
 
   /** The picture seems to be old. A new one is asked for at once, unless that was just done. */

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.wire.ClusterRequest;
-import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.Produce;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.GroupRequest.Commit;
@@ -25,7 +23,6 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -63,9 +60,6 @@ final class InterceptingNetwork implements Network {
 
   /** For each silent member, the sending of what it has tried to say. */
   private final Map<MemberRef, List<Runnable>> heldBack = new HashMap<>();
-
-  /** How many were in the last heartbeat to each. A pulse stands for them all. */
-  private final Map<Integer, Integer> groupsByBroker = new HashMap<>();
 
   InterceptingNetwork(Loop loop, Network network, Totals totals) {
     this.loop = loop;
@@ -192,31 +186,14 @@ final class InterceptingNetwork implements Network {
             (int)
                 heartbeat.beats().stream().map(beat -> beat.memberRef().group()).distinct().count();
         weights.put(id, groups);
-        groupsByBroker.merge(
-            broker,
-            groups,
-            (was, now) -> heartbeat.ticket() == Heartbeat.NO_TICKET ? Math.max(was, now) : now);
-      } else if (request instanceof DataRequest.Pulse) {
-        weights.put(id, groupsByBroker.values().stream().mapToInt(Integer::intValue).sum());
       }
     }
 
-    /** No ticket may stand for a silent member, nor later for the others without it. */
     private Request<?> withoutTheSilent(Request<?> request) {
-      return switch (request) {
-        case Heartbeat heartbeat ->
-            new Heartbeat(
-                heartbeat.beats().stream()
-                    .filter(beat -> !heldBack.containsKey(beat.memberRef()))
-                    .toList(),
-                Heartbeat.NO_TICKET);
-        case DataRequest.Pulse pulse -> {
-          Map<DiskId, Long> tickets = new LinkedHashMap<>(pulse.tickets());
-          tickets.replaceAll((coordinator, ticket) -> Heartbeat.NO_TICKET);
-          yield new DataRequest.Pulse(tickets);
-        }
-        default -> request;
-      };
+      return request instanceof Heartbeat(List<Heartbeat.Beat> beats)
+          ? new Heartbeat(
+              beats.stream().filter(beat -> !heldBack.containsKey(beat.memberRef())).toList())
+          : request;
     }
 
     private int settle(long id) {

@@ -51,7 +51,7 @@ public final class SeedReplay {
   private Optional<String> describe(Transmission sent) {
     return switch (Frame.CODEC.decode(sent.frame())) {
       case Frame.Ping ping -> Optional.empty();
-      case Frame.Alive sign -> Optional.empty();
+
       case Frame.Call(long id, Request<?> request) -> {
         asked.put(List.of(sent.connection(), id), request);
         yield Optional.of("#" + id + " " + request);

@@ -72,7 +72,7 @@ class SlowConnectionTest {
 
     assertThat(SimCluster.valuesOf(page.records())).containsExactly(LARGE);
     assertThat(frames)
-        .hasAtLeastOneElementOfType(Notice.Missing.class)
+        .anyMatch(frame -> frame instanceof Notice.PeerStatus status && !status.responsive())
         .doesNotHaveAnyElementsOfTypes(Notice.Subscribe.class);
   }
 

@@ -73,7 +73,8 @@ class MissingBrokerTest {
         .tap(
             sent -> {
               if (sent.to().equals(client.machine().name())
-                  && Frame.CODEC.decode(sent.frame()) instanceof Notice.Missing news) {
+                  && Frame.CODEC.decode(sent.frame()) instanceof Notice.PeerStatus news
+                  && !news.responsive()) {
                 cries.merge(List.of(sent.from(), news), 1, Integer::sum);
               }
             });

@@ -1,0 +1,53 @@
+package dev.keel.runtime.liveness;
+
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/** When a connection that is down dials again: after twice as long each time, with jitter. */
+public final class DialBackoff {
+  /** A busy peer is slow to accept, and a second dial would only cost it a second handshake. */
+  private static final Duration DIAL_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration LONGEST_GAP = Duration.ofSeconds(2);
+
+  /** For the few peers that a broker watches, whose return it reports to all the others. */
+  private static final Duration LONGEST_GAP_IF_URGENT = Duration.ofMillis(400);
+
+  private final ConnectionTimeouts timeouts;
+  private int failures;
+
+  // In ticks.
+  private long dialledAt;
+  private long dueAt;
+
+  public DialBackoff(ConnectionTimeouts timeouts) {
+    this.timeouts = timeouts;
+  }
+
+  public void dialled(long now) {
+    dialledAt = now;
+  }
+
+  public boolean hasTimedOut(long now) {
+    return now - dialledAt >= timeouts.ticksIn(DIAL_TIMEOUT);
+  }
+
+  /** The time that a failed dial took counts towards the gap before the next. */
+  public void failed(boolean urgent, RandomGenerator random) {
+    long ceiling =
+        Math.min(
+            1L << Math.min(failures++, 16),
+            timeouts.ticksIn(urgent ? LONGEST_GAP_IF_URGENT : LONGEST_GAP));
+    dueAt = dialledAt + random.nextLong(ceiling / 2, ceiling + 1);
+  }
+
+  /** The peer has answered, or a watcher has heard from it. */
+  public void reset() {
+    failures = 0;
+    dueAt = 0;
+  }
+
+  public boolean isDue(long now) {
+    return now >= dueAt;
+  }
+}
