@@ -29,6 +29,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.cluster.Routes;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -220,6 +221,11 @@ public final class Membership {
               .replyTo(done)
               .complete(initializer.answerPreInitExchange(preInitExchange.gossip()));
       case View view -> view.replyTo(done).complete(initializedView());
+      case ClusterRequest.GetRoutes routes ->
+          routes
+              .replyTo(done)
+              .complete(
+                  formedView().map(view -> Routes.in(view, routes.hashes(), routes.brokers())));
       case PullMap pull -> pull.replyTo(done).complete(initializedView().map(ClusterView::map));
       case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
       case Ping ping -> ping.replyTo(done).complete(gossipProtocol.answerPing(ping.gossip()));

@@ -15,8 +15,20 @@ public record Ring(List<Vnode> vnodes) {
 
   /** The vnode that owns the topic or group of this name. */
   public VnodeId ownerOf(String name) {
-    long hash = Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8));
-    // Arcs are equal when they are first made, so there is a good first guess.
+    return vnodes.get(indexOf(hashOf(name))).id();
+  }
+
+  /** Where the topic or group of this name lies on the ring. */
+  public static long hashOf(String name) {
+    return Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8));
+  }
+
+  long lastHashOf(int index) {
+    return index + 1 == vnodes.size() ? Long.MAX_VALUE : vnodes.get(index + 1).start() - 1;
+  }
+
+  int indexOf(long hash) {
+    // Arcs are equal when they are founded, so there is a good first guess.
     int guess = (int) Math.unsignedMultiplyHigh(hash - Long.MIN_VALUE, vnodes.size());
     boolean notBefore = vnodes.get(guess).start() <= hash;
     boolean notAfter = guess + 1 == vnodes.size() || hash < vnodes.get(guess + 1).start();
@@ -30,6 +42,6 @@ public record Ring(List<Vnode> vnodes) {
         high = middle - 1;
       }
     }
-    return vnodes.get(low).id();
+    return low;
   }
 }

@@ -1,5 +1,7 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
@@ -9,6 +11,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.GossipMessage;
+import dev.keel.protocol.cluster.Routes;
 import java.util.List;
 
 /** Requests about the cluster itself. */
@@ -23,6 +26,19 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   /** Asks any broker for its view of the cluster. */
   @Tag(502)
   record View() implements ClusterRequest<ClusterView> {}
+
+  /** Asks any broker for the way to the vnodes that own some hashes, and to some brokers. */
+  @Tag(520)
+  record GetRoutes(List<Long> hashes, List<DiskId> brokers) implements ClusterRequest<Routes> {
+    public static final int MOST_OF_EACH = 4096;
+
+    public GetRoutes {
+      if (hashes.size() > MOST_OF_EACH || brokers.size() > MOST_OF_EACH) {
+        throw KeelException.refused(
+            ErrorCode.BAD_REQUEST, "Ask for at most " + MOST_OF_EACH + " routes at a time.");
+      }
+    }
+  }
 
   /** Asks the root's leader to put a broker on the roster, or to note its new address. */
   @Tag(503)

@@ -155,6 +155,16 @@ public final class ConnectionPool {
     connection(peer).giveUp();
   }
 
+  /**
+   * The directory has learnt a peer's address, so a connection that was waiting for it dials now.
+   */
+  public void addressFound(DiskId peer) {
+    PeerConnection connection = byDisk.get(peer);
+    if (connection != null && connection.isDueToDial()) {
+      connection.dial();
+    }
+  }
+
   /** Keeps a connection open, and detects the peer's failure even when nothing is asked of it. */
   public void watch(DiskId peer) {
     connection(peer).addWatches(1);

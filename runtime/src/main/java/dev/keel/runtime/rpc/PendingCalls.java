@@ -8,6 +8,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.RequestTimeouts;
 import dev.keel.runtime.liveness.ConnectionTimeouts;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls on one link that have no answer yet, oldest first. */
 final class PendingCalls {
-  private static final Duration CALL_LIMIT = Duration.ofSeconds(10);
 
   /** On a slow line, sending a call again would only put it further back. */
   private static final Duration SLOW_CALL_LIMIT = Duration.ofMinutes(3);
@@ -91,14 +91,14 @@ final class PendingCalls {
   }
 
   void noteSlowLine(long now) {
-    slowUntil = now + timeouts.ticksIn(CALL_LIMIT);
+    slowUntil = now + timeouts.ticksIn(RequestTimeouts.CALL);
   }
 
   /** Fails the calls that have waited too long for {@code peer}. */
   void expire(long now, Object peer) {
     if (!isEmpty()) {
       failOlderThan(
-          now - timeouts.ticksIn(now < slowUntil ? SLOW_CALL_LIMIT : CALL_LIMIT),
+          now - timeouts.ticksIn(now < slowUntil ? SLOW_CALL_LIMIT : RequestTimeouts.CALL),
           () ->
               Failure.unknown(ErrorCode.UNAVAILABLE, "No answer came in time from " + peer + "."));
     }

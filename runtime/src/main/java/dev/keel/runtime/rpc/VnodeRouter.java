@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Routes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.wire.Request;
@@ -59,6 +60,14 @@ public final class VnodeRouter {
                           replicaSet.hosts().stream().map(ReplicaIncarnation::disk).toList()));
     }
     view.leaders().forEach(this::learn);
+  }
+
+  /** Takes in the way to one vnode, for a process that has no view of the whole cluster. */
+  public void update(Routes.Arc arc) {
+    route(arc.vnode()).setReplicas(arc.replicas());
+    if (arc.leader() != null) {
+      learn(arc.leader());
+    }
   }
 
   /** Takes a hint, if it is newer than what is known. */

@@ -59,7 +59,7 @@ final class MemberSession {
     this.assignment = assignment;
     this.issuer = DecodedCursor.Issuer.of(memberRef, assignment.token().generation());
     this.beat = new Heartbeat.Beat(memberRef, assignment.token().generation());
-    this.vnode = session.router().ring().ownerOf(group.value());
+    this.vnode = session.vnodeOf(group);
     this.revoking = assignment.isRevoking();
     this.streamTerm = token().term();
     this.onExpired = onExpired;

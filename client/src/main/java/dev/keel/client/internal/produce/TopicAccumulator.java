@@ -72,14 +72,17 @@ final class TopicAccumulator {
     this.owner = owner;
     this.topic = topic;
     this.producer = producer;
-    this.lastSequence = firstSequence; // On the wire, numbers begin at 1.
+    this.lastSequence = firstSequence;
+    // On the wire, numbers begin at 1.
   }
 
   void add(PendingRecord record) {
     record.sequence = ++lastSequence;
     ProducePipeline pipeline = pipelineOf(record);
     if (pipeline == null) {
-      // Reset the backoff of records that have timed out, or it might outlast this record too.
+      // If nothing waits, those that failed have given up. Their backoff might outlast this one
+
+      // too.
       failures = locating ? failures : 0;
       unrouted.add(record);
       locateSoon();
@@ -100,7 +103,8 @@ final class TopicAccumulator {
   void reroute(ProducePipeline pipeline, List<PendingRecord> records, Failure why) {
     pipelines.remove(pipeline.range().from());
     if (why.code() == ErrorCode.CONFLICT) {
-      records.forEach(record -> owner.fail(record, why)); // No writer would answer otherwise.
+      records.forEach(record -> owner.fail(record, why));
+      // No writer would answer otherwise.
       return;
     }
     failedSegments.add(pipeline.segment());
@@ -186,17 +190,12 @@ final class TopicAccumulator {
             Math.clamp(
                 wanted, MIN_LOCATE_TIMEOUT.toNanos(), ClientSession.REQUEST_TIMEOUT.toNanos()));
     long askedAfter = lastSequence;
-    Callback<Locate.Locations> located =
-        Callback.of(this::located, failure -> notLocated(askedAfter, failure));
-    session.view(
-        located.delegateFailure(
-            view -> {
-              maxRecordBytes = view.map().maxRecordBytes();
-              session.call(request, limit, located);
-            }));
+    session.call(
+        request, limit, Callback.of(this::located, failure -> notLocated(askedAfter, failure)));
   }
 
   private void located(Locate.Locations found) {
+    maxRecordBytes = session.maxRecordBytes();
     found.locations().forEach(this::openPipeline);
     List<PendingRecord> withoutPipeline = new ArrayList<>();
     List<PendingRecord> oversized = new ArrayList<>();

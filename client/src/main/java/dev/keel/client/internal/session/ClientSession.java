@@ -7,11 +7,14 @@ import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.RequestTimeouts;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
@@ -67,7 +70,7 @@ public final class ClientSession {
     this.retries = new RetryBudget(loop);
     this.router = new VnodeRouter(loop, connections, retries);
     connections.listen(discovery);
-    router.onLost(discovery::lookAgain);
+    router.onLost(discovery::refresh);
   }
 
   /** Runs an operation on the loop. A {@link KeelException} that it throws fails the future. */
@@ -126,13 +129,30 @@ public final class ClientSession {
 
   public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
     long startNanos = loop.nanoTime();
-    view(
+    Callback<VnodeId> found =
         done.delegateFailure(
-            view ->
+            vnode ->
                 router.call(
+                    vnode,
                     request,
                     limit.minusNanos(loop.nanoTime() - startNanos),
-                    Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))))));
+                    Callback.of(done::ok, failure -> done.fail(discovery.explain(failure)))));
+    switch (request) {
+      case TopicRequest<R> aboutTopic -> discovery.findVnode(aboutTopic.topic().value(), found);
+      case GroupRequest<R> aboutGroup -> discovery.findVnode(aboutGroup.group().value(), found);
+      case VnodeRequest.Whole<R> whole ->
+          view(done.delegateFailure(view -> found.ok(whole.vnode())));
+    }
+  }
+
+  /** The vnode of a group that this client has called. */
+  public VnodeId vnodeOf(GroupName group) {
+    return discovery.vnodeOf(group.value());
+  }
+
+  /** The cluster's limit, which is known once any call has been answered. */
+  public int maxRecordBytes() {
+    return discovery.maxRecordBytes();
   }
 
   /**
@@ -154,7 +174,7 @@ public final class ClientSession {
   }
 
   public void freshView(Callback<ClusterView> done) {
-    discovery.refresh(done);
+    discovery.fetchView(done);
   }
 
   public void add(Resource resource) {

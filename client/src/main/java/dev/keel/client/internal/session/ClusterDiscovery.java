@@ -1,80 +1,147 @@
 package dev.keel.client.internal.session;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.client.session.HedgedRequest;
+import dev.keel.client.session.RoutingTable;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
-import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Routes;
+import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.ClusterRequest.GetRoutes;
+import dev.keel.protocol.wire.Request;
+import dev.keel.runtime.Deferred;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.PeerDirectory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a client's picture of the cluster, and asks for a new one only when something is stuck. */
+/**
+ * Finds a client's routes. It asks for each arc and each broker when that is first needed, and for
+ * all that it knows again only when something is stuck. One question is in flight at a time, and it
+ * carries all that is wanted.
+ */
 final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
   private static final Duration SHORTEST_GAP = Duration.ofSeconds(1);
   private static final Duration LONGEST_GAP = Duration.ofSeconds(16);
 
+  /**
+   * How many known brokers are tried before the seeds, which every client of the cluster may share.
+   */
+  private static final int KNOWN_BROKERS_TRIED = 3;
+
+  private record Waiter(long hash, Callback<VnodeId> done) {}
+
   private final ClientSession session;
   private final List<Address> seeds;
-  private final List<Callback<ClusterView>> waiting = new ArrayList<>();
+  private final RoutingTable table = new RoutingTable();
+  private final List<Waiter> waiting = new ArrayList<>();
+  private final Set<DiskId> wantedBrokers = new LinkedHashSet<>();
+  private final Set<DiskId> everWanted = new HashSet<>();
   private final Set<DiskId> down = new HashSet<>();
+  private final Deferred asking;
+  private @Nullable Routes latest;
   private @Nullable ClusterView view;
   private Duration gap = SHORTEST_GAP;
-  private boolean refreshDue;
-  private boolean lookedLately;
+  private boolean inFlight;
+  private boolean refreshWanted;
+  private boolean refreshedLately;
+  private boolean checkingIfStuck;
 
   ClusterDiscovery(ClientSession session, List<Address> seeds) {
     this.session = session;
     this.seeds = seeds;
+    this.asking = new Deferred(session.loop(), this::askForRoutes);
   }
 
+  /**
+   * Finds the vnode that owns the topic or group of this name, after which the router can reach it.
+   */
+  void findVnode(String name, Callback<VnodeId> done) {
+    long hash = Ring.hashOf(name);
+    VnodeId known = table.ownerOf(hash);
+    if (known != null) {
+      done.ok(known);
+    } else {
+      waiting.add(new Waiter(hash, done));
+      asking.request();
+    }
+  }
+
+  /** The vnode of a name that has been found before. */
+  VnodeId vnodeOf(String name) {
+    return requireNonNull(table.ownerOf(Ring.hashOf(name)));
+  }
+
+  /** Known once any vnode has been found. */
+  int maxRecordBytes() {
+    return requireNonNull(latest).maxRecordBytes();
+  }
+
+  /** The view of the whole cluster that was last fetched, or else a first one. */
   void view(Callback<ClusterView> done) {
     if (view != null) {
       done.ok(view);
     } else {
-      refresh(done);
+      fetchView(done);
     }
   }
 
-  void refresh(Callback<ClusterView> done) {
-    waiting.add(done);
-    if (waiting.size() == 1) {
-      new ClusterViewRequest(
-              session.loop(), candidates(), this::ask, nobodyAnswers(), this::answerAll)
-          .askNext();
-    }
+  /** A view grows with the cluster, so only administration asks for one. */
+  void fetchView(Callback<ClusterView> done) {
+    ask(
+        List.of(),
+        seeds,
+        new ClusterRequest.View(),
+        fresh -> take(Routes.allIn(fresh)).map(taken -> fresh),
+        done.delegateFailure(
+            fresh -> {
+              view = fresh;
+              session.router().update(fresh);
+              done.ok(fresh);
+            }));
   }
 
   /**
    * No leader can be found from inside a minority, and the broker that was last asked knows why.
    */
   Failure explain(Failure failure) {
-    return failure.code() == ErrorCode.UNAVAILABLE && view != null && view.inMinority()
+    return failure.code() == ErrorCode.UNAVAILABLE && latest != null && latest.inMinority()
         ? Failure.MINORITY.withOutcome(failure.outcome())
         : failure;
   }
 
-  /** Links ask this each time they dial, so a broker that stays away is looked for again. */
+  /** Each dial asks this, so a broker that stays away is looked for again. */
   @Override
   public Optional<Address> addressOf(DiskId disk) {
-    Optional<Address> address = view == null ? Optional.empty() : view.addressOf(disk);
+    Optional<Address> address = table.broker(disk).map(Routes.BrokerRoute::address);
     if (address.isEmpty()) {
-      lookAgain();
-    } else if (down.contains(disk) && !refreshDue) {
-      refreshDue = true;
+      wantedBrokers.add(disk);
+      if (everWanted.add(disk)) {
+        asking.request();
+      } else {
+        refresh();
+      }
+    } else if (down.contains(disk) && !checkingIfStuck) {
       refreshIfStuck();
     }
     return address;
@@ -82,19 +149,15 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
 
   @Override
   public List<DiskId> watchersOf(DiskId disk) {
-    return view == null ? List.of() : view.map().watchersOf(disk);
+    return table.broker(disk).map(Routes.BrokerRoute::watchers).orElse(List.of());
   }
 
-  /** The picture seems to be old. A new one is asked for at once, unless that was just done. */
-  void lookAgain() {
-    if (!lookedLately) {
-      lookedLately = true;
-      session
-          .loop()
-          .execute(
-              () ->
-                  refresh(
-                      result -> session.loop().schedule(SHORTEST_GAP, () -> lookedLately = false)));
+  /** The routes seem to be old. They are asked for again at once, unless that was just done. */
+  void refresh() {
+    if (!refreshedLately) {
+      refreshedLately = true;
+      refreshWanted = true;
+      asking.request();
     }
   }
 
@@ -112,72 +175,135 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
 
   /** A broker that nothing waits for is not worth a question from each of thousands of clients. */
   private void refreshIfStuck() {
+    checkingIfStuck = true;
+    Duration half = gap.dividedBy(2);
     session
         .loop()
         .schedule(
-            gap.dividedBy(2),
+            half,
             () -> {
               long before = session.retries().backoffs();
               session
                   .loop()
                   .schedule(
-                      gap.dividedBy(2),
+                      half,
                       () -> {
-                        if (session.retries().backoffs() == before) {
-                          refreshDue = false;
-                        } else {
+                        checkingIfStuck = false;
+                        if (session.retries().backoffs() != before) {
                           gap = Collections.min(List.of(gap.multipliedBy(2), LONGEST_GAP));
-                          refresh(result -> refreshDue = false);
+                          refresh();
                         }
                       });
             });
   }
 
-  /** The seeds, and then a few brokers that were up, in case the seeds have gone. */
-  private List<Address> candidates() {
-    Stream<BrokerLiveness> known =
-        view == null ? Stream.empty() : view.liveness().values().stream();
-    Stream<Address> others =
-        known
-            .filter(seen -> seen.up() && !down.contains(seen.disk()))
-            .map(BrokerLiveness::address)
-            .limit(3);
-    return Stream.concat(seeds.stream(), others).distinct().toList();
+  private void askForRoutes() {
+    if (inFlight || (waiting.isEmpty() && wantedBrokers.isEmpty() && !refreshWanted)) {
+      return;
+    }
+    boolean refreshing = refreshWanted;
+    List<Waiter> asked =
+        List.copyOf(waiting.subList(0, Math.min(waiting.size(), GetRoutes.MOST_OF_EACH)));
+    var request =
+        new GetRoutes(
+            together(
+                asked.stream().map(Waiter::hash).toList(),
+                refreshing ? table.firstHashes() : Set.of()),
+            together(wantedBrokers, refreshing ? down : Set.of()));
+    waiting.subList(0, asked.size()).clear();
+    wantedBrokers.clear();
+    refreshWanted = false;
+    inFlight = true;
+    ask(
+        knownBrokers(!refreshing),
+        shuffled(seeds),
+        request,
+        this::take,
+        result -> {
+          inFlight = false;
+          if (refreshing) {
+            session.loop().schedule(SHORTEST_GAP, () -> refreshedLately = false);
+          }
+          asked.forEach(
+              waiter ->
+                  waiter
+                      .done()
+                      .complete(
+                          result.map(routes -> requireNonNull(table.ownerOf(waiter.hash())))));
+          asking.request();
+        });
   }
 
-  private void answerAll(Result<ClusterView> result) {
-    List<Callback<ClusterView>> answered = List.copyOf(waiting);
-    waiting.clear();
-    answered.forEach(callback -> callback.complete(result));
+  private static <T> List<T> together(Collection<T> first, Collection<T> second) {
+    return Stream.concat(first.stream(), second.stream()).limit(GetRoutes.MOST_OF_EACH).toList();
   }
 
-  private void ask(Address address, Callback<ClusterView> done) {
-    session
-        .connections()
-        .call(
-            address,
-            new ClusterRequest.View(),
-            done.delegateFailure(
-                fresh -> {
-                  if (view != null && !view.map().id().equals(fresh.map().id())) {
-                    done.refuse(
-                        ErrorCode.WRONG_CLUSTER,
-                        "The broker at "
-                            + address
-                            + " now belongs to another cluster: connect afresh.");
-                    return;
-                  }
+  /** A refresh does not prefer a connected broker, since that one may be what is out of date. */
+  private List<DiskId> knownBrokers(boolean connectedFirst) {
+    return shuffled(table.brokers()).stream()
+        .filter(disk -> !down.contains(disk))
+        .sorted(Comparator.comparing(disk -> connectedFirst && !session.connections().isUp(disk)))
+        .limit(KNOWN_BROKERS_TRIED)
+        .toList();
+  }
 
-                  view = fresh;
-                  session.router().update(fresh);
-                  done.ok(fresh);
-                }));
+  private <T> List<T> shuffled(Collection<T> items) {
+    List<T> list = new ArrayList<>(items);
+    Collections.shuffle(list, session.loop().random());
+    return list;
+  }
+
+  /**
+   * Tries some brokers, then some seeds, and then a few other brokers in case the seeds have gone.
+   */
+  private <R> void ask(
+      List<DiskId> first,
+      List<Address> then,
+      Request<R> request,
+      Function<R, Result<R>> accept,
+      Callback<R> done) {
+    ConnectionPool connections = session.connections();
+    Function<Callback<R>, Callback<R>> checked =
+        answer -> result -> answer.complete(result.then(accept));
+    Function<DiskId, HedgedRequest.Attempt<R>> atBroker =
+        disk ->
+            new HedgedRequest.Attempt<>(
+                answer -> connections.call(disk, request, checked.apply(answer)), () -> {});
+    List<HedgedRequest.Attempt<R>> attempts =
+        new ArrayList<>(first.stream().map(atBroker).toList());
+    for (Address seed : then) {
+      attempts.add(
+          new HedgedRequest.Attempt<>(
+              answer -> connections.call(seed, request, checked.apply(answer)),
+              () -> connections.abandonDial(seed)));
+    }
+    if (first.isEmpty()) {
+      attempts.addAll(knownBrokers(true).stream().map(atBroker).toList());
+    }
+    new HedgedRequest<>(session.loop(), attempts, nobodyAnswers(), done).attemptNext();
+  }
+
+  private Result<Routes> take(Routes routes) {
+    if (latest != null && !latest.cluster().equals(routes.cluster())) {
+      return Result.refused(
+          ErrorCode.WRONG_CLUSTER,
+          "A broker at " + seedList() + " now belongs to another cluster: connect afresh.");
+    }
+    latest = routes;
+    table.merge(routes).forEach(session.router()::update);
+    routes.brokers().forEach(broker -> session.connections().addressFound(broker.disk()));
+    return Result.ok(routes);
   }
 
   private Failure nobodyAnswers() {
-    String where = seeds.stream().map(Address::toString).collect(Collectors.joining(", "));
     return Failure.refused(
         ErrorCode.UNAVAILABLE,
-        "No broker answers at " + where + ": check the address, and that the cluster is running.");
+        "No broker answers at "
+            + seedList()
+            + ": check the address, and that the cluster is running.");
+  }
+
+  private String seedList() {
+    return seeds.stream().map(Address::toString).collect(Collectors.joining(", "));
   }
 }

@@ -178,7 +178,8 @@ final class InterceptingNetwork implements Network {
       if (request instanceof FindLeader
           || request instanceof Locate
           || request instanceof Sync
-          || request instanceof ClusterRequest.View) {
+          || request instanceof ClusterRequest.View
+          || request instanceof ClusterRequest.GetRoutes) {
         totals.extra.increment();
         weights.put(id, 0);
       } else if (request instanceof Heartbeat heartbeat) {
