@@ -59,7 +59,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   @Override
   public void leaderIs(@Nullable LeaderHint leader) {
     if (leader != null) {
-      members.hear(leader);
+      members.leaderIs(leader);
     }
   }
 

@@ -146,7 +146,7 @@ public final class Membership {
     mapWriter = new ClusterMapWriter(members, mapStore, gossipProtocol);
     registration = new BrokerRegistration(members, mapStore, connections);
 
-    members.onChange(new GossipBroadcaster(loop, members, gossipProtocol)::wake);
+    new GossipBroadcaster(loop, members, gossipProtocol).start();
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
     minorityDetector.onChange(() -> declare(declared));
@@ -179,7 +179,7 @@ public final class Membership {
 
   /** Gossips what one of this broker's Raft replicas knows of its leader. */
   public void leaderIs(LeaderHint hint) {
-    members.hear(hint);
+    members.leaderIs(hint);
   }
 
   /** Gossips this broker's fitness. */
@@ -225,7 +225,8 @@ public final class Membership {
           routes
               .replyTo(done)
               .complete(
-                  formedView().map(view -> Routes.in(view, routes.hashes(), routes.brokers())));
+                  initializedView()
+                      .map(view -> Routes.in(view, routes.hashes(), routes.brokers())));
       case PullMap pull -> pull.replyTo(done).complete(initializedView().map(ClusterView::map));
       case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
       case Ping ping -> ping.replyTo(done).complete(gossipProtocol.answerPing(ping.gossip()));

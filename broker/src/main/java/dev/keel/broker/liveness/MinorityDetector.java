@@ -7,14 +7,15 @@ import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether this broker is in a minority, by pinging the whole roster. That costs as much
- * as the cluster is large, so it is done only when the probes or the rumors give cause, and a
- * broker that is in a minority counts again only once one of the missing has answered.
+ * Finds out whether this broker is in a minority, by pinging a sample of the roster. Only if the
+ * sample is nearly even does it ping everybody. It does either only when the probes or gossip give
+ * cause, and a broker that is in a minority counts again only once one of the missing has answered.
  */
 public final class MinorityDetector {
   private static final Duration PATIENCE = Duration.ofMillis(700);
@@ -24,14 +25,35 @@ public final class MinorityDetector {
 
   private static final int HAILED_PER_ROUND = 2;
 
-  /** One asking of everybody. It ends as soon as half have answered. */
+  private static final int SAMPLE_SIZE = 48;
+
+  /**
+   * How far from half a sample must be to decide. It errs about once in a hundred for a side of 45%
+   * or 55%, and is then soon taken again.
+   */
+  private static final int SAMPLE_MARGIN = 6;
+
+  /** One asking of a sample, or of everybody. It ends as soon as enough have answered. */
   private final class Count {
     private final List<Broker> silent = new ArrayList<>();
     private final boolean decisive = gracePeriod.isOver();
+    private boolean sampled;
     private int answersWanted;
     private int outstanding;
 
-    void begin(List<Broker> others, int wanted) {
+    void begin() {
+      List<Broker> others = new ArrayList<>(rosterPeers.others());
+      sampled = others.size() > 2 * SAMPLE_SIZE;
+      if (sampled) {
+        Collections.shuffle(others, loop.random());
+        ask(others.subList(0, SAMPLE_SIZE), SAMPLE_SIZE / 2 + SAMPLE_MARGIN);
+      } else {
+        ask(others, rosterPeers.othersForHalf());
+      }
+    }
+
+    private void ask(List<Broker> others, int wanted) {
+      silent.clear();
       answersWanted = wanted;
       outstanding = others.size();
       others.forEach(peer -> gossipProtocol.ping(peer, PATIENCE, reached -> note(peer, reached)));
@@ -44,13 +66,20 @@ public final class MinorityDetector {
       } else if (--answersWanted == 0) {
         foundEnough();
       }
-      if (outstanding == 0 && equals(underWay)) {
+      if (outstanding > 0 || !equals(underWay)) {
+        return;
+      }
+      if (sampled && silent.size() < SAMPLE_SIZE / 2 + SAMPLE_MARGIN) {
+        sampled = false;
+        ask(rosterPeers.others(), rosterPeers.othersForHalf());
+      } else {
         underWay = null;
         foundTooFew(silent, decisive);
       }
     }
   }
 
+  private final Loop loop;
   private final MemberList members;
   private final RosterPeers rosterPeers;
   private final GossipProtocol gossipProtocol;
@@ -68,6 +97,7 @@ public final class MinorityDetector {
   public MinorityDetector(
       Loop loop, MemberList members, RosterPeers rosterPeers, GossipProtocol gossipProtocol) {
     this.gracePeriod = new ReconnectGracePeriod(loop);
+    this.loop = loop;
     this.members = members;
     this.rosterPeers = rosterPeers;
     this.gossipProtocol = gossipProtocol;
@@ -145,7 +175,7 @@ public final class MinorityDetector {
       foundEnough();
     } else if (underWay == null || (!underWay.decisive && gracePeriod.isOver())) {
       underWay = new Count();
-      underWay.begin(rosterPeers.others(), rosterPeers.othersForHalf());
+      underWay.begin();
     }
   }
 

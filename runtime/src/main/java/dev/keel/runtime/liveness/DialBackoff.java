@@ -10,7 +10,7 @@ public final class DialBackoff {
 
   private static final Duration LONGEST_GAP = Duration.ofSeconds(2);
 
-  /** For the few peers that a broker watches, whose return it reports to all the others. */
+  /** For a peer that a broker watches or is calling, since others wait for that broker in turn. */
   private static final Duration LONGEST_GAP_IF_URGENT = Duration.ofMillis(400);
 
   private final ConnectionTimeouts timeouts;
@@ -33,12 +33,13 @@ public final class DialBackoff {
   }
 
   /** The time that a failed dial took counts towards the gap before the next. */
-  public void failed(boolean urgent, RandomGenerator random) {
-    long ceiling =
-        Math.min(
-            1L << Math.min(failures++, 16),
-            timeouts.ticksIn(urgent ? LONGEST_GAP_IF_URGENT : LONGEST_GAP));
+  public void failed(RandomGenerator random) {
+    long ceiling = Math.min(1L << Math.min(failures++, 16), timeouts.ticksIn(LONGEST_GAP));
     dueAt = dialledAt + random.nextLong(ceiling / 2, ceiling + 1);
+  }
+
+  public void hurry() {
+    dueAt = Math.min(dueAt, dialledAt + timeouts.ticksIn(LONGEST_GAP_IF_URGENT));
   }
 
   /** The peer has answered, or a watcher has heard from it. */

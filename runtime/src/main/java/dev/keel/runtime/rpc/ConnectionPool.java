@@ -134,6 +134,15 @@ public final class ConnectionPool {
     connection(peer).tell(notice);
   }
 
+  /** Stops dialling an address, and refuses the calls that were waiting for that. */
+  public void abandonDial(Address address) {
+    PeerConnection connection = byAddress.get(address);
+    if (connection != null && !connection.isUp()) {
+      byAddress.remove(address);
+      connection.close();
+    }
+  }
+
   public boolean isUp(DiskId peer) {
     PeerConnection connection = byDisk.get(peer);
     return connection != null && connection.isUp();

@@ -87,6 +87,9 @@ final class PeerConnection implements Connection.Handler {
   <R> void call(Request<R> request, Callback<R> done) {
     usedAt = now;
     if (isDown()) {
+      if (shared.self() != null) {
+        backoff.hurry();
+      }
       shared.loop().execute(() -> done.fail(unreachable()));
     } else if (socket != null && socket.backlogBytes() > MAX_BACKLOG_BYTES) {
       shared
@@ -179,7 +182,7 @@ final class PeerConnection implements Connection.Handler {
             found -> socket = shared.network().connect(shared.loop(), found, shared.plane(), this));
     send(new Frame.Hello(shared.self(), peer));
     if (state == State.DOWN && socket == null) {
-      backoff.failed(false, shared.loop().random());
+      backoff.failed(shared.loop().random());
     } else {
       detector.pinged();
     }
@@ -308,7 +311,10 @@ final class PeerConnection implements Connection.Handler {
 
   private void fail() {
     closeSocket();
-    backoff.failed(isUrgent(), shared.loop().random());
+    backoff.failed(shared.loop().random());
+    if (isUrgent()) {
+      backoff.hurry();
+    }
     become(State.DOWN);
   }
 

@@ -68,8 +68,8 @@ public final class AntiEntropy {
     }
     // An exchange grows with the cluster, so it grows rarer in step.
     if (round % Math.max(LEAST_ROUNDS_PER_EXCHANGE, members.up().size()) == 0) {
-      members
-          .sample(1, loop.random())
+      members.neighbours(loop.random()).stream()
+          .limit(1)
           .forEach(peer -> gossipProtocol.exchange(peer.address(), Callback.ignore()));
     }
     giveUpIfDisowned();

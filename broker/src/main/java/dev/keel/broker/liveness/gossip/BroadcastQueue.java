@@ -10,7 +10,7 @@ import java.util.SequencedMap;
  * tellings. Fresh news goes first.
  */
 final class BroadcastQueue<K, V> {
-  private static final int MOST_PER_MESSAGE = 32;
+  private static final int MOST_PER_MESSAGE = 64;
 
   private record Item<V>(V word, int told) {}
 

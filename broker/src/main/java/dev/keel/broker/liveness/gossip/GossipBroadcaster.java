@@ -1,40 +1,54 @@
 package dev.keel.broker.liveness.gossip;
 
-import dev.keel.protocol.cluster.MemberState;
+import dev.keel.runtime.Deferred;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 
-/** Hurries news along, ahead of the probes that would carry it anyway. Without news it is idle. */
+/**
+ * Pushes this broker's own news to its neighbours at once. Nothing is pushed further: from there it
+ * rides on the probes, so one event costs the same few frames in a cluster of any size.
+ */
 public final class GossipBroadcaster {
-  private static final Duration GAP = Duration.ofMillis(25);
-  private static final Duration PATIENCE = Duration.ofMillis(500);
-  private static final int FANOUT = 3;
+  private static final int PUSHES_PER_WINDOW = 4;
+  private static final Duration WINDOW = Duration.ofMillis(250);
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(500);
 
   private final Loop loop;
   private final MemberList members;
   private final GossipProtocol gossipProtocol;
-  private boolean busy;
+  private final Deferred pushing;
+  private boolean wanted;
+  private int pushesInWindow;
 
   public GossipBroadcaster(Loop loop, MemberList members, GossipProtocol gossipProtocol) {
     this.loop = loop;
+    this.pushing = new Deferred(loop, this::push);
     this.members = members;
     this.gossipProtocol = gossipProtocol;
   }
 
-  public void wake() {
-    if (!busy) {
-      busy = true;
-      loop.defer(this::spread);
-    }
+  public void start() {
+    members.onOwnNews(this::request);
   }
 
-  private void spread() {
-    busy = members.hasNews() && !members.up().isEmpty();
-    if (busy) {
-      for (MemberState peer : members.sample(FANOUT, loop.random())) {
-        gossipProtocol.ping(peer.broker(), PATIENCE, reached -> {});
-      }
-      loop.schedule(GAP, this::spread);
+  private void request() {
+    wanted = true;
+    pushing.request();
+  }
+
+  private void push() {
+    if (wanted && pushesInWindow < PUSHES_PER_WINDOW) {
+      wanted = false;
+      pushesInWindow++;
+      members
+          .neighbours(loop.random())
+          .forEach(peer -> gossipProtocol.ping(peer.broker(), PING_TIMEOUT, reached -> {}));
+      loop.schedule(
+          WINDOW,
+          () -> {
+            pushesInWindow--;
+            push();
+          });
     }
   }
 }

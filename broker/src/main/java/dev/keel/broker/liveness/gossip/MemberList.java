@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -38,6 +39,8 @@ public final class MemberList {
   private final SequencedMap<DiskId, Long> deadSince = new LinkedHashMap<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final LocalHealth doubt = new LocalHealth();
+  private Runnable onOwnNews = () -> {};
+  private @Nullable List<DiskId> neighbours;
   private MemberState self;
   private long round;
 
@@ -48,6 +51,11 @@ public final class MemberList {
 
   public void onChange(Runnable listener) {
     listeners.add(listener);
+  }
+
+  /** Names who hears of news that begins at this broker, and is not passed on from another. */
+  void onOwnNews(Runnable listener) {
+    onOwnNews = listener;
   }
 
   public MemberState self() {
@@ -88,14 +96,15 @@ public final class MemberList {
     return Collections.unmodifiableList(up);
   }
 
-  /** Up to {@code count} of the others that are up, each once, at random. */
-  List<MemberState> sample(int count, RandomGenerator random) {
-    List<MemberState> chosen = new ArrayList<>();
-    for (int i = 0; i < Math.min(count, up.size()); i++) {
-      Collections.swap(up, i, random.nextInt(i, up.size()));
-      chosen.add(requireNonNull(others.get(up.get(i))));
+  /** The {@link GossipNeighbours}, in random order. */
+  List<MemberState> neighbours(RandomGenerator random) {
+    if (neighbours == null) {
+      neighbours = GossipNeighbours.among(up, self.disk());
     }
-    return chosen;
+    List<MemberState> shuffled =
+        new ArrayList<>(neighbours.stream().map(disk -> requireNonNull(others.get(disk))).toList());
+    Collections.shuffle(shuffled, random);
+    return shuffled;
   }
 
   public List<LeaderHint> leaders() {
@@ -106,10 +115,6 @@ public final class MemberList {
     return leaders.get(vnode);
   }
 
-  boolean hasNews() {
-    return !rumorNews.isEmpty() || !leaderNews.isEmpty();
-  }
-
   List<MemberState> tellMemberStates() {
     return rumorNews.tell(tellings());
   }
@@ -118,7 +123,25 @@ public final class MemberList {
     return leaderNews.tell(tellings());
   }
 
-  public void hear(LeaderHint hint) {
+  /** What one of this broker's own replicas knows of its leader. */
+  public void leaderIs(LeaderHint hint) {
+    LeaderHint before = leaders.get(hint.vnode());
+    hear(hint);
+    if (!Objects.equals(before, leaders.get(hint.vnode()))) {
+      onOwnNews.run();
+    }
+  }
+
+  /** This broker's own probe has failed. */
+  void suspect(MemberState target) {
+    MemberState before = others.get(target.disk());
+    hear(target.with(Health.SUSPECT));
+    if (!Objects.equals(before, others.get(target.disk()))) {
+      onOwnNews.run();
+    }
+  }
+
+  void hear(LeaderHint hint) {
     LeaderHint known = leaders.get(hint.vnode());
     if (known == null || hint.term().isAfter(known.term())) {
       leaders.put(hint.vnode(), hint);
@@ -201,6 +224,7 @@ public final class MemberList {
 
   private void become(MemberState newSelf) {
     self = newSelf;
+    onOwnNews.run();
     rumorNews.add(self.disk(), self);
     changed();
   }
@@ -209,6 +233,10 @@ public final class MemberList {
     DiskId disk = memberState.disk();
     if (memberState.isUp() && !isUp(disk)) {
       up.add(disk);
+      neighbours = null;
+      if (GossipNeighbours.isAmong(disk, up, self.disk())) {
+        onOwnNews.run(); // A new neighbour must be introduced to the others.
+      }
     }
     others.put(disk, memberState);
     suspectSince.remove(disk);
@@ -222,6 +250,7 @@ public final class MemberList {
       rumorNews.add(disk, memberState);
     } else {
       up.remove(disk);
+      neighbours = null;
       deadSince.put(disk, round);
     }
     changed();
@@ -232,7 +261,7 @@ public final class MemberList {
   }
 
   private int tellings() {
-    return 3 * doublings();
+    return GossipNeighbours.COUNT + 2 * doublings();
   }
 
   private int roundsOfSuspicion() {

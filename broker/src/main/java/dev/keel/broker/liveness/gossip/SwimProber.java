@@ -10,7 +10,6 @@ import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -45,8 +44,7 @@ public final class SwimProber {
 
   public void probeNext() {
     if (unprobed.isEmpty()) {
-      unprobed.addAll(members.up());
-      Collections.shuffle(unprobed, loop.random());
+      members.neighbours(loop.random()).forEach(peer -> unprobed.add(peer.disk()));
     }
     MemberState target = unprobed.isEmpty() ? null : members.of(unprobed.removeLast());
     if (target != null && target.isUp()) {
@@ -76,7 +74,7 @@ public final class SwimProber {
 
   private void askOthers(MemberState target) {
     List<MemberState> helpers =
-        members.sample(HELPERS + 1, loop.random()).stream()
+        members.neighbours(loop.random()).stream()
             .filter(helper -> !helper.disk().equals(target.disk()))
             .limit(HELPERS)
             .toList();
@@ -96,6 +94,6 @@ public final class SwimProber {
     if (!answers.contains(Result.ok(new ClusterRequest.Probed(false)))) {
       members.doubt().raise();
     }
-    members.hear(target.with(MemberState.Health.SUSPECT));
+    members.suspect(target);
   }
 }

@@ -80,7 +80,8 @@ public final class SegmentOpener {
             done::ok, failure -> sealer.roll(topic, range, replaced -> done.fail(askAgain))));
   }
 
-  private void sendOpen(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
+  /** Asks the writer how far it is, and does nothing about a failure. */
+  public void sendOpen(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
     if (sealer.isSealing(range)) {
       done.refuse(ErrorCode.MOVED, "The segment is being sealed.");
       return;

@@ -8,7 +8,8 @@ import dev.keel.broker.topic.state.Topic;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.SegmentId;
-import java.util.Optional;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Rolls all the segments of a failed writer together, so that they share Raft entries and fsyncs,
@@ -23,6 +24,7 @@ public final class WriterFailover {
   private final SegmentSealer sealer;
   private final SegmentOpener opener;
   private final ReplicaTaskRunner taskRunner;
+  private final Set<DiskId> beingChecked = new HashSet<>();
 
   public WriterFailover(
       TopicContext context,
@@ -37,10 +39,29 @@ public final class WriterFailover {
 
   /** Handles a client's report that the writer of this segment has failed. */
   public void onWriterSuspected(SegmentId segment) {
-    Optional.ofNullable(context.topics().find(segment.topic()))
-        .flatMap(topic -> topic.rangeOf(segment))
-        .filter(range -> !sealer.isSealing(range))
-        .ifPresent(range -> failOverIfDown(range.writer()));
+    Topic topic = context.topics().find(segment.topic());
+    if (topic != null) {
+      topic
+          .rangeOf(segment)
+          .filter(range -> !sealer.isSealing(range))
+          .ifPresent(range -> checkWriter(topic, range));
+    }
+  }
+
+  /** In a large cluster this broker seldom has a connection to the writer yet. */
+  private void checkWriter(Topic topic, ActiveRange range) {
+    DiskId writer = range.writer();
+    if (context.replicas().isDown(writer)) {
+      failOverIfDown(writer);
+    } else if (beingChecked.add(writer)) {
+      opener.sendOpen(
+          topic,
+          range,
+          answer -> {
+            beingChecked.remove(writer);
+            failOverIfDown(writer);
+          });
+    }
   }
 
   /**

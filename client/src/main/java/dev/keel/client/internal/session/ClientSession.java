@@ -140,8 +140,7 @@ public final class ClientSession {
     switch (request) {
       case TopicRequest<R> aboutTopic -> discovery.findVnode(aboutTopic.topic().value(), found);
       case GroupRequest<R> aboutGroup -> discovery.findVnode(aboutGroup.group().value(), found);
-      case VnodeRequest.Whole<R> whole ->
-          view(done.delegateFailure(view -> found.ok(whole.vnode())));
+      case VnodeRequest.ById<R> byId -> view(done.delegateFailure(view -> found.ok(byId.vnode())));
     }
   }
 

@@ -2,8 +2,6 @@ package dev.keel.client.internal.session;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.client.session.HedgedRequest;
-import dev.keel.client.session.RoutingTable;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;

@@ -1,4 +1,4 @@
-package dev.keel.client.session;
+package dev.keel.client.internal.session;
 
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Routes;
