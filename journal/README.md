@@ -62,6 +62,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Failure detection and failover
 
+- [One failure detector](failure-detector.md): the collapse at 400 brokers, and watchers in place of broadcasts.
 - [Routes and suspicion](routes-and-suspicion.md): one route for each vnode, and suspicion by connection.
 - [Relaying](relaying-around-a-broken-link.md): a call goes through a replica when the leader cannot be reached directly.
 - [Minority detection](counting-the-reachable.md): a broker pings the whole roster only when in doubt.

@@ -20,6 +20,8 @@ import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
@@ -219,9 +221,30 @@ public final class VnodeHost {
       if (predecessor != null && context.replicas().isDown(predecessor)) {
         leader.takeOverFrom(predecessor);
       } else if (predecessor != null) {
-        leader.coordinator().afterHandover();
-        watchPredecessor(predecessor);
+        askPredecessor(predecessor, leader);
       }
+    }
+
+    /**
+     * An election can end before the connection to a failed leader does, so only an answer shows a
+     * handover.
+     */
+    private void askPredecessor(DiskId former, VnodeLeader leader) {
+      context
+          .replicas()
+          .call(
+              former,
+              new DataRequest.ReadClock(),
+              answer -> {
+                if (!leader.equals(led.get(vnode))) {
+                  return;
+                }
+                if (answer instanceof Result.Ok) {
+                  leader.coordinator().afterHandover();
+                } else {
+                  leader.takeOverFrom(former);
+                }
+              });
     }
 
     @Override

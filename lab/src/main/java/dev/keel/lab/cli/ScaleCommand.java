@@ -1,7 +1,7 @@
 package dev.keel.lab.cli;
 
-import dev.keel.lab.scale.Disturbance;
-import dev.keel.lab.scale.ScaleRun;
+import dev.keel.lab.cluster.scale.Disturbance;
+import dev.keel.lab.cluster.scale.ScaleRun;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

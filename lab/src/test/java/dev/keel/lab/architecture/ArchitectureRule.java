@@ -64,8 +64,6 @@ enum ArchitectureRule {
           .and()
           .doNotHaveSimpleName("package-info")
           .and()
-          .doNotHaveSimpleName("Lookout") // The two ends of the heartbeat relay.
-          .and()
           .resideOutsideOfPackages("dev.keel.lab..", "dev.keel.simulator..")
           .should(new UniqueSimpleNames())),
 

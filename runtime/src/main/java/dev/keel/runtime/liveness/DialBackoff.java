@@ -8,9 +8,9 @@ public final class DialBackoff {
   /** A busy peer is slow to accept, and a second dial would only cost it a second handshake. */
   private static final Duration DIAL_TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration LONGEST_GAP = Duration.ofSeconds(2);
+  private static final Duration LONGEST_GAP = Duration.ofSeconds(4);
 
-  /** For a peer that a broker watches or is calling, since others wait for that broker in turn. */
+  /** For a peer that is being called, or that a broker watches on behalf of others. */
   private static final Duration LONGEST_GAP_IF_URGENT = Duration.ofMillis(400);
 
   private final ConnectionTimeouts timeouts;

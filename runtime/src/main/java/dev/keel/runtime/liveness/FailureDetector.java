@@ -65,6 +65,7 @@ public final class FailureDetector {
   private long heardAt;
   private long sentAt;
   private long pingedAt = NEVER;
+  private long reportedAt;
   private long mistakenUntil;
   private long doubledUntil;
 
@@ -91,9 +92,7 @@ public final class FailureDetector {
   /** Takes a watcher's report. */
   public Action reported(boolean responsive) {
     report = responsive ? Report.RESPONSIVE : Report.UNRESPONSIVE;
-    if (isSuspectedForTooLong()) {
-      return Action.GIVE_UP;
-    }
+    reportedAt = now;
     return !responsive && pingedAt == NEVER ? Action.PING : Action.NONE;
   }
 
@@ -153,7 +152,7 @@ public final class FailureDetector {
     return report == Report.UNRESPONSIVE
         && doublings == 0
         && pingedAt != NEVER
-        && now - pingedAt >= timeouts.giveUpSuspected();
+        && now - Math.max(pingedAt, reportedAt) >= timeouts.giveUpSuspected();
   }
 
   private boolean isPingDue(Interest interest) {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The calling end of a connection to one broker. When that fails, it dials again by itself. */
 final class PeerConnection implements Connection.Handler {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
+  private static final Duration WATCHER_DELAY = Duration.ofSeconds(1);
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
   private static final Failure REQUEST_TOO_LARGE =
       Failure.refused(ErrorCode.TOO_LARGE, "The request is too large to send.");
@@ -72,6 +73,7 @@ final class PeerConnection implements Connection.Handler {
   // In ticks.
   private long now;
   private long usedAt;
+  private long calledUntil;
   private long keptAliveAt = Long.MIN_VALUE;
 
   PeerConnection(Shared shared, @Nullable DiskId peer, Supplier<Optional<Address>> address) {
@@ -86,10 +88,9 @@ final class PeerConnection implements Connection.Handler {
 
   <R> void call(Request<R> request, Callback<R> done) {
     usedAt = now;
+    calledUntil = now + shared.timeouts().ticksIn(IDLE_LIMIT);
     if (isDown()) {
-      if (shared.self() != null) {
-        backoff.hurry();
-      }
+      backoff.hurry();
       shared.loop().execute(() -> done.fail(unreachable()));
     } else if (socket != null && socket.backlogBytes() > MAX_BACKLOG_BYTES) {
       shared
@@ -131,13 +132,21 @@ final class PeerConnection implements Connection.Handler {
     return wentSilent;
   }
 
-  /** Whether a watcher's report would spare it pings, or shorten a wait. */
+  /**
+   * Whether to dial a watcher. A client waits a moment first, so that a crowd's own dials go ahead.
+   */
   boolean needsWatcher() {
-    return state != State.DOWN && detector.isSlow();
+    return state != State.DOWN
+        && (detector.isSlow()
+            || (reliesOnWatcher() && now >= shared.timeouts().ticksIn(WATCHER_DELAY)));
   }
 
-  boolean isWatched() {
-    return watches > 0;
+  /**
+   * Whether this is a client's connection that is in use, and not one that it keeps only for
+   * reports.
+   */
+  boolean reliesOnWatcher() {
+    return shared.self() == null && (watches > 0 || now < calledUntil);
   }
 
   void addWatches(int change) {

@@ -6,9 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one connection the reports of a watcher of its peer. It subscribes at once if the pool is
- * connected to a watcher anyway. Otherwise it dials one when the peer is first silent for long
- * enough to be pinged. So a report goes only to those who have dealings with its subject.
+ * Gets one connection the reports of a watcher of its peer, so a report goes only to those who have
+ * dealings with its subject. It subscribes at once if the pool is connected to a watcher anyway.
+ * Otherwise a client dials one for each connection that it uses, and a broker only when its peer is
+ * slow.
  */
 final class WatcherSubscription {
   private final ConnectionPool pool;
@@ -30,7 +31,7 @@ final class WatcherSubscription {
   void tick() {
     if (watcher == null) {
       subscribe();
-    } else if (connection.isWatched()) {
+    } else if (connection.reliesOnWatcher()) {
       watcher.keepAlive();
     }
   }

@@ -104,19 +104,42 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     }
   }
 
-  /** A view grows with the cluster, so only administration asks for one. */
+  /**
+   * A view grows with the cluster, so only administration asks for one. A minority's view is out of
+   * date, and would not fit the answers of the leaders beyond the partition, so it is taken only if
+   * no other broker answers.
+   */
   void fetchView(Callback<ClusterView> done) {
+    List<ClusterView> ofMinority = new ArrayList<>();
+    Function<ClusterView, Result<ClusterView>> accept =
+        fresh -> {
+          if (fresh.inMinority()) {
+            ofMinority.add(fresh);
+            return Result.failed(Failure.MINORITY);
+          }
+          return Result.ok(fresh);
+        };
     ask(
         List.of(),
         seeds,
         new ClusterRequest.View(),
-        fresh -> take(Routes.allIn(fresh)).map(taken -> fresh),
-        done.delegateFailure(
-            fresh -> {
+        accept,
+        result ->
+            done.complete(
+                (result instanceof Result.Ok || ofMinority.isEmpty()
+                        ? result
+                        : Result.ok(ofMinority.getFirst()))
+                    .then(this::take)));
+  }
+
+  private Result<ClusterView> take(ClusterView fresh) {
+    return take(Routes.allIn(fresh))
+        .map(
+            taken -> {
               view = fresh;
               session.router().update(fresh);
-              done.ok(fresh);
-            }));
+              return fresh;
+            });
   }
 
   /**
@@ -216,7 +239,7 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
         knownBrokers(!refreshing),
         shuffled(seeds),
         request,
-        this::take,
+        (Routes routes) -> take(routes),
         result -> {
           inFlight = false;
           if (refreshing) {

@@ -33,6 +33,15 @@ class MinorityTest {
   private final RawClient probe = new RawClient(cluster);
 
   @Test
+  void anOperatorWhoseFirstSeedIsInTheMinoritySeesTheMajoritysView() {
+    SimCluster small = new SimCluster(1);
+    small.isolate(small.brokers().getFirst());
+    small.runFor(Duration.ofSeconds(6));
+
+    assertThat(small.await(small.admin().clusterStatus()).view().inMinority()).isFalse();
+  }
+
+  @Test
   void aWriterRefusesRecordsThoughItHasAFollowerAndTakesThemAfterTheHeal() {
     cluster.publish("arrivals", "a1");
     var writer = cluster.withDisk(segment.placement().writer());

@@ -199,11 +199,19 @@ class PermitTest {
     cutOffAllBut(0);
     var dropFollower =
         new DataRequest.DropFollower(segment.id(), segment.placement().followers().getFirst());
-    ClusterMap map = cluster.await(cluster.admin().view()).map();
-    map.replicasOf(map.ring().ownerOf(topic)).stream()
-        .map(cluster::withDisk)
-        .filter(relay -> !relay.equals(writer))
-        .forEach(relay -> cluster.world().cut(writer.machine(), relay.machine()));
+    // The vnode must not hear of it. Cutting the writer off from its relays too would leave it in a
+    // minority.
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (sent.from().equals(writer.machine().name())
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof Request.Relay<?> relay
+                  && relay.request() instanceof TopicRequest.ReplaceFollower) {
+                sent.hold(Duration.ofMinutes(1));
+              }
+            });
     cluster.await(RawClient.posingAsBroker(cluster).send(writer, dropFollower));
 
     join();

@@ -1,4 +1,4 @@
-package dev.keel.lab.scale;
+package dev.keel.lab.cluster.scale;
 
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;

@@ -1,4 +1,4 @@
-package dev.keel.lab.scale;
+package dev.keel.lab.cluster.scale;
 
 import dev.keel.client.Delivery;
 import dev.keel.client.GroupConsumer;

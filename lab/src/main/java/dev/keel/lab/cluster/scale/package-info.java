@@ -3,6 +3,6 @@
  * connection costs CPU time. It shows whether trouble ends when its cause does.
  */
 @NullMarked
-package dev.keel.lab.scale;
+package dev.keel.lab.cluster.scale;
 
 import org.jspecify.annotations.NullMarked;

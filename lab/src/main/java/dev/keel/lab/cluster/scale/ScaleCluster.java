@@ -1,4 +1,4 @@
-package dev.keel.lab.scale;
+package dev.keel.lab.cluster.scale;
 
 import dev.keel.client.KeelClient;
 import dev.keel.lab.cluster.harness.SimBroker;

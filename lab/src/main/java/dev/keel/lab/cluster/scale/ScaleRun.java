@@ -1,4 +1,4 @@
-package dev.keel.lab.scale;
+package dev.keel.lab.cluster.scale;
 
 import java.time.Duration;
 import java.util.Locale;
