@@ -9,3 +9,9 @@ A figure in `README.md` or `docs/` either has its raw result here, or is marked 
 | `overload-scenarios-before.txt`, `overload-scenarios-after.txt` | [Three overloaded scenarios](../overload.md#the-race-for-room), each held fixed while the seed varied. That was done by replacing the `Simulation`'s scenario, so the replay commands in them give other runs |
 | `stalling-minority.txt` | [`MajoritySamplerTest`](../counting-the-reachable.md), with 400 seeds in place of 25 |
 | `simulate-after-admission-queue.txt` | `simulate --seed 1 --runs 2500`, at e470320 with the admission queue and the proof of majority |
+
+## Beside Kafka
+
+`beside-kafka.jsonl` has one line for each run of `bin/keel-lab bench workloads/WORKLOAD.json --system SYSTEM --seed SEED --json` at 127a437, in the order run, on an otherwise idle
+virtual machine that each line describes. `jq` kept the scalar figures, to two decimals, and for the failover each second's p99, to a millisecond.
+The host's own count of the seconds that the virtual CPUs waited, in the same order: 225.94, 7.93, 44.26, 0.62, 16.68, 1.66, 260.98, 2.48, 54.63, 7.49, 134.94, 3.34.
