@@ -1,6 +1,6 @@
 # Raw results
 
-A figure in `README.md` or `docs/` either has its raw result here, or is marked there as having none. The output of the tunings' benchmarks, and of the long
+A figure in `README.md` or `docs/` must have its raw result here. The output of the tunings' benchmarks, and of the long
 `simulate` and `chaos` runs up to e470320, was not kept: the journal has only the figures that were copied from it.
 
 | File | What ran |
