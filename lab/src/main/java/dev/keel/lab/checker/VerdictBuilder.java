@@ -26,7 +26,7 @@ final class VerdictBuilder implements RuleContext {
   public void report(ViolationKind kind, Supplier<String> evidence) {
     breach(
         switch (kind) {
-          case LOST -> Promise.NO_LOSS;
+          case LOST, UNREADABLE -> Promise.NO_LOSS;
           case INVENTED -> Promise.NO_INVENTION;
           case STORED_TWICE, VANISHED -> Promise.STORED_ONCE;
           case LOG_OUT_OF_ORDER -> Promise.ACKNOWLEDGMENT_ORDER;

@@ -10,10 +10,12 @@ import dev.keel.lab.checker.rules.ViolationKind;
 import dev.keel.protocol.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -36,6 +38,9 @@ final class KeyBucket implements RuleContext {
   private final List<ScheduledEvent> events = new ArrayList<>();
   private long[] ids = new long[0];
 
+  /** Whether the key being checked is of a topic that the audit could not read. */
+  private boolean auditFellShort;
+
   KeyBucket(AnalysisContext run, int number, LatencyAccumulator accumulator) {
     this.run = run;
     this.number = number;
@@ -49,7 +54,8 @@ final class KeyBucket implements RuleContext {
 
   @Override
   public void report(ViolationKind kind, Supplier<String> evidence) {
-    accumulator.breaches.add(kind, evidence);
+    boolean missing = kind == ViolationKind.LOST || kind == ViolationKind.VANISHED;
+    accumulator.breaches.add(missing && auditFellShort ? ViolationKind.UNREADABLE : kind, evidence);
   }
 
   /** How much memory {@link #judge} may take. */
@@ -64,12 +70,15 @@ final class KeyBucket implements RuleContext {
     ids = events.stream().mapToLong(event -> event.id).toArray();
     read(Rows.SENT, this::sent);
     read(Rows.AUDITED, this::audited);
+    Set<Integer> unreadable = new HashSet<>();
+    read(Rows.UNREADABLE, row -> unreadable.add(row.nextInt()));
     // A hot key with many readers is judged a few subscriptions at a time, and at least one.
     int passes = (int) (rows(Rows.DELIVERED) / Math.max(LEAST_DELIVERIES_AT_ONCE, ids.length)) + 1;
     for (int pass = 0; pass < passes; pass++) {
       judgeReadings(pass, passes);
     }
     for (KeyEvents key : keys.values()) {
+      auditFellShort = unreadable.contains(key.topic);
       key.check(this);
       key.sent().forEach(accumulator::event);
     }

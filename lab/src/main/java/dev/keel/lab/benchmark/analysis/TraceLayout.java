@@ -23,7 +23,8 @@ record TraceLayout(int buckets, long fingerprint) {
     SCHEDULED,
     SENT,
     DELIVERED,
-    AUDITED
+    AUDITED,
+    UNREADABLE
   }
 
   private static final int KINDS = Rows.values().length;

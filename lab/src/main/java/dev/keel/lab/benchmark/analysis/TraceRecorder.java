@@ -106,6 +106,11 @@ public final class TraceRecorder implements AutoCloseable {
     trace.add(layout.stream(Rows.AUDITED, topic, key), event, topic, key);
   }
 
+  /** The audit could not read all of a key's topic, so what it lacks need not be lost. */
+  public void unreadable(int topic, int key) {
+    trace.add(layout.stream(Rows.UNREADABLE, topic, key), topic);
+  }
+
   /** A record failed its checksum, or could not be decoded. */
   public void invented(String what) {
     int length = Math.min(what.length(), LONGEST_DESCRIPTION);

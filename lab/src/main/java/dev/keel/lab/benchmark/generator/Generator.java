@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -125,12 +126,22 @@ public final class Generator {
                           for (Population.Topic topic = topics.poll();
                               topic != null;
                               topic = topics.poll()) {
-                            context.clients.audit(topic.name(), this::audited);
+                            audit(topic);
                           }
                         }))
             .toList();
     for (Thread auditor : auditors) {
       auditor.join();
+    }
+  }
+
+  private void audit(Population.Topic topic) {
+    try {
+      context.clients.audit(topic.name(), this::audited);
+    } catch (CompletionException unavailable) {
+      int number = context.payloads.numberOf(topic.name());
+      IntStream.range(0, context.population.workload().keysPerTopic())
+          .forEach(key -> context.recorder.unreadable(number, key));
     }
   }
 

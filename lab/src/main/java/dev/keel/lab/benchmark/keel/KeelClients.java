@@ -21,13 +21,12 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.real.RealHost;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -39,6 +38,7 @@ final class KeelClients implements SystemClients {
   private static final ProducerOptions UNTIL_THE_END =
       ProducerOptions.DEFAULT.withTimeout(Duration.ofHours(1));
   private static final Duration JOIN_LIMIT = Duration.ofMinutes(2);
+  private static final int SEEDS = 3;
   private static final int AUDIT_BATCH = 10_000;
 
   private record Tapped(InternalClient keel, InterceptingNetwork tap) {}
@@ -103,6 +103,8 @@ final class KeelClients implements SystemClients {
   @Override
   public void audit(String topic, Sink sink) {
     InternalClient keel = client(Thread.currentThread().getName()).keel();
+    // This fails if any range has no writer, where a read would only come up short.
+    persist(() -> keel.read(topic, Start.LATEST)).close();
     Start from = Start.EARLIEST;
     for (boolean more = true; more; ) {
       Start start = from;
@@ -181,8 +183,12 @@ final class KeelClients implements SystemClients {
           int sharing = number < loops.size() ? loops.size() : Math.ceilDiv(2 * loops.size(), 3);
           Loop loop = loops.get(number % sharing);
           InterceptingNetwork tap = new InterceptingNetwork(loop, host.network(), totals);
-          List<Address> seeds = new ArrayList<>(brokers);
-          Collections.rotate(seeds, number);
+          // Neighbours on the roster seldom share a machine or a zone.
+          int first = ThreadLocalRandom.current().nextInt(brokers.size());
+          List<Address> seeds =
+              IntStream.range(first, first + Math.min(SEEDS, brokers.size()))
+                  .mapToObj(i -> brokers.get(i % brokers.size()))
+                  .toList();
           return new Tapped(InternalClient.on(loop, tap, seeds), tap);
         });
   }

@@ -56,7 +56,7 @@ final class KeelOperator implements SystemOperator {
           attempt(
               admin.initCluster(
                   brokers.size(),
-                  brokers.size() > 64 ? 256 : 64,
+                  Math.max(64, brokers.size()),
                   ClusterMap.DEFAULT_MAX_RECORD_BYTES));
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
     }

@@ -7,6 +7,8 @@ public enum ViolationKind {
   /** Stored or delivered, but never sent, not yet sent, refused, damaged or not subscribed to. */
   INVENTED,
   STORED_TWICE,
+  /** Missing from an audit that could not read its topic. It may still be on a disk. */
+  UNREADABLE,
   /** Delivered, but not in the audit. */
   VANISHED,
   /**

@@ -31,6 +31,14 @@ class LogCheckTest {
   private final Planned first = history.events.getFirst();
 
   @Test
+  void oneThatCouldNotBeReadIsNotCalledLost() {
+    history.log.remove(first);
+    history.makeUnreadable(first);
+
+    assertThat(breaches()).isEqualTo(Map.of(ViolationKind.UNREADABLE, 1L));
+  }
+
+  @Test
   void anAcknowledgedEventMustBeStored() {
     history.log.remove(first);
 

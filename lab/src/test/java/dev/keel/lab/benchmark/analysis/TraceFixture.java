@@ -125,6 +125,10 @@ final class TraceFixture {
     rows.add(row);
   }
 
+  void makeUnreadable(Planned event) {
+    rows.add(recorder -> recorder.unreadable(event.topic(), event.key()));
+  }
+
   Scores judge(Path folder) {
     return judge(folder, 0);
   }
