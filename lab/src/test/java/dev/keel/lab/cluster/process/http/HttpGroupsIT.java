@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.HttpMember;
 import dev.keel.lab.cluster.process.fixture.HttpScript;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -57,7 +57,9 @@ class HttpGroupsIT {
 
     assertThat(first.with("fetch", Map.of()).problem()).isEqualTo("409 STALE_GENERATION refused");
     assertThat(first.with("commit", Map.of()).problem()).isEqualTo("409 STALE_GENERATION unknown");
-    assertThat(second.with("commit", Collections.singletonMap("cursor", null)).problem())
+    Map<String, Object> bareRelease = new HashMap<>(Map.of("release", true));
+    bareRelease.put("cursor", null);
+    assertThat(second.with("commit", bareRelease).problem())
         .isEqualTo("409 STALE_GENERATION refused");
     assertThat(first.heartbeat().get("revoking").asBoolean()).isFalse();
     second.heartbeat();

@@ -151,11 +151,12 @@ class CommitCoverageTest {
     cluster.await(commit(gone, cursor, false));
     cluster.runFor(Member.SESSION_TIMEOUT.minusSeconds(1));
     SimBroker coordinator = cluster.coordinatorOf("billing");
-    Duration oneWay = Duration.ofMillis(200);
+    // A round trip outlasts a tick, and is too short to cause an election.
+    Duration oneWay = Duration.ofMillis(75);
     for (SimBroker other : cluster.othersThan(coordinator)) {
       cluster.world().setLatency(coordinator.machine(), other.machine(), oneWay, oneWay);
     }
-    cluster.runFor(Duration.ofMillis(1_175));
+    cluster.runFor(Duration.ofMillis(1_125));
 
     assertFails(calls.commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
   }
