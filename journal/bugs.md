@@ -150,3 +150,4 @@
 | A `GroupConsumer`'s commit failed as unknown, with no fault, if 16 handovers had followed its release. An HTTP member was told unknown where its kept keys proved a refusal. | The checker forbade the library only a *refused* `NOT_OWNER`, and `simulate` has few handovers between a poll and its commit. | The library leaves released keys out of a commit, and the coordinator judges the whole cursor. The checker forbids both outcomes. | `CommitCoverageTest`, `BillingPromisesTest` |
 | After a topic was made again, a fetch went on from a cursor that was ahead of an early release, and the next commit billed records that another member had billed. | The fetch checked only the topics of the current assignment, and no story combined the two. | It checks every topic of the cursor. | `CommitCoverageTest` |
 | Nothing refused new topics or groups on a full disk, so they could use up the space that a deletion needs. | The full-disk drill made its metadata before it filled the disks. | A broker gossips that it is full for metadata, and its vnodes' leaders refuse them with `DISK_FULL`. | `FullDiskClusterTest` |
+| If both lost replicas of a revived range returned, the acknowledged records beyond its end were dropped unreported. | The audit took matching watermarks to prove a tail unacknowledged, which holds only for a seal by a majority. The story of their return looked only at what readers get. | A revived segment's tails are [never audited](orphaned-tails.md), and stay until an operator discards them. | `OfflineRangeTest` |

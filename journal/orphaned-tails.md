@@ -21,7 +21,7 @@ No rival was built. These were reasoned through:
 - **A tail is dropped** if the holder has no mark that shows the rollback and no other broker has exposed it yet. The holder may have crashed within a second of
   hearing the mark, or the rollback may be of a writer's last flush alone.
 - **A tail is deleted unseen** if its topic's retention passes it while the holder is still away.
-- **After `keel topic revive`** the loss was accepted, and the tails are dropped if both lost replicas return.
+- **After `keel topic revive`** no audit is made, since its seal heard from no majority. So every tail is reported, even one that nobody acknowledged, and once for each holder.
 - A rollback also takes back Raft entries. Nothing here recovers those.
 
 `OrphanedTailTest` tells the stories, and `OrphanCommandsIT` runs the commands against real brokers.

@@ -10,9 +10,16 @@ import java.util.List;
  * @param from the sealed end
  * @param to the end of the holder's copy
  * @param peers the segment's other replicas, whose lengths decided the sealed end
+ * @param revived whether an operator let the seal end without a majority
  */
 public record OrphanedTail(
-    TopicName topic, SegmentId segment, long from, long to, DiskId holder, List<DiskId> peers) {
+    TopicName topic,
+    SegmentId segment,
+    long from,
+    long to,
+    DiskId holder,
+    List<DiskId> peers,
+    boolean revived) {
   /** The name by which an operator refers to this tail. */
   public String name() {
     return topic + "/" + segment.number() + "/" + holder;

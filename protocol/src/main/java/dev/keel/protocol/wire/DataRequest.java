@@ -111,9 +111,12 @@ public sealed interface DataRequest<R> extends Request<R> {
   /**
    * A {@link FillCopy} up to the committed end, after which the replica can forget the producers. A
    * copy that is longer is kept as it is, and one with no records is deleted.
+   *
+   * @param revived whether the end was taken without a majority. The vnode reads it back when the
+   *     task finishes, since it keeps no other record of a segment that was sealed empty
    */
   @Tag(109)
-  record CompleteCopy(SegmentId id, long start, long end, List<DiskId> replicas)
+  record CompleteCopy(SegmentId id, long start, long end, List<DiskId> replicas, boolean revived)
       implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
 
   /**

@@ -29,6 +29,8 @@ import java.util.Set;
  * holder has of it, the tail is the unacknowledged one of a failed writer, and is dropped. A peer
  * that does not match is quarantined, and so becomes a lost disk. A lost disk can prove nothing,
  * and then the tail is reported and kept until an operator discards it.
+ *
+ * <p>So is every tail of a revived segment, whose seal did not hear from a majority.
  */
 public final class OrphanAudit {
   private static final int READ_BYTES = 512 << 10;
@@ -47,13 +49,13 @@ public final class OrphanAudit {
   public List<OrphanedTail> suspects() {
     var map = context.view().get().map();
     return context.topics().orphans().all().stream()
-        .filter(tail -> !tail.peers().stream().allMatch(map::isServing))
+        .filter(tail -> tail.revived() || !tail.peers().stream().allMatch(map::isServing))
         .toList();
   }
 
   public void runRound() {
     context.topics().orphans().all().stream()
-        .filter(tail -> context.isUsable(tail.holder()))
+        .filter(tail -> !tail.revived() && context.isUsable(tail.holder()))
         .filter(tail -> tail.peers().stream().allMatch(context::isUsable))
         .collect(
             groupingBy(

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  *     timestamps
  * @param replicas those that it was written to, and any that were added since. A lost disk stays
  *     among them, as it may yet come back with the last copy.
+ * @param revived whether an operator let the seal end without a majority
  */
 public record SealedSegment(
     Segment segment,
@@ -25,7 +26,8 @@ public record SealedSegment(
     long bytes,
     long lastTimestampMillis,
     long sealedByMillis,
-    List<DiskId> replicas)
+    List<DiskId> replicas,
+    boolean revived)
     implements ReplicatedSegment {
   static final long UNDATED = Long.MAX_VALUE;
 
@@ -36,12 +38,12 @@ public record SealedSegment(
 
   /** The replica task that completes a copy of this segment. */
   public CompleteCopy completeCopy() {
-    return new CompleteCopy(id(), segment.start(), end, replicas);
+    return new CompleteCopy(id(), segment.start(), end, replicas, revived);
   }
 
   SealedSegment datedAt(long millis) {
     long credible = Math.min(lastTimestampMillis, millis + TimestampClock.MAX_LEAD_MILLIS);
-    return new SealedSegment(segment, end, bytes, credible, millis, replicas);
+    return new SealedSegment(segment, end, bytes, credible, millis, replicas, revived);
   }
 
   SealedSegment with(DiskId added) {
@@ -54,6 +56,6 @@ public record SealedSegment(
 
   private SealedSegment on(Stream<DiskId> disks) {
     return new SealedSegment(
-        segment, end, bytes, lastTimestampMillis, sealedByMillis, disks.toList());
+        segment, end, bytes, lastTimestampMillis, sealedByMillis, disks.toList(), revived);
   }
 }

@@ -304,13 +304,16 @@ public final class TopicStateMachine {
               summary.bytes(),
               summary.lastTimestampMillis(),
               SealedSegment.UNDATED,
-              range.replicas());
+              range.replicas(),
+              range.reviving());
       topic.sealedSegments().put(kept);
       replicaTasks.addForReplicas(kept, kept.completeCopy());
     } else {
       long start = range.segment().start();
       replicaTasks.addForReplicas(
-          range, new CompleteCopy(range.id(), start, start, range.placement().replicas()));
+          range,
+          new CompleteCopy(
+              range.id(), start, start, range.placement().replicas(), range.reviving()));
     }
   }
 
@@ -323,16 +326,18 @@ public final class TopicStateMachine {
     return APPLIED;
   }
 
-  /** A dropped follower has no committed record that the last placement lacked. */
+  /** A dropped follower has no committed record that a majority of the last placement lacked. */
   private void noteOrphans(CompleteCopy completeCopy, DiskId holder, long copyEnd) {
     SegmentId id = completeCopy.id();
     SealedSegment sealed = sealed(id);
     List<DiskId> placed =
         sealed == null ? completeCopy.replicas() : sealed.segment().placement().replicas();
-    if (placed.contains(holder)) {
+    if (placed.contains(holder) || completeCopy.revived()) {
       TopicName topic = requireNonNull(find(id.topic())).name();
       List<DiskId> peers = placed.stream().filter(disk -> !disk.equals(holder)).toList();
-      orphans.add(new OrphanedTail(topic, id, completeCopy.end(), copyEnd, holder, peers));
+      orphans.add(
+          new OrphanedTail(
+              topic, id, completeCopy.end(), copyEnd, holder, peers, completeCopy.revived()));
     } else {
       deleteCopyUnlessRetained(holder, id);
     }

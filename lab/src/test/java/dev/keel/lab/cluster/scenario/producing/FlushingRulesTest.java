@@ -96,7 +96,8 @@ class FlushingRulesTest {
     slowDown(stranger);
 
     assertWaitsForTheFlush(
-        peer.send(stranger, new CompleteCopy(segment.id(), 0, 1, segment.placement().replicas())));
+        peer.send(
+            stranger, new CompleteCopy(segment.id(), 0, 1, segment.placement().replicas(), false)));
   }
 
   private static void slowDown(SimBroker broker) {

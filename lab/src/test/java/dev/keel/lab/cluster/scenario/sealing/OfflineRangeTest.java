@@ -9,6 +9,7 @@ import dev.keel.client.Page;
 import dev.keel.client.Producer;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
@@ -21,6 +22,7 @@ import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OfflineRange;
+import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.TopicRequest;
@@ -32,6 +34,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of a range's three replicas are lost, while every Raft group keeps its majority. */
 class OfflineRangeTest {
@@ -189,6 +193,33 @@ class OfflineRangeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theirAcknowledgedRecordsAreKeptAsOrphanedTails(boolean revivedEmpty) {
+    if (revivedEmpty) {
+      cluster.readValues(topic, Start.EARLIEST);
+      publishOnlyToTheDoomed();
+    } else {
+      publishWithoutTheSurvivor();
+    }
+    lose(doomed);
+    cluster.await(admin.reviveTopic(topic));
+
+    doomed.forEach(SimBroker::start);
+    cluster.awaitStatus(
+        status -> status.view().map().lost().isEmpty() && status.underReplicated() == 0);
+    cluster.runFor(A_WHILE);
+
+    List<OrphanedTail> tails = cluster.awaitStatus(ClusterStatus::isServing).orphanedTails();
+    assertThat(tails).hasSize(2);
+    for (OrphanedTail tail : tails) {
+      assertThat(valuesOf(cluster.await(admin.readOrphans(tail, tail.from()))))
+          .containsExactly("a2", "a3");
+      cluster.await(admin.discardOrphans(tail));
+    }
+    assertThat(cluster.awaitStatus(ClusterStatus::isServing).orphanedTails()).isEmpty();
+  }
+
   @Test
   void aWriterThatWasOnlyCutOffAcknowledgesNothingWhenItReturns() {
     cluster.publish(topic, "a1");
@@ -236,6 +267,10 @@ class OfflineRangeTest {
   /** All three replicas have a1, and only the doomed have a2 and a3. */
   private void publishWithoutTheSurvivor() {
     cluster.publish(topic, "a1");
+    publishOnlyToTheDoomed();
+  }
+
+  private void publishOnlyToTheDoomed() {
     cluster.runFor(Duration.ofMillis(100));
     cluster.world().partition(List.of(doomed.getFirst().machine()), List.of(survivor.machine()));
     cluster.publish(topic, "a2", "a3");
