@@ -151,3 +151,5 @@
 | After a topic was made again, a fetch went on from a cursor that was ahead of an early release, and the next commit billed records that another member had billed. | The fetch checked only the topics of the current assignment, and no story combined the two. | It checks every topic of the cursor. | `CommitCoverageTest` |
 | Nothing refused new topics or groups on a full disk, so they could use up the space that a deletion needs. | The full-disk drill made its metadata before it filled the disks. | A broker gossips that it is full for metadata, and its vnodes' leaders refuse them with `DISK_FULL`. | `FullDiskClusterTest` |
 | If both lost replicas of a revived range returned, the acknowledged records beyond its end were dropped unreported. | The audit took matching watermarks to prove a tail unacknowledged, which holds only for a seal by a majority. The story of their return looked only at what readers get. | A revived segment's tails are [never audited](orphaned-tails.md), and stay until an operator discards them. | `OfflineRangeTest` |
+| MicroRaft asserted that a candidate applies no entries when the journal asked it for a snapshot during an election, though it had none to apply. | It needs assertions on, and a rewrite of the Raft log within an election. | Patch 22 applies entries only if some are waiting. | `RaftHostRandomTest` |
+| The checker excused a start from a time that passed over a record whenever a later record had a far lower timestamp, even with no clock fault, and even if the lower timestamp was the wrong one. | It was written for timestamps from the future, and tested only with those. | The excuse needs a clock fault before the record was stored, or two wrong clocks at once. | `StartsTest` |

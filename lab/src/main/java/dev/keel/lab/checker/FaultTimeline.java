@@ -75,6 +75,15 @@ final class FaultTimeline {
     return faults(from, to).anyMatch(fault -> fault.harm() == harm);
   }
 
+  /** When a clock first went wrong, or {@link Long#MAX_VALUE} if none did. */
+  long firstWrongClockNanos() {
+    return faults.stream()
+        .filter(fault -> fault.harm() == FaultEffect.CLOCK)
+        .mapToLong(fault -> fault.call().invoked())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Whether two brokers' clocks were wrong at once, which is a majority of some replicas. */
   boolean hadTwoWrongClocks(long from, long to) {
     List<Fault> wrong =

@@ -32,11 +32,11 @@ public final class History {
 
   public Verdict check(LivenessDeadlines deadlines) {
     VerdictBuilder findings = new VerdictBuilder();
-    ObservedLogs logs = new ObservedLogs(this, findings);
+    FaultTimeline faultTimeline = new FaultTimeline(this, deadlines);
+    ObservedLogs logs = new ObservedLogs(this, faultTimeline, findings);
     ClientTraces traces = new ClientTraces(this, logs);
     GroupStarts starts = new GroupStarts(this, logs, traces);
     ObservedTokens observedTokens = new ObservedTokens(this);
-    FaultTimeline faultTimeline = new FaultTimeline(this, deadlines);
     RetentionModel retention = new RetentionModel(this, logs, faultTimeline);
     retention.excuseWhatIsGone();
     new RecordPromises(this, logs, faultTimeline, findings).check();

@@ -8,7 +8,8 @@ final class ObservedLog extends KeyLog<SentRecord> {
   private final TopicKey key;
   private final HighestPositions acknowledged = new HighestPositions();
 
-  private TimestampContradictions contradictions = new TimestampContradictions(List.of());
+  private TimestampContradictions contradictions =
+      new TimestampContradictions(List.of(), Long.MAX_VALUE, false);
 
   ObservedLog(TopicKey key) {
     this.key = key;

@@ -22,7 +22,7 @@ final class ObservedLogs {
   private final Map<String, List<ObservedLog>> topics = new HashMap<>();
   private final Map<String, Integer> producers = new HashMap<>();
 
-  ObservedLogs(History history, VerdictBuilder findings) {
+  ObservedLogs(History history, FaultTimeline faults, VerdictBuilder findings) {
     Map<AppRecord, List<CallRecord>> attempts = new LinkedHashMap<>();
     history
         .all(Produce.class)
@@ -37,9 +37,14 @@ final class ObservedLogs {
         .forEach(each -> add(each.getKey(), each.getValue(), findings));
     history.all(Receiving.class).forEach(page -> take(page, findings));
     history.all(Identify.class).forEach(this::stamp);
+    long firstWrongClockNanos = faults.firstWrongClockNanos();
+    boolean twoWrongClocks = faults.hadTwoWrongClocks(Long.MIN_VALUE, Long.MAX_VALUE);
     for (List<ObservedLog> topic : topics.values()) {
       var contradictions =
-          new TimestampContradictions(topic.stream().flatMap(log -> log.sent().stream()).toList());
+          new TimestampContradictions(
+              topic.stream().flatMap(log -> log.sent().stream()).toList(),
+              firstWrongClockNanos,
+              twoWrongClocks);
       topic.forEach(log -> log.close(contradictions));
     }
   }

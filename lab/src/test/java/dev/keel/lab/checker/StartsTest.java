@@ -111,11 +111,29 @@ class StartsTest {
   })
   void aTimestampFromTheFutureMayBePassedOnlyIfItsRecordIsShownToBeOlder(
       long millis, String read, @Nullable Promise broken) {
-    publish("a9000 a2 a3000");
+    story.during(FaultEffect.CLOCK, "b1", () -> publish("a9000 a2 a3000"));
     story.read("reader", new ReadStart.Time(millis), read);
     story.add(new Finish(story.ok("reader")));
 
     assertBroken("a9000 a2 a3000", broken);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a3000, NO_GAPS", "a2 a3000, NO_WRONG_ANSWERS"})
+  void timestampsThatFallWithNoClockFaultExcuseNothing(String read, Promise broken) {
+    publish("a9000 a2 a3000");
+    story.read("reader", new ReadStart.Time(20_000), read);
+
+    assertBroken("a9000 a2 a3000", broken);
+  }
+
+  @Test
+  void aLaterTimestampFromThePastDoesNotExcusePassingARightOne() {
+    publish("a9000");
+    story.during(FaultEffect.CLOCK, "b1", () -> publish("a2 a3000"));
+    story.read("reader", new ReadStart.Time(20_000), "a3000");
+
+    assertBroken("a9000 a2 a3000", Promise.NO_GAPS);
   }
 
   @Test
