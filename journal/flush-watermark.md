@@ -38,6 +38,9 @@ Both are left to the [peers' marks](rollback-detection.md).
 `OverloadTest.soDoDisksWhoseSorterKeepsUp` failed with the watermark. With the watermark's fsync switched off it still failed on four of six seeds: its sorter
 did not keep up, and its one seed was lucky. It now has settings in which the sorter does, the same assertions, and two seeds.
 
+A review ran the old settings on seeds 1 to 6. Just before the watermark (the parent of 9faa33f), seeds 2 and 6 were refused, and 6,571 to 7,086 records were stored. At f9085cd7, seeds 1, 2 and 4 were, and
+6,410 to 7,184 were stored. So the test was wrong before the change. Those settings stay, in `soDoDisksWhoseSorterIsAtItsLimit`, with every assertion but the one that nothing is refused.
+
 ## How it is tested
 
 `FlushWatermarkTest`, `LostJournalTailTest`, and the fault `LOST_JOURNAL_TAIL` of `simulate`. With the watermark ignored at the start, 10 of seeds 1 to 500

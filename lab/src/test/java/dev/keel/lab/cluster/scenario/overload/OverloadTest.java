@@ -56,7 +56,16 @@ class OverloadTest {
     assertThat(outcome.stored()).isGreaterThan(5_000);
   }
 
-  /** Here the sorter only just keeps up, or just fails to. */
+  /** Here the sorter only just keeps up, or just fails to, so a refusal is no fault. */
+  @Test
+  void soDoDisksWhoseSorterIsAtItsLimit() {
+    Outcome outcome =
+        overloadSlowDisks(1, sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes()));
+
+    assertThat(outcome.stored()).isGreaterThan(5_000);
+  }
+
+  /** The sorter is at its limit here too. */
   @Test
   void disksWithManySmallRetainedJournalFilesKeepTheirPace() {
     assertThat(

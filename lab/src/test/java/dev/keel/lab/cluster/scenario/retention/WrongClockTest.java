@@ -79,6 +79,37 @@ class WrongClockTest {
     assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEmpty();
   }
 
+  @Test
+  void aWritersClockThatWasBehindOnlyUntilTheSealDeletesNothing() {
+    keepFor(A_WEEK);
+    Clock clock = cluster.writerOf(TOPIC).machine().clock();
+    clock.jump(Duration.ofDays(-8));
+    cluster.publish(TOPIC, "a1", "b1");
+    clock.correct();
+
+    cluster.await(cluster.admin().split(TOPIC, Bytes.EMPTY));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactlyInAnyOrder("a1", "b1");
+  }
+
+  @Test
+  void aTimestampFromTheFutureDoesNotStopRetentionAfterARestart() {
+    cluster.createTopic(TOPIC);
+    stampOneRecordAYearAhead();
+    cluster.await(
+        cluster
+            .admin()
+            .alterTopic(TOPIC, old -> old.withRetention(10_000, TopicSettings.UNLIMITED)));
+    cluster.brokers().forEach(SimBroker::restart);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.publish(TOPIC, "b1");
+
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {365, -365})
   void aWriterWhoseClockJumpsStampsWithTheTimeOfTheOthers(int days) {
