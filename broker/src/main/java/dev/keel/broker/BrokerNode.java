@@ -76,7 +76,8 @@ public final class BrokerNode {
             new WatermarkTracker.LoopProgress(controlLoop, storage.raftLogs()::journalUnits),
             new WatermarkTracker.LoopProgress(dataLoop, storage.segments()::journalUnits));
     var addresses =
-        new Membership.Addresses(settings.advertised(), settings.http(), settings.seeds());
+        new Membership.Addresses(
+            settings.advertised(), settings.http(), settings.seeds(), settings.zone());
     var proof = new MajorityProof();
     control =
         new LoopLocal<>(

@@ -2,9 +2,11 @@ package dev.keel.broker;
 
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.Zone;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A broker's startup configuration. It learns everything else from its disk and its peers.
@@ -16,6 +18,7 @@ import java.util.List;
  */
 public record BrokerSettings(
     BrokerId id,
+    @Nullable Zone zone,
     Address listen,
     Address advertised,
     Address http,

@@ -30,6 +30,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.Routes;
+import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -71,7 +72,8 @@ public final class Membership {
    * @param http where it serves HTTP, if it does
    * @param seeds may include its own address
    */
-  public record Addresses(Address address, @Nullable Address http, List<Address> seeds) {}
+  public record Addresses(
+      Address address, @Nullable Address http, List<Address> seeds, @Nullable Zone zone) {}
 
   /**
    * This broker's disk.
@@ -288,7 +290,8 @@ public final class Membership {
    * earlier boots.
    */
   private static MemberState firstMemberState(DiskIdentity identity, Addresses addresses) {
-    var broker = new Broker(identity.broker(), identity.disk(), addresses.address());
+    var broker =
+        new Broker(identity.broker(), identity.disk(), addresses.address(), addresses.zone());
     Boot boot = identity.boot();
     return new MemberState(
         broker,

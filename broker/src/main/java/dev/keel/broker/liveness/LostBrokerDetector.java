@@ -32,10 +32,7 @@ public final class LostBrokerDetector {
   /** Those that have been down for too long, and those that were lost before and are still down. */
   public List<DiskId> lost(ClusterView view) {
     return down(view)
-        .filter(
-            disk ->
-                view.map().lost().contains(disk)
-                    || roundsDown.getOrDefault(disk, 0L) > roundsToLose)
+        .filter(disk -> view.map().isLost(disk) || roundsDown.getOrDefault(disk, 0L) > roundsToLose)
         .toList();
   }
 

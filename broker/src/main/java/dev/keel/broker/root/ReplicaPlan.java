@@ -10,6 +10,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.ZoneRule;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The next map's replica sets while they are being planned, and each broker's resulting load. */
@@ -24,6 +26,7 @@ final class ReplicaPlan {
   private final ClusterMap map;
   private final ClusterView view;
   private final Map<VnodeId, ReplicaSet> replicaSets;
+  private final int rootSize;
 
   /** For each serving disk, in the roster's order, its vnodes once all moves have been made. */
   private final Map<DiskId, Set<VnodeId>> shares = new LinkedHashMap<>();
@@ -35,7 +38,11 @@ final class ReplicaPlan {
     this.view = view;
     this.replicaSets = map.replicaSets();
     map.serving().forEach(broker -> shares.put(broker.disk(), new LinkedHashSet<>()));
-    replicaSets.replaceAll((group, replicaSet) -> withoutStalledMove(replicaSet));
+    this.rootSize =
+        map.zoneRule()
+            .selectRoot(Stream.concat(shares.keySet().stream(), map.awaited().stream()).toList())
+            .size();
+    replicaSets.replaceAll(this::withoutStalledMove);
     replicaSets.keySet().forEach(this::count);
   }
 
@@ -64,15 +71,30 @@ final class ReplicaPlan {
     return isServing(disk) && view.isFit(disk);
   }
 
-  boolean mayJoin(ReplicaSet replicaSet, DiskId disk) {
-    return isFit(disk) && replicaSet.incarnationOf(disk).isEmpty();
+  /** How many replicas a group should have. */
+  int properSize(VnodeId group) {
+    return group.equals(VnodeId.ROOT) ? Math.max(rootSize, ZoneRule.REPLICAS) : ZoneRule.REPLICAS;
+  }
+
+  ZoneRule zoneRule() {
+    return map.zoneRule();
+  }
+
+  /** Whether a disk is new to a group, and its zone has room once {@code out} has left. */
+  boolean admits(VnodeId group, DiskId in, @Nullable DiskId out) {
+    return replicaSet(group).incarnationOf(in).isEmpty() && hasRoomInZone(group, in, out);
+  }
+
+  boolean hasRoomInZone(VnodeId group, DiskId in, @Nullable DiskId out) {
+    List<DiskId> staying =
+        replicaSet(group).disks().stream().filter(disk -> !disk.equals(out)).toList();
+    return zoneRule().admits(staying, in, properSize(group));
   }
 
   /** A degraded disk is better for a group than a missing replica. One that is stopping is not. */
-  boolean mayJoinAsLastResort(ReplicaSet replicaSet, DiskId disk) {
+  boolean isLastResort(DiskId disk) {
     BrokerLiveness seen = view.liveness().get(disk);
-    boolean staying = seen != null && seen.up() && !seen.condition().stopping();
-    return staying && isServing(disk) && replicaSet.incarnationOf(disk).isEmpty();
+    return seen != null && seen.up() && !seen.condition().stopping() && isServing(disk);
   }
 
   boolean isFull(DiskId disk) {
@@ -94,9 +116,13 @@ final class ReplicaPlan {
         && replicaSet(group).disks().stream().allMatch(this::isFit);
   }
 
-  /** How many vnodes a disk will have. */
+  /** The vnodes that a disk will have. */
+  Set<VnodeId> vnodesOf(DiskId disk) {
+    return shares.getOrDefault(disk, Set.of());
+  }
+
   int share(DiskId disk) {
-    return shares.getOrDefault(disk, Set.of()).size();
+    return vnodesOf(disk).size();
   }
 
   /** How many replicas are on their way to a disk. */
@@ -108,10 +134,7 @@ final class ReplicaPlan {
   long newPartners(VnodeId group, DiskId in, @Nullable DiskId out) {
     return replicaSet(group).disks().stream()
         .filter(other -> !other.equals(out))
-        .filter(
-            other ->
-                Collections.disjoint(
-                    shares.getOrDefault(in, Set.of()), shares.getOrDefault(other, Set.of())))
+        .filter(other -> Collections.disjoint(vnodesOf(in), vnodesOf(other)))
         .count();
   }
 
@@ -149,13 +172,14 @@ final class ReplicaPlan {
    * Calls off a move to an unfit broker, which may never catch up, unless that broker is up and
    * there is no alternative.
    */
-  private ReplicaSet withoutStalledMove(ReplicaSet replicaSet) {
+  private ReplicaSet withoutStalledMove(VnodeId group, ReplicaSet replicaSet) {
     ReplicaMove move = replicaSet.move();
     DiskId in = move == null ? null : move.in();
     if (move == null || in == null || isFit(in)) {
       return replicaSet;
     }
-    boolean hasAlternative = serving().stream().anyMatch(disk -> mayJoin(replicaSet, disk));
+    boolean hasAlternative =
+        serving().stream().anyMatch(disk -> isFit(disk) && admits(group, disk, move.out()));
     return isServing(in) && view.isUp(in) && !hasAlternative
         ? replicaSet
         : replicaSet.with(move.cancel());

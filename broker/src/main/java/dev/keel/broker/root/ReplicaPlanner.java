@@ -1,14 +1,20 @@
 package dev.keel.broker.root;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.Zone;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +23,17 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A move to a broker that has gone, or is no longer fit, is called off.
  *   <li>Replicas on disks that no longer serve are replaced.
- *   <li>Once that is done, the root is given its proper size, and shares of vnodes are evened out.
+ *   <li>Once that is done, the root is given its proper size, replicas that share a zone are
+ *       parted, and shares of vnodes are evened out.
  *   <li>Once nothing moves, so are leaderships, one at a time.
  * </ol>
  *
- * <p>A replica goes to a full disk, and a repair to a degraded one, only as a last resort. It goes
- * to the broker with the smallest share, and among equals to one that has the group's other
- * replicas as partners already. It leaves a healthy broker only for one that has at least two
- * fewer, so every such move is a gain and the planning converges. A move leaves the leader where it
- * is if it can, since each change of leader is felt by clients.
+ * <p>Every move keeps the {@link ZoneRule}, so the replicas of a lost zone wait for its return. A
+ * replica goes to a full disk, and a repair to a degraded one, only as a last resort. It goes to
+ * the broker with the smallest share, and among equals to one that has the group's other replicas
+ * as partners already. It leaves a healthy broker only for one that has at least two fewer, so
+ * every such move is a gain and the planning converges. A move leaves the leader where it is if it
+ * can, since each change of leader is felt by clients.
  */
 final class ReplicaPlanner {
   /** How many replicas may be on their way to one broker. It bounds the rate of copying. */
@@ -56,6 +64,7 @@ final class ReplicaPlanner {
     }
     if (!repairing) {
       planner.resizeRoot();
+      plan.groups().forEach(planner::spreadOverZones);
       planner.balanceReplicas();
       if (plan.groups().stream().allMatch(group -> plan.replicaSet(group).move() == null)) {
         new LeaderBalancer(plan).balanceOne();
@@ -75,13 +84,13 @@ final class ReplicaPlanner {
     if (replicaSet.move() != null) {
       return true;
     }
-    if (group.equals(VnodeId.ROOT) && replicaSet.replicas().size() > rootSize()) {
+    if (replicaSet.replicas().size() > plan.properSize(group)) {
       plan.move(group, null, gone);
       return true;
     }
     Optional<DiskId> best =
-        bestNewcomer(group, gone, plan::mayJoin)
-            .or(() -> bestNewcomer(group, gone, plan::mayJoinAsLastResort));
+        bestNewcomer(group, gone, plan::isFit)
+            .or(() -> bestNewcomer(group, gone, plan::isLastResort));
     best.filter(in -> plan.incomingMoves(in) < MAX_CONCURRENT_REPAIRS)
         .ifPresent(
             in -> {
@@ -94,23 +103,35 @@ final class ReplicaPlanner {
   private void resizeRoot() {
     if (plan.isStable(VnodeId.ROOT)) {
       List<DiskId> root = plan.replicaSet(VnodeId.ROOT).disks();
-      if (root.size() > rootSize()) {
-        plan.move(VnodeId.ROOT, null, root.getLast());
-      } else if (root.size() < rootSize()) {
-        bestNewcomer(VnodeId.ROOT, null, plan::mayJoin)
+      if (root.size() > plan.properSize(VnodeId.ROOT)) {
+        plan.move(VnodeId.ROOT, null, mostCrowded(root));
+      } else if (root.size() < plan.properSize(VnodeId.ROOT)) {
+        bestNewcomer(VnodeId.ROOT, null, plan::isFit)
             .ifPresent(in -> plan.move(VnodeId.ROOT, in, null));
       }
     }
   }
 
-  private int rootSize() {
-    return ClusterMap.rootReplicasAmong(plan.serving().size());
+  /** A group breaks the zone rule only after a zone was added, or a broker was given another. */
+  private void spreadOverZones(VnodeId group) {
+    DiskId out = mostCrowded(plan.replicaSet(group).disks());
+    if (!plan.hasRoomInZone(group, out, out) && plan.isStable(group)) {
+      bestNewcomer(group, out, plan::isFit)
+          .filter(in -> plan.incomingMoves(in) < MAX_CONCURRENT_BALANCING_MOVES)
+          .ifPresent(in -> plan.move(group, in, out));
+    }
+  }
+
+  /** The last replica of the zone that has the most. */
+  private DiskId mostCrowded(List<DiskId> disks) {
+    return Collections.max(
+        disks.reversed(), Comparator.comparingInt(disk -> plan.zoneRule().inZoneOf(disk, disks)));
   }
 
   private Optional<DiskId> bestNewcomer(
-      VnodeId group, @Nullable DiskId out, BiPredicate<ReplicaSet, DiskId> eligible) {
+      VnodeId group, @Nullable DiskId out, Predicate<DiskId> eligible) {
     return plan.serving().stream()
-        .filter(disk -> eligible.test(plan.replicaSet(group), disk))
+        .filter(disk -> eligible.test(disk) && plan.admits(group, disk, out))
         .min(
             Comparator.comparing(plan::isFull)
                 .thenComparingInt(plan::share)
@@ -118,15 +139,19 @@ final class ReplicaPlanner {
   }
 
   /**
-   * Only the brokers with the fewest replicas receive one, or a replica might have to move twice.
+   * Only the brokers with the fewest replicas in their zone receive one, or a replica might have to
+   * move twice.
    */
   private void balanceReplicas() {
     int largest = plan.serving().stream().mapToInt(plan::share).max().orElse(0);
     for (int shifts = 0; shifts < MAX_CONCURRENT_BALANCING_MOVES; shifts++) {
       List<DiskId> fit =
           plan.serving().stream().filter(disk -> plan.isFit(disk) && !plan.isFull(disk)).toList();
-      int smallest = fit.stream().mapToInt(plan::share).min().orElse(largest);
+      Map<Optional<Zone>, Integer> smallestInZone = new HashMap<>();
+      fit.forEach(
+          disk -> smallestInZone.merge(plan.zoneRule().zoneOf(disk), plan.share(disk), Math::min));
       for (DiskId in : fit) {
+        int smallest = requireNonNull(smallestInZone.get(plan.zoneRule().zoneOf(in)));
         if (plan.share(in) == smallest
             && largest >= smallest + 2
             && plan.incomingMoves(in) < MAX_CONCURRENT_BALANCING_MOVES) {
@@ -138,17 +163,18 @@ final class ReplicaPlanner {
   }
 
   private Optional<Candidate> bestCandidate(DiskId in) {
-    return plan.groups().stream()
-        .filter(group -> !group.equals(VnodeId.ROOT) && plan.isStable(group))
-        .filter(group -> plan.mayJoin(plan.replicaSet(group), in))
-        .flatMap(
-            group ->
-                plan.replicaSet(group).disks().stream().map(from -> new Candidate(group, from)))
-        .filter(candidate -> plan.share(candidate.from()) >= plan.share(in) + 2)
+    return plan.serving().stream()
+        .filter(from -> plan.share(from) >= plan.share(in) + 2)
+        .flatMap(from -> plan.vnodesOf(from).stream().map(group -> new Candidate(group, from)))
+        .filter(
+            candidate ->
+                plan.admits(candidate.group(), in, candidate.from())
+                    && plan.isStable(candidate.group()))
         .min(
             Comparator.<Candidate>comparingInt(candidate -> -plan.share(candidate.from()))
                 .thenComparingLong(
                     candidate -> plan.newPartners(candidate.group(), in, candidate.from()))
-                .thenComparing(candidate -> plan.isFirst(candidate.group(), candidate.from())));
+                .thenComparing(candidate -> plan.isFirst(candidate.group(), candidate.from()))
+                .thenComparingInt(candidate -> candidate.group().value()));
   }
 }

@@ -1,12 +1,12 @@
 package dev.keel.broker.root;
 
-import dev.keel.broker.cluster.bootstrap.InitialClusterMap;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request;
@@ -14,7 +14,6 @@ import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeStatus;
 import dev.keel.runtime.rpc.VnodeRouter;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,14 +58,10 @@ final class VnodeLeaderPoller {
    * Asks every vnode whether it still needs the lost brokers that no longer hold a Raft replica.
    */
   void pollLostBrokers(ClusterMap map) {
-    Collection<ReplicaSet> replicaSets = map.replicaSets().values();
-    List<DiskId> idle =
-        map.lost().stream()
-            .filter(
-                disk ->
-                    replicaSets.stream()
-                        .allMatch(replicaSet -> replicaSet.incarnationOf(disk).isEmpty()))
-            .toList();
+    Set<DiskId> kept = new HashSet<>(map.awaited());
+    map.replicaSets().values().forEach(set -> set.hosts().forEach(host -> kept.add(host.disk())));
+    List<DiskId> idle = map.lost().stream().filter(disk -> !kept.contains(disk)).toList();
+
     if (idle.isEmpty() || inspecting) {
       return;
     }
@@ -109,8 +104,8 @@ final class VnodeLeaderPoller {
   /** Enough must stay for a new segment to name all its replicas, even if some are lost. */
   private List<DiskId> droppedFrom(ClusterMap map) {
     return unneeded.disks().stream()
-        .filter(map.lost()::contains)
-        .limit(map.roster().size() - InitialClusterMap.REPLICAS)
+        .filter(map::isLost)
+        .limit(map.roster().size() - ZoneRule.REPLICAS)
         .toList();
   }
 

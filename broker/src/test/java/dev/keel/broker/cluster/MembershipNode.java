@@ -73,7 +73,7 @@ final class MembershipNode {
     var watermarkTracker = new WatermarkTracker(identity, machine.disk(), diskLoop, talker, talker);
     var addresses =
         new Membership.Addresses(
-            address, http(), Stream.of(seeds).map(MembershipNode::address).toList());
+            address, http(), Stream.of(seeds).map(MembershipNode::address).toList(), null);
     var membership =
         new Membership(
             loop,
@@ -139,7 +139,13 @@ final class MembershipNode {
     Boot boot = other.running().identity().boot();
     return isFormed()
         && new BrokerLiveness(
-                other.disk(), boot, other.address, true, other.http(), BrokerCondition.HEALTHY)
+                other.disk(),
+                boot,
+                other.address,
+                true,
+                other.http(),
+                BrokerCondition.HEALTHY,
+                false)
             .equals(view().liveness().get(other.disk()));
   }
 

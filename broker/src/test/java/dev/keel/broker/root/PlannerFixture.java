@@ -17,7 +17,9 @@ import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.Zone;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster map and each broker's liveness, with no real brokers. Each planned move is made at
@@ -38,16 +41,26 @@ final class PlannerFixture {
   private int brokersEver;
 
   PlannerFixture(int brokers, int vnodes) {
+    this(Collections.nCopies(brokers, null), vnodes);
+  }
+
+  /** One broker for each letter, which names its zone. */
+  PlannerFixture(String zones, int vnodes) {
+    this(zones.chars().mapToObj(letter -> new Zone(Character.toString(letter))).toList(), vnodes);
+  }
+
+  private PlannerFixture(List<? extends @Nullable Zone> zones, int vnodes) {
     map =
         InitialClusterMap.of(
-            new ClusterId(1),
-            Stream.generate(this::newBroker).limit(brokers).toList(),
-            vnodes,
-            100);
+            new ClusterId(1), zones.stream().map(this::newBroker).toList(), vnodes, 100);
   }
 
   DiskId add() {
-    Broker broker = newBroker();
+    return add(null);
+  }
+
+  DiskId add(@Nullable Zone zone) {
+    Broker broker = newBroker(zone);
     map = map.withRoster(Stream.concat(map.roster().stream(), Stream.of(broker)).toList());
     return broker.disk();
   }
@@ -123,13 +136,13 @@ final class PlannerFixture {
       liveness.put(
           disk,
           new BrokerLiveness(
-              disk, new Boot(1), broker.address(), !down.contains(disk), null, condition));
+              disk, new Boot(1), broker.address(), !down.contains(disk), null, condition, false));
     }
     return new ClusterView(map, liveness, List.of(), inMinority);
   }
 
-  private Broker newBroker() {
+  private Broker newBroker(@Nullable Zone zone) {
     String name = "broker-%04d".formatted(++brokersEver);
-    return new Broker(new BrokerId(name), new DiskId(brokersEver), new Address(name, 1));
+    return new Broker(new BrokerId(name), new DiskId(brokersEver), new Address(name, 1), zone);
   }
 }

@@ -44,11 +44,18 @@ final class StatusReports {
             .row("Under-replicated", status.underReplicated())
             .row("Topics", status.vnodes().stream().mapToInt(VnodeStatus::topics).sum())
             .row("Groups", status.vnodes().stream().mapToInt(VnodeStatus::groups).sum());
-    TextTable brokers = new TextTable().row("BROKER", "STATE", "ADDRESS", "HTTP", "VNODES LED");
+    TextTable brokers =
+        new TextTable().row("BROKER", "STATE", "ADDRESS", "HTTP", "VNODES LED", "ZONE");
     for (ClusterJson.BrokerJson broker : ClusterJson.of(status).brokers()) {
       String http = Objects.toString(broker.http(), "-");
       String state = broker.up() ? "up" : broker.lost() ? "lost" : "down";
-      brokers.row(broker.id(), state, broker.address(), http, broker.leads());
+      brokers.row(
+          broker.id(),
+          state,
+          broker.address(),
+          http,
+          broker.leads(),
+          Objects.toString(broker.zone(), "-"));
     }
     String offline =
         status.offlineTopics().isEmpty()

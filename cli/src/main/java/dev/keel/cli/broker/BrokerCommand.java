@@ -8,6 +8,7 @@ import dev.keel.common.Done;
 import dev.keel.gateway.Gateway;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.Zone;
 import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +65,12 @@ public final class BrokerCommand implements Runnable {
   @Nullable String id;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Its zone or rack. Replicas lie in different zones. Default: none.")
+  @Nullable String zone;
+
+  @Option(
       names = "--advertise",
       paramLabel = "ADDR",
       description = "Where others reach it. Default: --listen, or the interface facing the seeds.")
@@ -101,6 +108,8 @@ public final class BrokerCommand implements Runnable {
     ArgumentConverters.require(
         name.value().matches("\\p{Graph}{1,300}"), "Give --id a name with no spaces.");
 
+    ArgumentConverters.require(
+        zone == null || zone.matches("\\p{Graph}{1,100}"), "Give --zone a name with no spaces.");
     ArgumentConverters.require(scrubMibPerSecond > 0, "Give --scrub-rate a number above 0.");
     // A new directory takes its broker's id for good, and that id may be made of the address.
     PortCheck.requireFree(at.listen(), "choose another with --listen");
@@ -112,6 +121,7 @@ public final class BrokerCommand implements Runnable {
             data,
             new BrokerSettings(
                 name,
+                zone == null ? null : new Zone(zone),
                 at.listen(),
                 at.advertised(),
                 at.advertisedHttp(),

@@ -40,12 +40,19 @@ public record ClusterJson(
    * A broker, and how many vnodes it {@code leads}. What a {@code lost} one holds is being rebuilt.
    */
   public record BrokerJson(
-      String id, String address, @Nullable String http, boolean up, boolean lost, long leads) {
+      String id,
+      @Nullable String zone,
+      String address,
+      @Nullable String http,
+      boolean up,
+      boolean lost,
+      long leads) {
     static BrokerJson of(Broker broker, ClusterStatus status) {
       ClusterView view = status.view();
       DiskId disk = broker.disk();
       return new BrokerJson(
           broker.id().value(),
+          broker.zone() == null ? null : broker.zone().value(),
           view.addressOf(disk).orElse(broker.address()).toString(),
           Optional.ofNullable(view.liveness().get(disk))
               .map(BrokerLiveness::http)

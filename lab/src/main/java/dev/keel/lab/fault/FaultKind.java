@@ -16,6 +16,7 @@ public enum FaultKind {
   POWER_CUT,
   POWER_CUT_OF_SEVERAL,
   POWER_CUT_OF_ALL,
+  POWER_CUT_OF_ZONE,
   /** A power cut of all, after which the brokers whose disks were furthest behind start first. */
   POWER_CUT_STALEST_FIRST,
   /** A broker stays dead until the others have re-replicated its data, and then returns. */

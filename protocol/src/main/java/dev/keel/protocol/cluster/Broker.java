@@ -1,4 +1,15 @@
 package dev.keel.protocol.cluster;
 
-/** A broker as the roster knows it. {@code address} is where it was when it last registered. */
-public record Broker(BrokerId id, DiskId disk, Address address) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker as the roster knows it.
+ *
+ * @param address where it was when it last registered
+ * @param zone null if it was given none. It then counts as a zone of its own
+ */
+public record Broker(BrokerId id, DiskId disk, Address address, @Nullable Zone zone) {
+  public Broker(BrokerId id, DiskId disk, Address address) {
+    this(id, disk, address, null);
+  }
+}

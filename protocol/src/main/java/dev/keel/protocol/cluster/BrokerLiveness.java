@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A broker's last gossiped state: its boot, its address, and whether it is up.
  *
+ * @param suspected gossip suspects it, though it still counts as up
  * @param http where it serves HTTP, if it does
  */
 public record BrokerLiveness(
@@ -13,9 +14,11 @@ public record BrokerLiveness(
     Address address,
     boolean up,
     @Nullable Address http,
-    BrokerCondition condition) {
+    BrokerCondition condition,
+    boolean suspected) {
   /** The same, but not marked as degraded. */
   public BrokerLiveness withoutDegraded() {
-    return new BrokerLiveness(disk, boot, address, up, http, condition.withDegraded(false));
+    return new BrokerLiveness(
+        disk, boot, address, up, http, condition.withDegraded(false), suspected);
   }
 }

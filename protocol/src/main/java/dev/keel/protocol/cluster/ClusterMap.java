@@ -4,7 +4,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The cluster's roster and vnode placement, which the root Raft group replicates. Every broker
@@ -29,45 +31,67 @@ public record ClusterMap(
    */
   public static final int HIGHEST_MAX_RECORD_BYTES = 8 << 20;
 
-  private static final int WATCHERS = 2;
-
-  /** How many replicas the root has, where so many brokers serve. */
-  public static int rootReplicasAmong(int brokers) {
-    return brokers >= 5 ? 5 : 3;
+  public ClusterMap {
+    roster = Roster.of(roster);
+    lost = DiskIndexedList.ofDisks(lost);
   }
 
   public Optional<Broker> broker(DiskId disk) {
-    return roster.stream().filter(broker -> broker.disk().equals(disk)).findFirst();
+    return Optional.ofNullable(Roster.of(roster).find(disk));
+  }
+
+  public boolean isLost(DiskId disk) {
+    return DiskIndexedList.ofDisks(lost).find(disk) != null;
   }
 
   /** Whether a disk is on the roster and not lost. What any other disk held is to be rebuilt. */
   public boolean isServing(DiskId disk) {
-    return !lost.contains(disk) && broker(disk).isPresent();
+    return !isLost(disk) && broker(disk).isPresent();
   }
 
   /** The roster without the lost. */
   public List<Broker> serving() {
-    return roster.stream().filter(broker -> !lost.contains(broker.disk())).toList();
+    return roster.stream().filter(broker -> !isLost(broker.disk())).toList();
+  }
+
+  public ZoneRule zoneRule() {
+    return Roster.of(roster).zoneRule();
+  }
+
+  public Copysets copysets() {
+    return Roster.of(roster).copysets();
+  }
+
+  /**
+   * The brokers of the zones that are wholly lost, if fewer than three zones remain. They keep
+   * their places on the roster and in replica sets, since their replicas have nowhere else to go.
+   */
+  public List<DiskId> awaited() {
+    List<Broker> serving = serving();
+    if (lost.isEmpty() || new ZoneRule(serving).zoneCount() >= ZoneRule.REPLICAS) {
+      return List.of();
+    }
+    Set<Zone> remaining =
+        serving.stream()
+            .flatMap(broker -> Stream.ofNullable(broker.zone()))
+            .collect(Collectors.toSet());
+    return lost.stream()
+        .filter(
+            disk -> zoneRule().zoneOf(disk).filter(zone -> !remaining.contains(zone)).isPresent())
+        .toList();
   }
 
   /**
    * The brokers that ping this one all the time, and report on it to whoever asks. They are those
-   * before it on the roster, whose segments it follows, so under load the pings cost nothing.
+   * whose segments it follows, so they are in other zones, and under load the pings cost nothing.
    */
   public List<DiskId> watchersOf(DiskId disk) {
-    return neighboursOf(disk, -1);
+    return copysets().watchersOf(disk);
   }
 
   /** The brokers among whose {@link #watchersOf watchers} this one is. */
   public List<DiskId> watchedBy(DiskId disk) {
-    return neighboursOf(disk, 1);
-  }
-
-  private List<DiskId> neighboursOf(DiskId disk, int direction) {
-    int place = broker(disk).map(roster::indexOf).orElse(-1);
-    return IntStream.range(1, place < 0 ? 1 : Math.min(roster.size(), WATCHERS + 1))
-        .mapToObj(step -> roster.get(Math.floorMod(place + direction * step, roster.size())).disk())
-        .toList();
+    return copysets().watchedBy(disk);
   }
 
   /** The replicas of a vnode or of the root; none if there is no such vnode. */
@@ -110,7 +134,7 @@ public record ClusterMap(
 
   /** A disk that leaves the roster leaves the list of the lost with it. */
   public ClusterMap withRoster(List<Broker> brokers) {
-    List<DiskId> stillLost = brokers.stream().map(Broker::disk).filter(lost::contains).toList();
+    List<DiskId> stillLost = brokers.stream().map(Broker::disk).filter(this::isLost).toList();
     return new ClusterMap(id, epoch, maxRecordBytes, brokers, root, ring, stillLost);
   }
 

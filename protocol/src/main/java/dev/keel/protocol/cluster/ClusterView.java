@@ -33,6 +33,11 @@ public record ClusterView(
         && !seen.condition().degraded();
   }
 
+  public boolean isSuspected(DiskId disk) {
+    BrokerLiveness seen = liveness.get(disk);
+    return seen != null && seen.suspected();
+  }
+
   public boolean isSlow(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
     return seen != null && seen.condition().slow();

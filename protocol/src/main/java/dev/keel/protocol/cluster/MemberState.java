@@ -65,6 +65,7 @@ public record MemberState(
   }
 
   public BrokerLiveness liveness() {
-    return new BrokerLiveness(disk(), boot, address(), isUp(), http, condition);
+    return new BrokerLiveness(
+        disk(), boot, address(), isUp(), http, condition, health == Health.SUSPECT);
   }
 }

@@ -13,6 +13,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
@@ -134,7 +135,7 @@ public final class ClusterInitializer {
   }
 
   private @Nullable Failure refusalOf(Init init, List<MemberState> participants) {
-    int needed = Math.max(Math.max(InitialClusterMap.REPLICAS, majority()), init.expectedBrokers());
+    int needed = Math.max(Math.max(ZoneRule.REPLICAS, majority()), init.expectedBrokers());
     if (mapStore.hasOrIsSavingMap()) {
       return alreadyInitialized();
     }

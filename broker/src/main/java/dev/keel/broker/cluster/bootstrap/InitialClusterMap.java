@@ -1,15 +1,18 @@
 package dev.keel.broker.cluster.bootstrap;
 
 import static dev.keel.protocol.Invariant.check;
+import static dev.keel.protocol.cluster.ZoneRule.REPLICAS;
 
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Copysets;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.ZoneRule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +22,6 @@ import java.util.stream.IntStream;
  * leaders spread evenly over the brokers.
  */
 public final class InitialClusterMap {
-  public static final int REPLICAS = 3;
 
   private InitialClusterMap() {}
 
@@ -27,7 +29,7 @@ public final class InitialClusterMap {
     check(brokers.size() >= REPLICAS, "a cluster has enough brokers for a vnode's replicas");
     List<Broker> roster =
         brokers.stream().sorted(Comparator.comparing(broker -> broker.id().value())).toList();
-    List<DiskId> disks = roster.stream().map(Broker::disk).toList();
+    Copysets copysets = new Copysets(roster);
     long arc = Long.divideUnsigned(-1L, vnodes) + 1;
     List<Vnode> ring =
         IntStream.range(0, vnodes)
@@ -36,26 +38,26 @@ public final class InitialClusterMap {
                     new Vnode(
                         new VnodeId(i + 1),
                         Long.MIN_VALUE + i * arc,
-                        ReplicaSet.initial(roundRobin(i, disks))))
+                        ReplicaSet.initial(roundRobin(i, copysets))))
             .toList();
-    int rootSize = ClusterMap.rootReplicasAmong(disks.size());
-    List<DiskId> root = disks.reversed().stream().limit(rootSize).toList();
+    List<DiskId> root = new ZoneRule(roster).selectRoot(copysets.circle().reversed());
+
     return new ClusterMap(
         id, 1, maxRecordBytes, roster, ReplicaSet.initial(root), new Ring(ring), List.of());
   }
 
   /**
-   * Assigns replicas round-robin, three consecutive brokers to a vnode, so that a broker shares
-   * vnodes with four others at most. Where three divides the number of brokers, the same ones would
-   * be the preferred leaders in every lap, so each lap starts one further on. The other two
-   * alternate as second choice, so that a dead broker's leaderships do not all fall to one.
+   * Assigns replicas round-robin, one copyset to a vnode, so that a broker shares vnodes with four
+   * others at most. Where three divides the number of brokers, the same ones would be the preferred
+   * leaders in every lap, so each lap starts one further on. The other two alternate as second
+   * choice, so that a dead broker's leaderships do not all fall to one.
    */
-  private static List<DiskId> roundRobin(int vnode, List<DiskId> disks) {
+  private static List<DiskId> roundRobin(int vnode, Copysets copysets) {
+    List<DiskId> disks = copysets.circle();
     int assigned = vnode * REPLICAS;
     int first = assigned + (disks.size() % REPLICAS == 0 ? assigned / disks.size() : 0);
     int turn = vnode / disks.size() % 2;
-    return IntStream.of(first, first + 1 + turn, first + 2 - turn)
-        .mapToObj(index -> disks.get(index % disks.size()))
-        .toList();
+    List<DiskId> copyset = copysets.containing(disks.get(first % disks.size())).getFirst();
+    return List.of(copyset.getFirst(), copyset.get(1 + turn), copyset.get(2 - turn));
   }
 }

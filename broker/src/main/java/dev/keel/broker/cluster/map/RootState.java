@@ -55,13 +55,17 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
         .isPresent()) {
       return Result.failed(idTaken(broker));
     }
+    // The broker keeps its place, so that the copysets stay as they are.
     List<Broker> roster =
-        Stream.concat(
-                old.roster().stream()
-                    .filter(other -> !other.id().equals(broker.id()))
-                    .filter(other -> !other.disk().equals(broker.disk())),
-                Stream.of(broker))
+        Stream.concat(old.roster().stream(), Stream.of(broker))
+            .map(
+                other ->
+                    other.id().equals(broker.id()) || other.disk().equals(broker.disk())
+                        ? broker
+                        : other)
+            .distinct()
             .toList();
+
     return setMap(old.withRoster(roster).inNextEpoch());
   }
 

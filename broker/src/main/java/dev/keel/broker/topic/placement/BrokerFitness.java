@@ -33,6 +33,12 @@ public enum BrokerFitness {
     return condition.degraded() ? DEGRADED : FIT;
   }
 
+  /** How many kinds of fitness are better. */
+  @SuppressWarnings("EnumOrdinal")
+  int rank() {
+    return ordinal();
+  }
+
   public boolean isWorseThan(BrokerFitness other) {
     return compareTo(other) > 0;
   }

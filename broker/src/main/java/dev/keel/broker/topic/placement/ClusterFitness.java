@@ -4,9 +4,11 @@ import dev.keel.broker.topic.TopicContext;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerLiveness;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.segment.Placement;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,19 +50,26 @@ public final class ClusterFitness {
     return byGossipAndConnection.getOrDefault(disk, BrokerFitness.LOST);
   }
 
-  /** The fitness of the best broker for new work, at rank 0, or of the next best, and so on. */
-  public BrokerFitness atRank(int rank) {
-    return byGossipAndConnection.values().stream()
-        .sorted()
-        .skip(rank)
-        .findFirst()
-        .orElse(BrokerFitness.LOST);
+  /** The fitness of the best broker for new work. */
+  public BrokerFitness top() {
+    return Collections.min(byGossipAndConnection.values());
   }
 
   /** The brokers tied for the best fitness for new work. */
   public List<DiskId> best() {
-    BrokerFitness top = atRank(0);
+    BrokerFitness top = top();
     return byGossipAndConnection.keySet().stream().filter(disk -> forNewWork(disk) == top).toList();
+  }
+
+  /** The best brokers without those that gossip suspects, unless it suspects them all. */
+  public List<DiskId> eligibleWriters() {
+    List<DiskId> best = best();
+    List<DiskId> trusted = best.stream().filter(disk -> !view.isSuspected(disk)).toList();
+    return trusted.isEmpty() ? best : trusted;
+  }
+
+  public ClusterMap map() {
+    return view.map();
   }
 
   /** A writer that has restarted since the placement counts as down. */
@@ -72,7 +81,8 @@ public final class ClusterFitness {
 
   /** Whether no broker's fitness or boot has changed since the {@code earlier} snapshot. */
   public boolean isSameAs(ClusterFitness earlier) {
-    return byGossip.equals(earlier.byGossip)
+    return map().roster().equals(earlier.map().roster())
+        && byGossip.equals(earlier.byGossip)
         && byGossipAndConnection.equals(earlier.byGossipAndConnection)
         && byGossipAndConnection.keySet().stream()
             .allMatch(disk -> bootOf(disk).equals(earlier.bootOf(disk)));

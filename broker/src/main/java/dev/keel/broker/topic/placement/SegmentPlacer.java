@@ -16,11 +16,9 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the writer and followers of new segments. Each segment is placed afresh, so a new broker
- * takes load with no data moved. A writer's followers are the brokers after it on the roster: few
- * peers mean large replication messages, and two failures that rarely share a segment.
+ * takes load with no data moved. The {@link FollowerSelector} chooses the followers.
  */
 public final class SegmentPlacer {
-  public static final int REPLICATION_FACTOR = 3;
 
   private final TopicContext context;
 
@@ -35,7 +33,8 @@ public final class SegmentPlacer {
   /** Places {@code count} segments, preferring writers that have the fewest of {@code siblings}. */
   public List<Placement> place(int count, Collection<Placement> siblings) {
     ClusterFitness clusterFitness = new ClusterFitness(context);
-    List<DiskId> writers = new ArrayList<>(clusterFitness.best());
+    List<DiskId> writers = new ArrayList<>(clusterFitness.eligibleWriters());
+    FollowerSelector followers = new FollowerSelector(clusterFitness);
     Collections.shuffle(writers, context.loop().random());
     Map<DiskId, Integer> inTopic = new HashMap<>();
     siblings.forEach(placement -> inTopic.merge(placement.writer(), 1, Integer::sum));
@@ -49,23 +48,15 @@ public final class SegmentPlacer {
       inTopic.merge(writer, 1, Integer::sum);
       segmentsByWriter.merge(writer, 1, Integer::sum);
       placements.add(
-          new Placement(
-              writer, clusterFitness.bootOf(writer), followersOf(writer, clusterFitness)));
+          new Placement(writer, clusterFitness.bootOf(writer), followers.followersOf(writer)));
     }
     return placements;
   }
 
-  /** A replacement follower for a segment, if one is as fit as a new segment's would be. */
-  public Optional<DiskId> replacementFollowerFor(ActiveRange range) {
-    ClusterFitness clusterFitness = new ClusterFitness(context);
-    BrokerFitness attainable = clusterFitness.atRank(REPLICATION_FACTOR - 1);
-    return candidatesFor(range.writer(), clusterFitness)
-        .filter(disk -> !range.replicas().contains(disk))
-        .findFirst()
-        .filter(
-            disk ->
-                clusterFitness.forNewWork(disk).acceptsAppends()
-                    && !clusterFitness.forNewWork(disk).isWorseThan(attainable));
+  /** A replacement for a dropped follower, if one is as fit as a new segment's would be. */
+  public Optional<DiskId> replacementFollowerFor(ActiveRange range, DiskId dropped) {
+    return new FollowerSelector(new ClusterFitness(context))
+        .replacementFor(range.placement(), dropped, range.replicas());
   }
 
   /** Recounts each broker's active segments, since {@link #place} only ever adds to the counts. */
@@ -81,18 +72,5 @@ public final class SegmentPlacer {
     Map<DiskId, Integer> written = new HashMap<>();
     ranges.forEach(range -> written.merge(range.writer(), 1, Integer::sum));
     return written;
-  }
-
-  /** When too few brokers are up, a down one is chosen, and its copy is filled when it returns. */
-  private static List<DiskId> followersOf(DiskId writer, ClusterFitness clusterFitness) {
-    return candidatesFor(writer, clusterFitness).limit(REPLICATION_FACTOR - 1).toList();
-  }
-
-  /** All other brokers, the fittest first, with ties in the roster's order from the writer on. */
-  private static Stream<DiskId> candidatesFor(DiskId writer, ClusterFitness clusterFitness) {
-    List<DiskId> after = new ArrayList<>(clusterFitness.disks());
-    Collections.rotate(after, -after.indexOf(writer));
-    after.removeFirst();
-    return after.stream().sorted(Comparator.comparing(clusterFitness::forNewWork));
   }
 }

@@ -70,7 +70,7 @@ public final class FollowerReplacement {
     } else {
       Callback<Done> changed = done.delegateFailure(applied -> chooseReplacement(request, done));
       placer
-          .replacementFollowerFor(range)
+          .replacementFollowerFor(range, request.dropped())
           .ifPresentOrElse(
               replacement ->
                   context

@@ -2,7 +2,6 @@ package dev.keel.broker.topic.repair;
 
 import dev.keel.broker.topic.placement.BrokerFitness;
 import dev.keel.broker.topic.placement.ClusterFitness;
-import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.ReplicaTaskQueues;
 import dev.keel.broker.topic.state.ReplicatedSegment;
@@ -10,13 +9,16 @@ import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ZoneRule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A count of a vnode's under-replicated segments.
  *
- * @param underReplicated how many segments lack three copies on serving brokers that are up
+ * @param underReplicated how many segments lack three copies on serving brokers that are up, spread
+ *     over the zones
  * @param lostDisks the lost disks among those segments' replicas
  */
 public record ReplicationStatus(int underReplicated, List<DiskId> lostDisks) {
@@ -42,18 +44,24 @@ public record ReplicationStatus(int underReplicated, List<DiskId> lostDisks) {
   /** Only a live writer catches its followers up. */
   private static boolean isFullyReplicated(ActiveRange range, ClusterFitness clusterFitness) {
     return clusterFitness.ofWriter(range.segment().placement()).isReachable()
-        && range.placement().replicas().stream()
-            .allMatch(disk -> clusterFitness.of(disk).acceptsAppends());
+        && areEnough(
+            range.placement().replicas().stream()
+                .filter(disk -> clusterFitness.of(disk).acceptsAppends()),
+            clusterFitness);
   }
 
   private static boolean isFullyReplicated(
       SealedSegment segment, ReplicaTaskQueues replicaTasks, ClusterFitness clusterFitness) {
-    return segment.replicas().stream()
+    return areEnough(
+        segment.replicas().stream()
             .filter(
                 disk ->
                     clusterFitness.of(disk).isReachable()
-                        && !replicaTasks.hasPendingTask(disk, segment.id()))
-            .count()
-        >= SegmentPlacer.REPLICATION_FACTOR;
+                        && !replicaTasks.hasPendingTask(disk, segment.id())),
+        clusterFitness);
+  }
+
+  private static boolean areEnough(Stream<DiskId> copies, ClusterFitness clusterFitness) {
+    return clusterFitness.map().zoneRule().countSpread(copies) == ZoneRule.REPLICAS;
   }
 }

@@ -3,6 +3,7 @@ package dev.keel.broker.topic.repair;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.BrokerFitness;
 import dev.keel.broker.topic.placement.ClusterFitness;
+import dev.keel.broker.topic.placement.FollowerSelector;
 import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,8 +93,9 @@ public final class WriterBalancer {
   }
 
   private void scan(ClusterFitness clusterFitness) {
-    BrokerFitness bestWriter = clusterFitness.atRank(0);
-    BrokerFitness bestLastCopy = clusterFitness.atRank(SegmentPlacer.REPLICATION_FACTOR - 1);
+    BrokerFitness bestWriter = clusterFitness.top();
+    FollowerSelector followers = new FollowerSelector(clusterFitness);
+    Map<Placement, Optional<DiskId>> toReplace = new HashMap<>();
 
     List<Move> background = new ArrayList<>();
     List<DropFollower> drops = new ArrayList<>();
@@ -102,7 +105,8 @@ public final class WriterBalancer {
       if (writer.isWorseThan(bestWriter)) {
         (writer.isReachable() ? urgent : background).add(move);
       } else {
-        followerWorseThan(bestLastCopy, move.placement(), clusterFitness)
+        toReplace
+            .computeIfAbsent(move.placement(), followers::followerToReplace)
             .ifPresent(unfit -> drops.add(new DropFollower(move.range().id(), unfit)));
       }
     }
@@ -121,23 +125,6 @@ public final class WriterBalancer {
     background.stream()
         .limit(MAX_BACKGROUND_PER_ROUND)
         .forEach(move -> roll(move, Callback.ignore()));
-  }
-
-  /**
-   * A follower that is stopping or down will most likely be back, and is then caught up. So its
-   * segments wait, as its vnodes do, until it is lost.
-   */
-  private static Optional<DiskId> followerWorseThan(
-      BrokerFitness attainable, Placement placement, ClusterFitness clusterFitness) {
-    return placement.followers().stream()
-        .filter(
-            disk -> {
-              BrokerFitness follower = clusterFitness.of(disk);
-              return follower != BrokerFitness.STOPPING
-                  && follower != BrokerFitness.DOWN
-                  && follower.isWorseThan(attainable);
-            })
-        .findFirst();
   }
 
   private void startUrgentMoves() {

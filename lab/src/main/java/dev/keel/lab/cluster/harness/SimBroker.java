@@ -6,6 +6,7 @@ import dev.keel.broker.ProcessSupervisor;
 import dev.keel.broker.identity.DiskQuarantinedException;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.Zone;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
@@ -45,13 +46,15 @@ public final class SimBroker {
   private @Nullable BrokerNode node;
   private @Nullable Supervisor supervisor;
 
-  SimBroker(World world, String name, List<Address> seeds, StorageSettings storage) {
+  SimBroker(
+      World world, String name, @Nullable Zone zone, List<Address> seeds, StorageSettings storage) {
     Address address = addressOf(name);
     this.world = world;
     this.machine = world.addMachine(name);
     this.settings =
         new BrokerSettings(
             new BrokerId(name),
+            zone,
             address,
             address,
             new Address(address.host(), address.port() + 1),
@@ -66,6 +69,10 @@ public final class SimBroker {
 
   public BrokerId id() {
     return settings.id();
+  }
+
+  public @Nullable Zone zone() {
+    return settings.zone();
   }
 
   public Address address() {

@@ -15,6 +15,7 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.VnodeStatus;
@@ -31,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An initialized, serving cluster on the simulator, with the operations that scenario tests use.
@@ -44,6 +46,7 @@ public final class SimCluster {
   private final StorageSettings storage;
   private final InternalClient operator;
   private final int founders;
+  private final int zones;
   private int clients;
 
   /** Three brokers, whose storage is so small that every story rolls journals and sorts files. */
@@ -56,12 +59,16 @@ public final class SimCluster {
   }
 
   public SimCluster(World world, int brokerCount, int vnodes, StorageSettings storage) {
-    this(world, brokerCount, brokerCount, vnodes, storage);
+    this(world, brokerCount, brokerCount, 0, vnodes, storage);
   }
 
-  /** Only the first {@code seedCount} brokers are seeds, as in a cluster too large to list. */
+  /**
+   * Only the first {@code seedCount} brokers are seeds, as in a cluster too large to list. Brokers
+   * take the {@code zones} in turn, and have none if that is 0.
+   */
   public SimCluster(
-      World world, int brokerCount, int seedCount, int vnodes, StorageSettings storage) {
+      World world, int brokerCount, int seedCount, int zones, int vnodes, StorageSettings storage) {
+    this.zones = zones;
     this.founders = brokerCount;
     this.world = world;
     this.storage = storage;
@@ -69,7 +76,7 @@ public final class SimCluster {
       seeds.add(SimBroker.addressOf("broker-" + i));
     }
     for (int i = 0; i < brokerCount; i++) {
-      addMachine("broker-" + i);
+      addMachine(nextZone());
     }
     brokers.forEach(SimBroker::start);
     operator = newClient().keel();
@@ -96,7 +103,11 @@ public final class SimCluster {
 
   /** Starts one more broker, on an empty disk. It joins by itself. */
   public SimBroker addBroker() {
-    SimBroker broker = addMachine("broker-" + brokers.size());
+    return addBroker(nextZone());
+  }
+
+  public SimBroker addBroker(@Nullable Zone zone) {
+    SimBroker broker = addMachine(zone);
     broker.start();
     return broker;
   }
@@ -105,8 +116,22 @@ public final class SimCluster {
     return brokers.indexOf(broker) >= founders;
   }
 
-  private SimBroker addMachine(String name) {
-    brokers.add(new SimBroker(world, name, seeds, storage));
+  /** The brokers that share this one's zone, or it alone if it has none. */
+  public List<SimBroker> zoneOf(SimBroker broker) {
+    return brokers.stream()
+        .filter(
+            other ->
+                other.equals(broker)
+                    || (other.zone() != null && other.zone().equals(broker.zone())))
+        .toList();
+  }
+
+  private @Nullable Zone nextZone() {
+    return zones == 0 ? null : new Zone("zone-" + brokers.size() % zones);
+  }
+
+  private SimBroker addMachine(@Nullable Zone zone) {
+    brokers.add(new SimBroker(world, "broker-" + brokers.size(), zone, seeds, storage));
     return brokers.getLast();
   }
 

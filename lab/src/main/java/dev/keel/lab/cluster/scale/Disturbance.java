@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.scale;
 
+import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import java.util.Comparator;
@@ -13,7 +14,7 @@ public enum Disturbance {
   PAUSE,
   /** The same brokers lose power for good. */
   POWER_CUT,
-  /** Every third broker loses power for good. */
+  /** Every broker of one zone of three loses power for good. */
   ZONE_LOSS,
   /** A quarter of the brokers are cut off from the rest. Clients reach all of them. */
   PARTITION,
@@ -36,10 +37,16 @@ public enum Disturbance {
         every(100, all).forEach(Machine::pause);
         yield () -> all.forEach(Machine::resume);
       }
-      case POWER_CUT, ZONE_LOSS -> {
-        every(this == ZONE_LOSS ? 3 : 100, all).forEach(Machine::cutPower);
+      case POWER_CUT -> {
+        every(100, all).forEach(Machine::cutPower);
         yield () -> {};
       }
+      case ZONE_LOSS -> {
+        SimCluster simulated = cluster.cluster();
+        simulated.zoneOf(simulated.brokers().get(1)).forEach(broker -> broker.machine().cutPower());
+        yield () -> {};
+      }
+
       case PARTITION -> {
         List<Machine> quarter = every(4, all);
         world.partition(quarter, all.stream().filter(other -> !quarter.contains(other)).toList());

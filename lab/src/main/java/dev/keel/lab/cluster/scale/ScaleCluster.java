@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * A simulated cluster with one vnode and one core for each broker, and what its network carries.
+ * A simulated cluster in three zones, with one vnode and one core for each broker, and what its
+ * network carries.
  */
 public final class ScaleCluster {
   /** As measured on small virtual machines. See journal/failure-detector.md. */
@@ -22,6 +23,7 @@ public final class ScaleCluster {
       new NetworkCost(Duration.ofNanos(100_000), Duration.ofNanos(500_000));
 
   private static final int SEEDS = 3;
+  private static final int ZONES = 3;
 
   /** Totals since the world began, or between two moments. */
   public record Totals(long brokerFrames, long clientFrames, long dials, Duration brokerCpu) {
@@ -45,7 +47,7 @@ public final class ScaleCluster {
   public ScaleCluster(long seed, int brokerCount) {
     World world = new World(seed);
     world.setUsualLatency(Duration.ofMillis(1), Duration.ofNanos(1_500_000));
-    cluster = new SimCluster(world, brokerCount, SEEDS, brokerCount, StorageSettings.SMALL);
+    cluster = new SimCluster(world, brokerCount, SEEDS, ZONES, brokerCount, StorageSettings.SMALL);
     brokers = cluster.brokers().stream().map(SimBroker::machine).toList();
     brokers.forEach(machine -> machine.setNetworkCost(VIRTUAL_MACHINE));
   }

@@ -16,11 +16,13 @@ import java.util.stream.IntStream;
 /**
  * The cluster, traffic and faults that a seed draws before its run begins.
  *
+ * @param zones 0 if the brokers have none
  * @param sites the roles of each client machine
  * @param faultPhase how long the faults go on
  */
 record SeedPlan(
     int brokers,
+    int zones,
     int vnodes,
     HardwareProfile hardwareProfile,
     TrafficMix mix,
@@ -38,6 +40,7 @@ record SeedPlan(
     TrafficMix mix = drawMix(random);
     return new SeedPlan(
         brokers,
+        random.oneIn(2) ? 0 : random.oneIn(3) ? random.from(1, 4) : 3,
         random.scale(1, Math.max(3, brokers / 2)),
         HardwareProfile.draw(random),
         mix,

@@ -77,7 +77,12 @@ public final class Simulation {
     runLog.note(scenario.toString());
     SimCluster cluster =
         new SimCluster(
-            world, scenario.brokers(), scenario.vnodes(), scenario.hardwareProfile().storage());
+            world,
+            scenario.brokers(),
+            scenario.brokers(),
+            scenario.zones(),
+            scenario.vnodes(),
+            scenario.hardwareProfile().storage());
     scenario.hardwareProfile().impose(cluster);
     ClientHosts clientHosts = new ClientHosts(cluster, recorder, scenario.mix());
     Traffic traffic = clientHosts.traffic();

@@ -4,6 +4,7 @@ import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.lab.fault.FaultKind;
 import dev.keel.simulator.Machine;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -55,6 +56,13 @@ final class FaultDispatcher {
                       broker.equals(victim) || broker.machine().equals(other) || random.oneIn(4))
               .forEach(simCrashFaults::cutPower);
       case POWER_CUT_OF_ALL -> brokers.forEach(simCrashFaults::cutPower);
+      case POWER_CUT_OF_ZONE -> {
+        Duration downtime = random.millis(1_000, 25_000);
+        context
+            .cluster()
+            .zoneOf(victim)
+            .forEach(broker -> simCrashFaults.cutPower(broker, downtime));
+      }
       case POWER_CUT_STALEST_FIRST -> compoundFaults.cutPowerAndStartStalestFirst();
       case FAILED_FLUSH -> simCrashFaults.failFlush(victim);
       case RESTART -> simCrashFaults.stopGracefully(victim);

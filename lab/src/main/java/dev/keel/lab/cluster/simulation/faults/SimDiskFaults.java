@@ -86,10 +86,16 @@ final class SimDiskFaults {
   void destroy(SimBroker victim) {
     diskDamageLimit.begin(victim);
     simCrashFaults.destroy(victim);
-    if (context.brokers().size() < 3 || random.oneIn(3)) {
-      addBroker();
+    if (context.brokers().size() < 3 || isZoneShort(victim) || random.oneIn(3)) {
+      admit(context.cluster().addBroker(victim.zone()));
     }
     diskDamageLimit.awaitRepair();
+  }
+
+  /** A zone may have to hold two replicas, and none of its copies is rebuilt in another zone. */
+  private boolean isZoneShort(SimBroker gone) {
+    return gone.zone() != null
+        && context.cluster().zoneOf(gone).stream().filter(context.brokers()::contains).count() < 2;
   }
 
   boolean hasRoomForNewcomer() {
@@ -97,8 +103,12 @@ final class SimDiskFaults {
   }
 
   void addBroker() {
+    admit(context.cluster().addBroker());
+  }
+
+  private void admit(SimBroker newcomer) {
     newcomers++;
-    context.brokers().add(context.cluster().addBroker());
+    context.brokers().add(newcomer);
     String name = context.brokers().getLast().toString();
     context.runLog().note("add " + name);
     context.log().serving(List.of(name));

@@ -13,6 +13,7 @@ public final class SimFaults {
           FaultKind.POWER_CUT,
           FaultKind.POWER_CUT_OF_SEVERAL,
           FaultKind.POWER_CUT_OF_ALL,
+          FaultKind.POWER_CUT_OF_ZONE,
           FaultKind.POWER_CUT_STALEST_FIRST,
           FaultKind.FAILED_FLUSH,
           FaultKind.FULL_DISK,

@@ -287,7 +287,7 @@ class VnodeRepairTest {
                   && map.serving().size() == brokers
                   && map.replicaSets().values().stream()
                       .allMatch(replicaSet -> replicaSet.move() == null)
-                  && map.root().replicas().size() == ClusterMap.rootReplicasAmong(brokers)
+                  && map.root().replicas().size() == (brokers >= 5 ? 5 : 3)
                   && isEven(map, Vnode::replicas)
                   && isEven(map, vnode -> vnode.replicas().subList(0, 1))
                   && status.vnodes().stream()
