@@ -153,3 +153,4 @@
 | If both lost replicas of a revived range returned, the acknowledged records beyond its end were dropped unreported. | The audit took matching watermarks to prove a tail unacknowledged, which holds only for a seal by a majority. The story of their return looked only at what readers get. | A revived segment's tails are [never audited](orphaned-tails.md), and stay until an operator discards them. | `OfflineRangeTest` |
 | MicroRaft asserted that a candidate applies no entries when the journal asked it for a snapshot during an election, though it had none to apply. | It needs assertions on, and a rewrite of the Raft log within an election. | Patch 22 applies entries only if some are waiting. | `RaftHostRandomTest` |
 | The checker excused a start from a time that passed over a record whenever a later record had a far lower timestamp, even with no clock fault, and even if the lower timestamp was the wrong one. | It was written for timestamps from the future, and tested only with those. | The excuse needs a clock fault before the record was stored, or two wrong clocks at once. | `StartsTest` |
+| A voter with a slow disk, always a second behind, kept its vnode under-replicated for ever. | The status waited half a second for it, and in the one story with such a disk it sometimes got there. | It counts if its lag is as bounded as a learner's must be for promotion. | `VnodeRepairTest` |

@@ -54,7 +54,7 @@ final class VoterLivenessCheck {
       if (!awaited.isEmpty() && clock.millis() < check.untilMillis() && mayYetAnswer(awaited)) {
         return;
       }
-      checks.remove().done().ok(awaited.isEmpty());
+      checks.remove().done().ok(awaited.stream().allMatch(voter -> keepsUp(voter, check)));
     }
   }
 
@@ -66,6 +66,16 @@ final class VoterLivenessCheck {
   private boolean isPresent(ReplicaIncarnation voter, PendingCheck check) {
     return followers.hasAnsweredAfter(voter, check.afterRound())
         && followers.hasReplicated(voter, check.index());
+  }
+
+  /**
+   * A voter with a slow disk may always be further behind than a check waits. It counts if its lag
+   * is as bounded as a learner's must be for promotion: it can vote, and the entries that it lacks
+   * are on a majority of the others.
+   */
+  private boolean keepsUp(ReplicaIncarnation voter, PendingCheck check) {
+    return followers.hasAnsweredAfter(voter, check.afterRound())
+        && followers.hasBoundedLag(voter, 1);
   }
 
   private boolean mayYetAnswer(List<ReplicaIncarnation> voters) {
