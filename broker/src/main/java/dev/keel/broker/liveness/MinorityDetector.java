@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out whether this broker is in a minority, by pinging a sample of the roster. Only if the
  * sample is nearly even does it ping everybody. It does either only when the probes or gossip give
- * cause, and a broker that is in a minority counts again only once one of the missing has answered.
+ * cause. A broker that is in a minority counts again once one of the missing has answered, or if it
+ * asked only a sample and gossip disagrees.
  */
 public final class MinorityDetector {
   private static final Duration PATIENCE = Duration.ofMillis(700);
@@ -24,6 +25,8 @@ public final class MinorityDetector {
   private static final int PINGS_PER_FAILED_PROBE = 8;
 
   private static final int HAILED_PER_ROUND = 2;
+
+  private static final int ROUNDS_BETWEEN_SAMPLES = 10;
 
   private static final int SAMPLE_SIZE = 48;
 
@@ -74,6 +77,8 @@ public final class MinorityDetector {
         ask(rosterPeers.others(), rosterPeers.othersForHalf());
       } else {
         underWay = null;
+        lastCountWasSample = sampled;
+        roundsSinceCount = 0;
         foundTooFew(silent, decisive);
       }
     }
@@ -92,6 +97,8 @@ public final class MinorityDetector {
 
   private long alive;
   private @Nullable Count underWay;
+  private boolean lastCountWasSample;
+  private int roundsSinceCount;
   private boolean inMinority;
 
   public MinorityDetector(
@@ -130,6 +137,7 @@ public final class MinorityDetector {
     gracePeriod.noteRound();
     if (inMinority) {
       hailTheMissing();
+      resampleIfGossipDisagrees();
     } else if (gracePeriod.hasBegun() || rumorsGiveCause()) {
       doubt();
     }
@@ -149,10 +157,23 @@ public final class MinorityDetector {
   /** A large minority notices by the rumors of all its probers. */
   private boolean rumorsGiveCause() {
     long before = alive;
-    alive = rosterPeers.others().stream().filter(peer -> members.isAlive(peer.disk())).count();
+    alive = countAlive();
     int half = rosterPeers.othersForHalf();
     // Probing at random is slow to find the last few who are gone, so near half any fall counts.
     return alive < half || (alive < before && alive < half + half / 4);
+  }
+
+  private long countAlive() {
+    return rosterPeers.others().stream().filter(peer -> members.isAlive(peer.disk())).count();
+  }
+
+  /** A sample may have erred, and then none of those that it missed need ever answer. */
+  private void resampleIfGossipDisagrees() {
+    if (lastCountWasSample
+        && ++roundsSinceCount % ROUNDS_BETWEEN_SAMPLES == 0
+        && countAlive() >= rosterPeers.othersForHalf()) {
+      count();
+    }
   }
 
   private void hailTheMissing() {

@@ -6,6 +6,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class MinorityDetectorTest {
   private static final Duration DETECTION = Duration.ofSeconds(5);
@@ -95,6 +96,28 @@ class MinorityDetectorTest {
     assertThat(nodes).noneMatch(MinorityDetectorTest::wasEverInMinority);
   }
 
+  /** So near half, some of the many samples that are taken wrongly show a minority. */
+  @Test
+  void aBareMajorityOfALargeClusterIsNotLeftInAMinorityByABadSample() {
+    World world = new World(1);
+    List<MembershipNode> nodes = MembershipCluster.start(world, "b", 200);
+    world.runFor(MembershipCluster.WHILE);
+    nodes.getFirst().ask(MembershipCluster.INIT);
+    world.runFor(DETECTION);
+    assertThat(nodes).allMatch(node -> node.view().map().roster().size() == nodes.size());
+    partitionAt(70, world, nodes);
+    world.runUntil(
+        () -> nodes.subList(0, 70).stream().allMatch(MinorityDetectorTest::inMinority),
+        MembershipCluster.WHILE);
+
+    world.heal();
+    partitionAt(101, world, nodes);
+
+    world.runUntil(
+        () -> nodes.subList(0, 101).stream().noneMatch(MinorityDetectorTest::inMinority),
+        Duration.ofSeconds(20));
+  }
+
   @SeededTest
   void beingHeardOfIsNotReaching(long seed) {
     World world = new World(seed);
@@ -131,6 +154,12 @@ class MinorityDetectorTest {
     world.runFor(MembershipCluster.WHILE);
 
     assertThat(wasEverInMinority(sleeper)).isFalse();
+  }
+
+  private static void partitionAt(int first, World world, List<MembershipNode> nodes) {
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, first)),
+        MembershipCluster.machines(nodes.subList(first, nodes.size())));
   }
 
   /** Each turn of its loop takes a quarter of a second or more, so rounds and counts drag. */
