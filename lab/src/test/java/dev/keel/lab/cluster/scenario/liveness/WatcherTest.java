@@ -7,9 +7,17 @@ import dev.keel.common.Done;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.runtime.Host;
+import dev.keel.runtime.Plane;
+import dev.keel.runtime.rpc.ConnectionPool;
+import dev.keel.runtime.rpc.PeerDirectory;
+import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -58,6 +66,37 @@ class WatcherTest {
     cluster.runFor(Duration.ofMillis(800));
 
     assertThat(dialledAgain).isDone();
+  }
+
+  /** With no member, no heartbeat of its own can show it the way. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aReaderThatOnlyWaitsNoticesAPauseWithinASecond(int victim) {
+    SimBroker frozen = cluster.brokers().get(victim);
+    var dialledAgain = nextDial(readerOfAllTopics(), frozen);
+    frozen.machine().pause();
+    cluster.runFor(Duration.ofMillis(910));
+
+    assertThat(dialledAgain).isDone();
+  }
+
+  @Test
+  void aGoodReportDoesNotHideABrokerThatCannotHear() {
+    Machine machine = cluster.world().addMachine("waiting");
+    Host host = machine.start();
+    ClusterView view = cluster.await(cluster.admin().view());
+    DiskId disk = view.map().roster().getFirst().disk();
+    var connections =
+        new ConnectionPool(
+            host.newLoop("client"), host.network(), Plane.DATA, null, PeerDirectory.of(() -> view));
+    connections.watch(disk);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    cluster.world().cut(machine, cluster.withDisk(disk).machine());
+    connections.tell(disk, new Notice.Cancel(1));
+    cluster.runFor(Duration.ofMillis(910));
+
+    assertThat(connections.isDown(disk)).isTrue();
   }
 
   /** The reader has no member, so nothing else would be sent to the broker. */
