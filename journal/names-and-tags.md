@@ -16,6 +16,27 @@ gave 0ff3dff2a1d22644 before and after 55d8b01, as that commit's message records
 
 **What it costs.** Fields are still numbered by position, so reordering a record's components still changes the format. The formats are therefore [pinned by a test](../formats/README.md) (5954db5d).
 
+## Tried as a newcomer
+
+At 25e8e1f1, a reviewer who had read no code looked for four things. Steps were counted, not timed.
+
+| Question | Answer | Found in |
+|---|---|---|
+| Where is a segment sealed? | `SegmentSealer` | two steps: the README, then the architecture's last table |
+| How is a stale fetch refused? | `Gate`, `Coordinator.confirm` | the same, and the first sequence diagram |
+| Which thread flushes? | `journal` | two steps: the README, then the table of threads |
+| How is a request added? | six numbered steps | two steps: the README, then `CONTRIBUTING.md` |
+
+The reviewer then drew 40 shipped classes with `shuf`, and wrote [a guess at each](results/guessed-names.csv) from its name and package before reading its comment. The architecture page names several of
+them. **36 were right**, which is just the target. The four others:
+
+| Class | Guess | Is | Now |
+|---|---|---|---|
+| WriterProgress | a writer's appended and acknowledged ends | only the acknowledged end | `AcknowledgedEnd`, the glossary's term |
+| Waiters | futures that are completed together | callbacks that wait by key, with a timeout | `KeyedWaiters` |
+| GracefulShutdown | hands over segments and leaderships | only waits until others have moved them | `HandoverWait` |
+| GossipProtocol | probing and dissemination | only builds and reads the messages | `GossipMessenger` |
+
 ## Earlier words
 
 Class and test names in this journal are the present ones. Older commits, and some older entries' prose, use the words on the left.
