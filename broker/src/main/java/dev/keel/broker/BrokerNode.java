@@ -10,6 +10,7 @@ import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.liveness.health.HealthMonitor;
+import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.runtime.Disk;
@@ -57,7 +58,11 @@ public final class BrokerNode {
   private volatile boolean inMinority;
 
   private BrokerNode(
-      Host host, ReservedDisk disk, BrokerSettings settings, ProcessSupervisor supervisor) {
+      Host host,
+      ReservedDisk disk,
+      BrokerSettings settings,
+      BrokerMetrics metrics,
+      ProcessSupervisor supervisor) {
     this.supervisor = supervisor;
     controlLoop = host.newLoop("control");
     dataLoop = host.newLoop("data");
@@ -101,7 +106,8 @@ public final class BrokerNode {
                   watermarkTracker.controlWatermarks(),
                   membership,
                   storage.raftLogs(),
-                  settings.lostAfter());
+                  settings.lostAfter(),
+                  metrics);
             });
     data =
         new LoopLocal<>(
@@ -113,6 +119,7 @@ public final class BrokerNode {
                     watermarkTracker.dataWatermarks(),
                     storage.segments(),
                     proof,
+                    metrics.traffic(),
                     new ControlRequestForwarder(dataLoop, controlLoop, control::get)::forward));
   }
 
@@ -125,10 +132,14 @@ public final class BrokerNode {
    *     DiskFullRetries#STARTUP}
    */
   public static BrokerNode start(
-      Host host, Disk disk, BrokerSettings settings, ProcessSupervisor supervisor) {
+      Host host,
+      Disk disk,
+      BrokerSettings settings,
+      BrokerMetrics metrics,
+      ProcessSupervisor supervisor) {
     ReservedDisk reserved =
         new ReservedDisk(disk, host.newLoop("disk-reserve"), settings.storage().headroomBytes());
-    BrokerNode node = new BrokerNode(host, reserved, settings, supervisor);
+    BrokerNode node = new BrokerNode(host, reserved, settings, metrics, supervisor);
     var control =
         new Network.Acceptor(node.controlLoop, connection -> node.control.get().accept(connection));
     var data =
@@ -151,6 +162,11 @@ public final class BrokerNode {
    */
   public void handOver(Runnable mayStop) {
     healthMonitor.handOver(mayStop);
+  }
+
+  /** Brings the gauges of {@link BrokerMetrics#state} up to date. Any thread may call this. */
+  public void sampleMetrics(Runnable done) {
+    controlLoop.execute(() -> control.get().sampleMetrics(done));
   }
 
   private void announceCondition(BrokerCondition condition) {

@@ -7,6 +7,9 @@ import dev.keel.broker.group.CommitLinger;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
+import dev.keel.broker.monitoring.BrokerMetrics;
+import dev.keel.broker.monitoring.PeerEventLog;
+import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.root.RootReplica;
 import dev.keel.broker.vnode.ControlContext;
@@ -30,6 +33,7 @@ import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.protocol.wire.Request.InspectRoot;
 import dev.keel.protocol.wire.Request.MoveReplica;
 import dev.keel.protocol.wire.Request.Relay;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
@@ -57,6 +61,8 @@ final class ControlPlane implements RpcHandler {
   private static final int MAX_REQUESTS_PER_TURN = 256;
 
   private final Loop loop;
+  private final DiskId self;
+  private final BrokerMetrics metrics;
   private final Membership membership;
   private final PeerWatcher watcher;
   private final RaftHost raft;
@@ -76,13 +82,17 @@ final class ControlPlane implements RpcHandler {
       WatermarkExchange watermarks,
       Membership membership,
       RaftLogStore raftLogs,
-      Duration lostAfter) {
+      Duration lostAfter,
+      BrokerMetrics metrics) {
     ConnectionPool peers = membership.connections();
     ConnectionPool replicas =
         new ConnectionPool(
             loop, network, Plane.DATA, self, watermarks, PeerDirectory.of(() -> view));
     RetryBudget retries = new RetryBudget(loop);
+    PeerEventLog peerLog = new PeerEventLog(loop, self, peers, metrics.events());
     this.loop = loop;
+    this.self = self;
+    this.metrics = metrics;
     this.membership = membership;
     this.raft =
         new RaftHost(
@@ -105,14 +115,18 @@ final class ControlPlane implements RpcHandler {
                 router,
                 retries,
                 new CommitLinger(loop),
+                new VnodeEventLog(self, peerLog, metrics.events()),
                 this::view),
             raft,
             membership,
-            root);
+            root,
+            metrics.state());
     this.topicRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.server = new RpcServer(loop, self, watermarks, this);
+    membership.onChange(peerLog::update);
     membership.onChange(this::update);
+    peers.listen(peerLog);
     peers.listen(
         new ConnectionPool.Listener() {
           @Override
@@ -123,14 +137,12 @@ final class ControlPlane implements RpcHandler {
           @Override
           public void down(DiskId peer) {
             // Pause topic requests: the coming burst of look-ups would make turns so long that
-
             // elections time out.
             topicRequests.pause();
             vnodes.afterElections(peer, topicRequests::resume);
             raft.suspect(peer);
             if (peers.wentSilent(peer)) {
               // The connection to its data loop is mostly idle, and would wait out the same silence
-
               // anew.
               replicas.giveUp(peer);
             }
@@ -140,6 +152,13 @@ final class ControlPlane implements RpcHandler {
 
   void announceCondition(BrokerCondition condition) {
     membership.declare(condition);
+  }
+
+  void sampleMetrics(Runnable done) {
+    if (view != null) {
+      metrics.state().setView(self, view);
+    }
+    vnodes.sampleMetrics(done);
   }
 
   Connection.Handler accept(Connection connection) {
@@ -162,10 +181,20 @@ final class ControlPlane implements RpcHandler {
       ServerConnection caller, Request<?> request, Consumer<Notice> reply, Callback<?> done) {
     if (request instanceof VnodeRequest && !(request instanceof BetweenBrokers)) {
       FairQueue fairQueue = request instanceof GroupRequest ? groupRequests : topicRequests;
-      fairQueue.submit(caller, 1, done, () -> handle(request, reply, done));
+      Callback<?> timed = timed(request, done);
+      fairQueue.submit(caller, 1, timed, () -> handle(request, reply, timed));
     } else {
       handle(request, reply, done);
     }
+  }
+
+  private Callback<?> timed(Request<?> request, Callback<?> done) {
+    return switch (request) {
+      case GroupRequest.Commit commit -> metrics.traffic().commit.time(loop, done);
+      case GroupRequest.Join join -> metrics.traffic().join.time(loop, done);
+      case TopicRequest.Locate locate -> metrics.traffic().locate.time(loop, done);
+      default -> done;
+    };
   }
 
   private void handle(Request<?> request, Consumer<Notice> reply, Callback<?> done) {

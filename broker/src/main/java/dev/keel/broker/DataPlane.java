@@ -6,6 +6,7 @@ import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
 import dev.keel.broker.liveness.health.DataLoopStatus;
+import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.LastRecordScan;
@@ -63,6 +64,7 @@ final class DataPlane implements RpcHandler {
 
   private final Loop loop;
   private final MajorityProof proof;
+  private final TrafficMetrics traffic;
   private final DiskIdentity identity;
   private final RpcHandler control;
   private final SegmentStore store;
@@ -84,6 +86,7 @@ final class DataPlane implements RpcHandler {
       WatermarkExchange watermarks,
       SegmentStore store,
       MajorityProof proof,
+      TrafficMetrics traffic,
       RpcHandler control) {
     PeerDirectory directory = PeerDirectory.of(() -> view);
     ConnectionPool peers =
@@ -92,12 +95,13 @@ final class DataPlane implements RpcHandler {
         new ConnectionPool(loop, network, Plane.CONTROL, identity.disk(), watermarks, directory);
     this.loop = loop;
     this.proof = proof;
+    this.traffic = traffic;
     this.identity = identity;
     this.control = control;
     this.store = store;
     this.router = new VnodeRouter(loop, leaders, new RetryBudget(loop));
     DataContext context =
-        new DataContext(loop, identity.disk(), identity.boot(), store, peers, router);
+        new DataContext(loop, identity.disk(), identity.boot(), store, peers, router, traffic);
     this.writers = new SegmentWriters(context);
     this.replicaHandler = new ReplicaRequestHandler(context, writers);
     this.damage = new DamageReporter(context, writers);
@@ -117,7 +121,6 @@ final class DataPlane implements RpcHandler {
   }
 
   void update(ClusterView next) {
-
     view = next;
     router.update(next);
     watcher.update(next.map());
@@ -128,7 +131,8 @@ final class DataPlane implements RpcHandler {
   }
 
   @Override
-  public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> done) {
+  public <R> void handle(ServerConnection caller, Request<R> request, Callback<R> reply) {
+    Callback<R> done = request instanceof Produce ? traffic.produce.time(loop, reply) : reply;
     if (!(request instanceof DataRequest<R> aboutRecords)) {
       control.handle(caller, request, done);
     } else if (view == null) {

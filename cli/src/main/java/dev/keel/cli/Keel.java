@@ -58,7 +58,10 @@ public final class Keel {
   }
 
   private static CommandLine commandLine() {
-    CommandLine keel = new CommandLine(new Keel()).setExpandAtFiles(false);
+    CommandLine keel =
+        new CommandLine(new Keel())
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true);
     ArgumentConverters.register(keel);
     return keel.setParameterExceptionHandler((e, arguments) -> ErrorReporter.badUsage(e))
         .setExecutionExceptionHandler((e, command, parsed) -> ErrorReporter.failed(e, command));

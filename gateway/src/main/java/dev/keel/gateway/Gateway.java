@@ -3,6 +3,7 @@ package dev.keel.gateway;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.api.HttpApi;
 import dev.keel.gateway.http.HttpLimits;
+import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.HttpServer;
 import dev.keel.protocol.cluster.Address;
 import io.netty.channel.EventLoopGroup;
@@ -25,12 +26,18 @@ public final class Gateway implements AutoCloseable {
    * Listens at once, whether or not the cluster has formed. The caller still owns the client.
    *
    * @param inMinority whether the broker that this gateway belongs to is in a minority
+   * @param brokerRoutes served beside the API, for what only that broker knows
    * @throws UncheckedIOException if it cannot listen at that address
    */
-  public static Gateway start(Address listen, InternalClient client, BooleanSupplier inMinority) {
+  public static Gateway start(
+      Address listen,
+      InternalClient client,
+      BooleanSupplier inMinority,
+      HttpRoute... brokerRoutes) {
     Gateway gateway = new Gateway();
     try {
-      new HttpServer(HttpApi.routes(client, inMinority, gateway.thread), HttpLimits.DEFAULT)
+      new HttpServer(
+              HttpApi.routes(client, inMinority, gateway.thread, brokerRoutes), HttpLimits.DEFAULT)
           .listen(gateway.thread, listen);
       return gateway;
     } catch (UncheckedIOException e) {

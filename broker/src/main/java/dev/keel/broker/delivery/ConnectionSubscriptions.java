@@ -1,5 +1,6 @@
 package dev.keel.broker.delivery;
 
+import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.ServerConnection;
@@ -31,6 +32,7 @@ final class ConnectionSubscriptions {
   private final Loop loop;
   private final ServerConnection caller;
   private final DeliveryBudget budget;
+  private final TrafficMetrics traffic;
   private final Map<Long, Subscription> streams = new LinkedHashMap<>();
   private final SequencedSet<Subscription> lagging = new LinkedHashSet<>();
   private int steps;
@@ -39,7 +41,9 @@ final class ConnectionSubscriptions {
   private int backoffMillis;
   private boolean backingOff;
 
-  ConnectionSubscriptions(Loop loop, ServerConnection caller, DeliveryBudget budget) {
+  ConnectionSubscriptions(
+      Loop loop, ServerConnection caller, DeliveryBudget budget, TrafficMetrics traffic) {
+    this.traffic = traffic;
     this.loop = loop;
     this.caller = caller;
     this.budget = budget;
@@ -72,6 +76,11 @@ final class ConnectionSubscriptions {
   void close() {
     List.copyOf(streams.values()).forEach(Subscription::cancel);
     budget.addConnections(-1);
+  }
+
+  void deliver(Notice.Deliver delivery) {
+    traffic.delivered(delivery.runs());
+    send(delivery);
   }
 
   void send(Notice notice) {

@@ -199,7 +199,7 @@ final class Subscription implements SegmentTail.Listener {
 
   private void send(Notice.Deliver delivery, int weight) {
     if (!ended) {
-      connection.send(delivery);
+      connection.deliver(delivery);
       next = delivery.next();
       credit -= weight;
       toldCaughtUp |= delivery.caughtUp();

@@ -41,7 +41,9 @@ public final class Subscriptions {
   public void subscribe(ServerConnection caller, Notice.Subscribe request) {
     ConnectionSubscriptions streams =
         byConnection.computeIfAbsent(
-            caller, unused -> new ConnectionSubscriptions(context.loop(), caller, budget));
+            caller,
+            unused ->
+                new ConnectionSubscriptions(context.loop(), caller, budget, context.traffic()));
     boolean active = request.until() == SegmentLocation.OPEN;
     SegmentTail tail = active ? writers.tail(request.segment()) : null;
     if (request.from().isEmpty() || streams.get(request.stream()) != null) {

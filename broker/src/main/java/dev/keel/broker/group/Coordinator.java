@@ -6,6 +6,7 @@ import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.group.state.SubscribedTopic;
 import dev.keel.broker.limits.LoadReportTimings;
+import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -80,6 +81,7 @@ public final class Coordinator {
       GroupStateMachine groups,
       VnodeRouter router,
       CommitLinger commitLinger,
+      VnodeEventLog events,
       BooleanSupplier inMinority) {
     this.self = self;
     this.brokerName = brokerName;
@@ -96,7 +98,7 @@ public final class Coordinator {
     this.revocations =
         new PermitRevocations(leadership, new RevocationBatcher(loop, router), groups);
     this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
-    MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances);
+    MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances, events);
     this.timers =
         List.of(
             loop.every(

@@ -1,7 +1,9 @@
 package dev.keel.broker.group;
 
 import dev.keel.broker.group.state.GroupChange;
+import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Result;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,10 +15,15 @@ final class MemberExpirer {
   private final SessionTimeouts sessionTimeouts;
   private final PermitRevocations revocations;
   private final RebalanceBatcher rebalances;
+  private final VnodeEventLog events;
   private final Set<MemberRef> expiring = new HashSet<>();
 
   MemberExpirer(
-      SessionTimeouts sessionTimeouts, PermitRevocations revocations, RebalanceBatcher rebalances) {
+      SessionTimeouts sessionTimeouts,
+      PermitRevocations revocations,
+      RebalanceBatcher rebalances,
+      VnodeEventLog events) {
+    this.events = events;
     this.sessionTimeouts = sessionTimeouts;
     this.revocations = revocations;
     this.rebalances = rebalances;
@@ -27,10 +34,16 @@ final class MemberExpirer {
     List<MemberRef> overdue =
         sessionTimeouts.tick(revocations::isInProgress).stream().filter(expiring::add).toList();
     for (MemberRef memberRef : overdue) {
+      boolean askedToRelease = sessionTimeouts.isAskedToRelease(memberRef);
       rebalances.add(
           memberRef.group(),
           new GroupChange.Remove(memberRef.member()),
-          result -> expiring.remove(memberRef));
+          result -> {
+            expiring.remove(memberRef);
+            if (result instanceof Result.Ok) {
+              events.memberExpired(memberRef, askedToRelease);
+            }
+          });
     }
     overdue.forEach(memberRef -> rebalances.propose(memberRef.group()));
   }

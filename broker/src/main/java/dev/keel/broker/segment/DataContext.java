@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.broker.monitoring.TrafficMetrics;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.runtime.Loop;
@@ -19,4 +20,5 @@ public record DataContext(
     Boot boot,
     SegmentStore store,
     ConnectionPool peers,
-    VnodeRouter router) {}
+    VnodeRouter router,
+    TrafficMetrics traffic) {}

@@ -270,6 +270,7 @@ final class SegmentWriter implements SegmentTail {
         end <= segment.positionLimit(), "a segment is rolled before its position limit");
     bytes += batch.records().length();
     batches++;
+    context.traffic().produced(batch);
     unannounced.add(batch);
     context.store().append(segment.id(), batch);
     context

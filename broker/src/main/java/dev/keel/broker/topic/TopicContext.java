@@ -1,5 +1,6 @@
 package dev.keel.broker.topic;
 
+import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.broker.topic.state.TopicStateMachine;
@@ -26,6 +27,7 @@ public record TopicContext(
     TopicStateMachine topics,
     ConnectionPool replicas,
     RetryBudget retries,
+    VnodeEventLog events,
     Supplier<ClusterView> view) {
   public ClusterMap map() {
     return view.get().map();

@@ -1,6 +1,7 @@
 package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.CommitLinger;
+import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -24,4 +25,5 @@ public record ControlContext(
     VnodeRouter router,
     RetryBudget retries,
     CommitLinger commitLinger,
+    VnodeEventLog events,
     Supplier<ClusterView> view) {}

@@ -1,6 +1,7 @@
 package dev.keel.broker.vnode;
 
 import dev.keel.broker.limits.RequestWaits;
+import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
 import dev.keel.protocol.cluster.DiskId;
@@ -24,9 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class LocalLeaderTable {
 
   private final Map<VnodeId, LeaderHint> known = new HashMap<>();
+  private final VnodeEventLog events;
   private final Waiters<VnodeId> waiters;
 
-  LocalLeaderTable(Loop loop) {
+  LocalLeaderTable(Loop loop, VnodeEventLog events) {
+    this.events = events;
     this.waiters = new Waiters<>(loop, Failure.notLeader(null));
   }
 
@@ -44,6 +47,7 @@ final class LocalLeaderTable {
   void set(VnodeId vnode, @Nullable LeaderHint leader) {
     known.put(vnode, leader);
     if (leader != null) {
+      events.leaderIs(leader);
       wake(vnode);
     }
   }

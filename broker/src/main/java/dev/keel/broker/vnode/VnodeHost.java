@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.limits.RequestWaits;
+import dev.keel.broker.monitoring.StateMetrics;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
@@ -48,15 +49,21 @@ public final class VnodeHost {
   private final Membership membership;
   private final LocalLeaderTable leaders;
   private final RootReplica root;
-
+  private final LedVnodeSampler sampler;
   private final Map<VnodeId, VnodeLeader> led = new HashMap<>();
 
-  public VnodeHost(ControlContext context, RaftHost raft, Membership membership, RootReplica root) {
+  public VnodeHost(
+      ControlContext context,
+      RaftHost raft,
+      Membership membership,
+      RootReplica root,
+      StateMetrics metrics) {
     this.root = root;
     this.context = context;
     this.raft = raft;
     this.membership = membership;
-    this.leaders = new LocalLeaderTable(context.loop());
+    this.leaders = new LocalLeaderTable(context.loop(), context.events());
+    this.sampler = new LedVnodeSampler(context, led, metrics);
   }
 
   /** Runs exactly the replicas that the cluster map assigns to this disk. */
@@ -87,6 +94,10 @@ public final class VnodeHost {
     } else {
       done.ok(Done.DONE);
     }
+  }
+
+  public void sampleMetrics(Runnable done) {
+    sampler.sample(done);
   }
 
   public void findLeader(FindLeader request, Callback<FindLeader.Found> done) {

@@ -87,6 +87,7 @@ final class VnodeLeader {
                 topics,
                 context.replicas(),
                 context.retries(),
+                context.events(),
                 context.view()));
     this.coordinator =
         new Coordinator(
@@ -97,7 +98,12 @@ final class VnodeLeader {
             groups,
             context.router(),
             context.commitLinger(),
+            context.events(),
             () -> context.view().get().inMinority());
+  }
+
+  GroupStateMachine groups() {
+    return groups;
   }
 
   Coordinator coordinator() {
@@ -160,7 +166,7 @@ final class VnodeLeader {
     };
   }
 
-  private VnodeStatus status(boolean whole) {
+  VnodeStatus status(boolean whole) {
     ReplicationStatus replicationStatus = topicLeader.replicationStatus();
     return new VnodeStatus(
         self,

@@ -1,6 +1,8 @@
 package dev.keel.cli.broker;
 
 import dev.keel.broker.BrokerSettings;
+import dev.keel.cli.logging.LogConfigurator;
+import dev.keel.cli.metrics.MetricsEndpoint;
 import dev.keel.cli.terminal.ArgumentConverters;
 import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.internal.InternalClient;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -96,6 +99,20 @@ public final class BrokerCommand implements Runnable {
   Duration lostAfter;
 
   @Option(
+      names = "--log-format",
+      paramLabel = "FORMAT",
+      defaultValue = "text",
+      description = "The log's format: text or json. Default: text.")
+  LogConfigurator.Format logFormat;
+
+  @Option(
+      names = "--log-level",
+      paramLabel = "LEVEL",
+      defaultValue = "info",
+      description = "The least that it logs: error, warn, info or debug. Default: info.")
+  Level logLevel;
+
+  @Option(
       names = FlagDefaults.CONFIG,
       paramLabel = "FILE",
       description = "Flags, as lines like listen=alpha:7400.")
@@ -103,6 +120,7 @@ public final class BrokerCommand implements Runnable {
 
   @Override
   public void run() {
+    LogConfigurator.apply(logFormat, logLevel);
     BrokerAddresses at = BrokerAddresses.of(listen, advertise, http, seeds);
     BrokerId name = new BrokerId(id != null ? id : at.advertised().toString());
     ArgumentConverters.require(
@@ -116,6 +134,7 @@ public final class BrokerCommand implements Runnable {
     PortCheck.requireFree(at.http(), "choose another with --http");
 
     CompletableFuture<Done> stop = SignalHandler.watch();
+    var metrics = new MetricsEndpoint();
     var broker =
         new LocalBroker(
             data,
@@ -128,14 +147,19 @@ public final class BrokerCommand implements Runnable {
                 seeds,
                 lostAfter,
                 StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20)),
+            metrics,
             stop);
     broker.start();
     Gateway.start(
-        at.http(), InternalClient.connect(at.local().toString()), () -> broker.node().inMinority());
+        at.http(),
+        InternalClient.connect(at.local().toString()),
+        () -> broker.node().inMinority(),
+        metrics.route(data, done -> broker.node().sampleMetrics(done)));
     LOG.info(
         "Broker {} {} {}, with HTTP at {}.", name, LISTENING, at.advertised(), at.advertisedHttp());
 
     stop.join();
+    LOG.info("Asked to stop: handing this broker's work to the others.");
 
     CompletableFuture<Done> handedOver = new CompletableFuture<>();
     broker.node().handOver(() -> handedOver.complete(Done.DONE));

@@ -30,7 +30,8 @@ public final class FlagDefaults implements IDefaultValueProvider {
   }
 
   private static @Nullable String fromEnvironment(OptionSpec option) {
-    String value = System.getenv("KEEL_" + nameOf(option).toUpperCase(Locale.ROOT));
+    String value =
+        System.getenv("KEEL_" + nameOf(option).toUpperCase(Locale.ROOT).replace('-', '_'));
     return value == null || value.isBlank() ? null : value;
   }
 

@@ -6,6 +6,7 @@ import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
 import dev.keel.broker.ProcessSupervisor;
 import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.cli.metrics.MetricsEndpoint;
 import dev.keel.cli.terminal.CommandException;
 import dev.keel.common.Done;
 import dev.keel.runtime.DiskFullException;
@@ -33,12 +34,15 @@ final class LocalBroker implements ProcessSupervisor {
 
   private final Path data;
   private final BrokerSettings settings;
+  private final MetricsEndpoint metrics;
   private final CompletableFuture<Done> stop;
   private volatile @Nullable BrokerNode node;
   private @Nullable Boot boot;
 
   /** {@code stop} is failed if the broker cannot go on. */
-  LocalBroker(Path data, BrokerSettings settings, CompletableFuture<Done> stop) {
+  LocalBroker(
+      Path data, BrokerSettings settings, MetricsEndpoint metrics, CompletableFuture<Done> stop) {
+    this.metrics = metrics;
     this.data = data;
     this.settings = settings;
     this.stop = stop;
@@ -92,8 +96,9 @@ final class LocalBroker implements ProcessSupervisor {
     if (boot != null) {
       boot.end();
     }
-    boot = new Boot(new RealHost("keel", LocalBroker::halt), RealDisk.open(data));
-    node = BrokerNode.start(boot.host(), boot.disk(), settings, this);
+    boot = new Boot(new RealHost("keel", LocalBroker::halt, metrics.host()), RealDisk.open(data));
+    boot.disk().timeFlushes(metrics.host()::flushed);
+    node = BrokerNode.start(boot.host(), boot.disk(), settings, metrics.broker(), this);
   }
 
   /** After a failed flush or a broken invariant, nothing in memory can be trusted. */

@@ -23,7 +23,10 @@ public final class HttpApi {
 
   /** The routes, all of which must be served on {@code thread}. */
   public static List<HttpRoute> routes(
-      InternalClient client, BooleanSupplier inMinority, Executor thread) {
+      InternalClient client,
+      BooleanSupplier inMinority,
+      Executor thread,
+      HttpRoute... brokerRoutes) {
     TopicEndpoints topics = new TopicEndpoints(client.clusterAdmin());
     PublishEndpoint publishEndpoint = new PublishEndpoint(client, thread);
     ReadEndpoint readEndpoint = new ReadEndpoint(client);
@@ -31,6 +34,7 @@ public final class HttpApi {
     MemberEndpoints members = new MemberEndpoints(client.groupCalls());
     ClusterEndpoints cluster = new ClusterEndpoints(client.clusterAdmin());
     return indexed(
+        brokerRoutes,
         List.of(
             withoutFields("GET", "/v1/topics", request -> topics.list()),
             withBody("PUT", TOPIC, topics::put),
@@ -94,7 +98,8 @@ public final class HttpApi {
         });
   }
 
-  private static List<HttpRoute> indexed(List<HttpRoute> calls) {
+  private static List<HttpRoute> indexed(HttpRoute[] brokerRoutes, List<HttpRoute> api) {
+    List<HttpRoute> calls = Stream.concat(api.stream(), Stream.of(brokerRoutes)).toList();
     var index = Map.of("calls", calls.stream().map(HttpRoute::toString).toList());
     HttpRoute root =
         new HttpRoute(

@@ -2,6 +2,7 @@ package dev.keel.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.keel.common.Bytes;
 import dev.keel.gateway.json.Json;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -15,7 +16,9 @@ final class HttpResponses {
   private HttpResponses() {}
 
   static FullHttpResponse ok(Object value) {
-    return json(HttpResponseStatus.OK, "application/json", value);
+    return value instanceof RawBody raw
+        ? response(HttpResponseStatus.OK, raw)
+        : json(HttpResponseStatus.OK, "application/json", value);
   }
 
   static FullHttpResponse of(HttpProblem problem) {
@@ -32,13 +35,18 @@ final class HttpResponses {
 
   private static FullHttpResponse json(HttpResponseStatus status, String type, Object value) {
     byte[] body = (Json.print(value) + "\n").getBytes(UTF_8);
+    return response(status, new RawBody(type, Bytes.wrap(body)));
+  }
+
+  private static FullHttpResponse response(HttpResponseStatus status, RawBody body) {
     var response =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body.content().buffer()));
     response
         .headers()
-        .set(HttpHeaderNames.CONTENT_TYPE, type)
+        .set(HttpHeaderNames.CONTENT_TYPE, body.contentType())
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.content().length());
     return response;
   }
 }

@@ -95,6 +95,7 @@ final class SimulateCommand implements Callable<Integer> {
   private static void setUpLogs(boolean wanted) {
     if (wanted) {
       System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "info");
+      System.setProperty("org.slf4j.simpleLogger.log.dev.keel.broker", "info");
       System.setProperty("org.slf4j.simpleLogger.showDateTime", "false");
     } else {
       System.setProperty("slf4j.provider", NOP_FallbackServiceProvider.class.getName());

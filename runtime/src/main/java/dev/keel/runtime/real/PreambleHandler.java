@@ -77,6 +77,7 @@ final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private void moveTo(Plane plane) {
     Acceptor acceptor = requireNonNull(acceptors.get(plane));
     RealLoop next = plane == Plane.CLIENTS ? ioThreads.assign(channel) : (RealLoop) acceptor.loop();
+    next.countConnection(channel, plane, true);
     channel
         .deregister()
         .addListener(

@@ -18,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** A real directory, which this process has to itself until it closes it, or dies. */
@@ -41,6 +42,7 @@ public final class RealDisk implements Disk, AutoCloseable {
   private final DirectoryLock lock;
   private final OpenOption direct;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+  private volatile LongConsumer flushTimes = nanos -> {};
   private volatile boolean closed;
 
   private RealDisk(Path directory, FileStore device, DirectoryLock lock, OpenOption direct) {
@@ -70,6 +72,14 @@ public final class RealDisk implements Disk, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(directory + " is not a directory that can be written.", e);
     }
+  }
+
+  /**
+   * Reports the nanoseconds that each flush takes, on the thread that flushed, for files opened
+   * later.
+   */
+  public void timeFlushes(LongConsumer listener) {
+    flushTimes = listener;
   }
 
   @Override
@@ -148,7 +158,7 @@ public final class RealDisk implements Disk, AutoCloseable {
   }
 
   private RealFile opened(Path path, AsynchronousFileChannel channel, int transferBytes) {
-    RealFile file = new RealFile(path, channel, transferBytes, openFiles::remove);
+    RealFile file = new RealFile(path, channel, transferBytes, flushTimes, openFiles::remove);
     openFiles.add(file);
     return file;
   }

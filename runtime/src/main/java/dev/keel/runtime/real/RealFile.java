@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** An open file. It has no position of its own, so threads share it without a lock. */
 final class RealFile implements DiskFile {
@@ -15,11 +16,17 @@ final class RealFile implements DiskFile {
   private final Path path;
   private final AsynchronousFileChannel channel;
   private final int transferBytes;
+  private final LongConsumer flushTimes;
   private final Consumer<DiskFile> onClose;
 
   /** No call to the system moves more than {@code transferBytes}. */
   RealFile(
-      Path path, AsynchronousFileChannel channel, int transferBytes, Consumer<DiskFile> onClose) {
+      Path path,
+      AsynchronousFileChannel channel,
+      int transferBytes,
+      LongConsumer flushTimes,
+      Consumer<DiskFile> onClose) {
+    this.flushTimes = flushTimes;
     this.path = path;
     this.channel = channel;
     this.transferBytes = transferBytes;
@@ -55,7 +62,9 @@ final class RealFile implements DiskFile {
   /** This is fdatasync, which covers the file's size but spares the write of its times. */
   @Override
   public void flush() {
+    long began = System.nanoTime();
     FileOperations.run("flush", path, () -> channel.force(false));
+    flushTimes.accept(System.nanoTime() - began);
   }
 
   @Override

@@ -17,6 +17,7 @@ public final class RealHost implements Host, AutoCloseable {
   private final FatalErrorLatch fatalErrorLatch;
   private final HostNameResolver resolver;
   private final Network network;
+  private final HostObserver observer;
   private final List<RealLoop> loops = new ArrayList<>();
   private boolean closed;
 
@@ -27,10 +28,19 @@ public final class RealHost implements Host, AutoCloseable {
    *     timer or a connection's handler. By then no loop will begin another task or send a frame.
    */
   public RealHost(String threadPrefix, Consumer<Throwable> onFatal) {
-    this(threadPrefix, onFatal, ListeningSocket.PREAMBLE_TIMEOUT);
+    this(threadPrefix, onFatal, HostObserver.NONE);
   }
 
-  RealHost(String threadPrefix, Consumer<Throwable> onFatal, Duration preambleTimeout) {
+  public RealHost(String threadPrefix, Consumer<Throwable> onFatal, HostObserver observer) {
+    this(threadPrefix, onFatal, observer, ListeningSocket.PREAMBLE_TIMEOUT);
+  }
+
+  RealHost(
+      String threadPrefix,
+      Consumer<Throwable> onFatal,
+      HostObserver observer,
+      Duration preambleTimeout) {
+    this.observer = observer;
     this.threadPrefix = threadPrefix;
     this.fatalErrorLatch = new FatalErrorLatch(onFatal);
     this.resolver = new HostNameResolver(new DaemonThreadFactory(threadPrefix + "-resolver"));
@@ -49,7 +59,12 @@ public final class RealHost implements Host, AutoCloseable {
   private synchronized RealLoop start(String name, boolean ioThread) {
     Invariant.check(!closed, "a closed host starts no loops");
     RealLoop loop =
-        new RealLoop(new DaemonThreadFactory(threadPrefix + "-" + name), fatalErrorLatch, ioThread);
+        new RealLoop(
+            new DaemonThreadFactory(threadPrefix + "-" + name),
+            fatalErrorLatch,
+            ioThread,
+            observer,
+            observer.loopStarted(name));
     loops.add(loop);
     return loop;
   }

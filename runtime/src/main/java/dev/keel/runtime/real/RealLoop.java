@@ -2,7 +2,9 @@ package dev.keel.runtime.real;
 
 import dev.keel.protocol.Invariant;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.Plane;
 import dev.keel.runtime.Timer;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** A loop on one real thread, which both polls its sockets and runs the logic that they feed. */
@@ -23,6 +26,8 @@ final class RealLoop implements Loop {
 
   private final FatalErrorLatch fatalErrorLatch;
   private final boolean ioThread;
+  private final HostObserver observer;
+  private final LongConsumer turnTimes;
   private final EventLoop netty;
   private final RandomGenerator random = new SplittableRandom();
   private final Queue<Runnable> deferred = new ArrayDeque<>();
@@ -31,11 +36,20 @@ final class RealLoop implements Loop {
   private final Map<RealLoop, HandoffQueue> handoffs = new HashMap<>();
   private final TurnLinger linger = new TurnLinger();
   private final TimerWheel timerWheel = new TimerWheel(this);
+  private boolean inTurn;
+  private long turnBeganNanos;
   private boolean lastTurn;
   private boolean stopped;
 
   /** A {@code ioThread} only serves the sockets of other loops. */
-  RealLoop(ThreadFactory threads, FatalErrorLatch fatalErrorLatch, boolean ioThread) {
+  RealLoop(
+      ThreadFactory threads,
+      FatalErrorLatch fatalErrorLatch,
+      boolean ioThread,
+      HostObserver observer,
+      LongConsumer turnTimes) {
+    this.observer = observer;
+    this.turnTimes = turnTimes;
     this.fatalErrorLatch = fatalErrorLatch;
     this.ioThread = ioThread;
     this.netty = new TurnBasedEventLoop(threads, this::endTurn);
@@ -91,6 +105,16 @@ final class RealLoop implements Loop {
     return netty;
   }
 
+  HostObserver observer() {
+    return observer;
+  }
+
+  /** Counts a socket as open, until it closes. */
+  void countConnection(Channel socket, Plane plane, boolean inbound) {
+    observer.connectionsChanged(plane, inbound, 1);
+    socket.closeFuture().addListener(closed -> observer.connectionsChanged(plane, inbound, -1));
+  }
+
   boolean isCurrent() {
     return netty.inEventLoop();
   }
@@ -101,6 +125,10 @@ final class RealLoop implements Loop {
 
   /** Runs {@code task} now. All of Keel's code is entered from Netty's through here. */
   void run(Runnable task) {
+    if (!inTurn) {
+      inTurn = true;
+      turnBeganNanos = System.nanoTime();
+    }
     if (!stopped) {
       fatalErrorLatch.run(task);
     }
@@ -160,6 +188,8 @@ final class RealLoop implements Loop {
     runWaiting(writes);
     handoffs.values().forEach(handoff -> handoff.flush(ioThread));
     run(this::flushSockets);
+    inTurn = false;
+    turnTimes.accept(System.nanoTime() - turnBeganNanos);
     if (lastTurn) {
       stopped = true;
       netty.shutdownGracefully(0, 0, TimeUnit.SECONDS);

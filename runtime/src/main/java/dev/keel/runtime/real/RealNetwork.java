@@ -49,6 +49,7 @@ final class RealNetwork implements Network {
   private static void dial(
       RealLoop loop, InetSocketAddress remote, Plane plane, RealConnection connection) {
     if (remote.isUnresolved()) {
+      loop.observer().dialEnded(plane, false);
       connection.abandon();
       return;
     }
@@ -64,7 +65,9 @@ final class RealNetwork implements Network {
             .connect(remote);
     dialing.addListener(
         done -> {
+          loop.observer().dialEnded(plane, done.isSuccess());
           if (done.isSuccess()) {
+            loop.countConnection(dialing.channel(), plane, false);
             dialing
                 .channel()
                 .writeAndFlush(Preamble.of(plane))

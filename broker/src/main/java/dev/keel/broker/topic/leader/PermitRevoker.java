@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.leader;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
@@ -100,6 +101,7 @@ final class PermitRevoker {
       sealer.roll(
           topic,
           range,
+          SealReason.WRITER_FAILED,
           Callback.of(
               changed -> seal(topic, range, done),
               failure ->

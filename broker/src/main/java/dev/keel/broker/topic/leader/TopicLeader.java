@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.leader;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.locate.PositionResolver;
 import dev.keel.broker.topic.locate.SegmentLocator;
@@ -296,7 +297,10 @@ public final class TopicLeader {
                     topic, done.delegateFailure(revived -> delete(request, rest)));
               } else {
                 sealer.replace(
-                    topic, SealPlan.DELETE, done.delegateFailure(changed -> delete(request, done)));
+                    topic,
+                    SealPlan.DELETE,
+                    SealReason.DELETION,
+                    done.delegateFailure(changed -> delete(request, done)));
               }
             },
             gone -> done.ok(Done.DONE))
@@ -326,6 +330,7 @@ public final class TopicLeader {
             sealer.replace(
                 topic,
                 SealPlan.split(present),
+                SealReason.SPLIT,
                 done.delegateFailure(changed -> split(request, done)));
           }
         });
@@ -351,6 +356,7 @@ public final class TopicLeader {
             sealer.replace(
                 topic,
                 SealPlan.merge(request.range()),
+                SealReason.MERGE,
                 done.delegateFailure(changed -> merge(request, done)));
           }
         });
@@ -365,7 +371,8 @@ public final class TopicLeader {
             topic
                 .rangeOf(request.segment())
                 .ifPresentOrElse(
-                    range -> sealer.roll(topic, range, done), () -> done.ok(Done.DONE)));
+                    range -> sealer.roll(topic, range, SealReason.WRITER_ASKED, done),
+                    () -> done.ok(Done.DONE)));
   }
 
   private void withTopic(TopicName name, Callback<?> done, Consumer<Topic> action) {

@@ -2,6 +2,7 @@ package dev.keel.broker.topic.locate;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
@@ -62,7 +63,8 @@ public final class SegmentOpener {
           topic,
           range,
           Callback.of(
-              progress -> everyone.ok(Done.DONE), failure -> sealer.roll(topic, range, everyone)));
+              progress -> everyone.ok(Done.DONE),
+              failure -> sealer.roll(topic, range, SealReason.WRITER_FAILED, everyone)));
     }
   }
 
@@ -77,7 +79,10 @@ public final class SegmentOpener {
         topic,
         range,
         Callback.of(
-            done::ok, failure -> sealer.roll(topic, range, replaced -> done.fail(askAgain))));
+            done::ok,
+            failure ->
+                sealer.roll(
+                    topic, range, SealReason.WRITER_FAILED, replaced -> done.fail(askAgain))));
   }
 
   /** Asks the writer how far it is, and does nothing about a failure. */

@@ -2,6 +2,7 @@ package dev.keel.broker.topic.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
@@ -56,7 +57,10 @@ public final class DamagedCopyRepair {
 
   private void roll(ActiveRange range) {
     sealer.roll(
-        requireNonNull(context.topics().find(range.id().topic())), range, Callback.ignore());
+        requireNonNull(context.topics().find(range.id().topic())),
+        range,
+        SealReason.DAMAGED_COPY,
+        Callback.ignore());
   }
 
   private void markIncomplete(DiskId replica, List<SegmentId> segments) {

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.repair;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.seal.SegmentSealer;
@@ -79,7 +80,7 @@ public final class FollowerReplacement {
                           new TopicCommand.ReplaceFollower(
                               range.id(), request.dropped(), replacement),
                           changed),
-              () -> sealer.roll(topic, range, changed));
+              () -> sealer.roll(topic, range, SealReason.FOLLOWER_FAILED, changed));
     }
   }
 
@@ -104,7 +105,7 @@ public final class FollowerReplacement {
             Callback.of(
                 dropped -> context.loop().execute(this::dropNext),
                 failure -> {
-                  sealer.roll(topic, range, Callback.ignore());
+                  sealer.roll(topic, range, SealReason.FOLLOWER_FAILED, Callback.ignore());
                   context.loop().schedule(DELAY_AFTER_ROLL, this::dropNext);
                 }));
   }

@@ -11,6 +11,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.cluster.ZoneRule;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Deferred;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class SegmentRereplicator {
 
   private final TopicContext context;
   private final ReplicaTaskRunner taskRunner;
+  private final RepairProgress progress;
   private final Deferred proceeding;
 
   /** Segments that may need a replica, those with the fewest copies first. */
@@ -65,10 +67,12 @@ public final class SegmentRereplicator {
   public SegmentRereplicator(TopicContext context, ReplicaTaskRunner taskRunner) {
     this.context = context;
     this.taskRunner = taskRunner;
+    this.progress = new RepairProgress(context);
     this.proceeding = new Deferred(context.loop(), this::proceed);
   }
 
   public void runRound(ClusterFitness clusterFitness) {
+    progress.review(!candidates.isEmpty());
     scanIfChanged(clusterFitness);
     wake();
   }
@@ -121,6 +125,9 @@ public final class SegmentRereplicator {
               new TopicCommand.AddReplicas(additions),
               result -> {
                 proposing = false;
+                if (result instanceof Result.Ok) {
+                  progress.ordered(additions);
+                }
                 taskRunner.wake();
               });
     }

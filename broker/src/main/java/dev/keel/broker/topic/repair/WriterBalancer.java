@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.repair;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.BrokerFitness;
 import dev.keel.broker.topic.placement.ClusterFitness;
@@ -124,7 +125,7 @@ public final class WriterBalancer {
     startUrgentMoves();
     background.stream()
         .limit(MAX_BACKGROUND_PER_ROUND)
-        .forEach(move -> roll(move, Callback.ignore()));
+        .forEach(move -> roll(move, SealReason.UNFIT_REPLICA, Callback.ignore()));
   }
 
   private void startUrgentMoves() {
@@ -132,6 +133,7 @@ public final class WriterBalancer {
       urgentInFlight++;
       roll(
           urgent.removeFirst(),
+          SealReason.UNFIT_REPLICA,
           result -> {
             urgentInFlight--;
             context.loop().execute(this::startUrgentMoves);
@@ -150,7 +152,7 @@ public final class WriterBalancer {
           .filter(move -> move.range().writer().equals(busiest))
           .filter(move -> writesMore(move.topic(), busiest, idlest))
           .findFirst()
-          .ifPresent(move -> roll(move, Callback.ignore()));
+          .ifPresent(move -> roll(move, SealReason.BALANCE, Callback.ignore()));
     }
   }
 
@@ -166,7 +168,7 @@ public final class WriterBalancer {
         .filter(move -> move.range().sealing() == null);
   }
 
-  private void roll(Move move, Callback<Done> done) {
-    sealer.roll(move.topic(), move.range(), done);
+  private void roll(Move move, SealReason reason, Callback<Done> done) {
+    sealer.roll(move.topic(), move.range(), reason, done);
   }
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.repair;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.locate.SegmentOpener;
 import dev.keel.broker.topic.seal.SegmentSealer;
@@ -75,7 +76,11 @@ public final class WriterFailover {
     for (Topic topic : context.topics().all()) {
       for (ActiveRange range : topic.ranges()) {
         if (range.writer().equals(writer) && !sealer.isSealing(range)) {
-          sealer.roll(topic, range, Callback.of(rolled -> openSuccessor(topic, range), late -> {}));
+          sealer.roll(
+              topic,
+              range,
+              SealReason.WRITER_FAILED,
+              Callback.of(rolled -> openSuccessor(topic, range), late -> {}));
         }
       }
     }

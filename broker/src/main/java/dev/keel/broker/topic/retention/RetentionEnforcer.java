@@ -2,6 +2,7 @@ package dev.keel.broker.topic.retention;
 
 import dev.keel.broker.clock.ClockPoll;
 import dev.keel.broker.clock.MajorityTime;
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.locate.SegmentOpener;
 import dev.keel.broker.topic.seal.SegmentSealer;
@@ -136,7 +137,7 @@ public final class RetentionEnforcer {
         Callback.of(
             progress -> {
               if (progress.end() > range.segment().start()) {
-                sealer.roll(topic, range, Callback.ignore());
+                sealer.roll(topic, range, SealReason.RETENTION, Callback.ignore());
               }
             },
             failure -> {}));

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.seal;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealedSegment;
@@ -116,7 +117,7 @@ public final class OfflineRangeRevival {
         && (givenUp || sealer.hasFencedAReplicaOf(range))) {
       context.leadership().propose(new TopicCommand.AllowRevival(topic.name(), range.id()), again);
     } else {
-      sealer.roll(topic, range, again);
+      sealer.roll(topic, range, SealReason.REVIVAL, again);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.keel.broker.topic.seal;
 
 import dev.keel.broker.limits.RequestWaits;
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.state.ActiveRange;
@@ -82,7 +83,7 @@ public final class SegmentSealer {
           .map(ActiveRange::sealing)
           .filter(Objects::nonNull)
           .distinct()
-          .forEach(plan -> findEnds(new SealJob(topic, plan), 0));
+          .forEach(plan -> findEnds(new SealJob(topic, plan, SealReason.RESUMED), 0));
     }
   }
 
@@ -95,8 +96,8 @@ public final class SegmentSealer {
    * Begins a seal, unless one of its ranges is already sealing. Either way, {@code changed}
    * completes when the topic should be read again.
    */
-  public void replace(Topic topic, SealPlan plan, Callback<Done> changed) {
-    SealJob sealJob = new SealJob(topic, plan);
+  public void replace(Topic topic, SealPlan plan, SealReason reason, Callback<Done> changed) {
+    SealJob sealJob = new SealJob(topic, plan, reason);
     Optional<ActiveRange> conflicting = sealJob.ranges.stream().filter(this::isSealing).findFirst();
     if (conflicting.isPresent()) {
       waiters.await(conflicting.get().id(), RequestWaits.SEAL, changed);
@@ -108,9 +109,9 @@ public final class SegmentSealer {
   /**
    * Replaces a range's segment by another for the same keys, unless it has been replaced already.
    */
-  public void roll(Topic topic, ActiveRange range, Callback<Done> changed) {
+  public void roll(Topic topic, ActiveRange range, SealReason reason, Callback<Done> changed) {
     if (context.topics().isActive(topic, range)) {
-      replace(topic, SealPlan.roll(range.keys()), changed);
+      replace(topic, SealPlan.roll(range.keys()), reason, changed);
     } else {
       changed.ok(Done.DONE);
     }
@@ -136,7 +137,7 @@ public final class SegmentSealer {
                 case Result.Ok<Done> begun -> {
                   waiters.await(sealJob.ids().getFirst(), RequestWaits.SEAL, changed);
                   // The followers are fixed only once BeginSeal has committed.
-                  findEnds(new SealJob(sealJob.topic, sealJob.plan), 0);
+                  findEnds(new SealJob(sealJob.topic, sealJob.plan, sealJob.reason), 0);
                 }
                 case Result.Failed<Done>(var failure) -> {
                   changed.fail(failure);
@@ -176,7 +177,10 @@ public final class SegmentSealer {
                 cancelled ->
                     sealJob.ranges.forEach(
                         range ->
-                            findEnds(new SealJob(sealJob.topic, SealPlan.roll(range.keys())), 0)),
+                            findEnds(
+                                new SealJob(
+                                    sealJob.topic, SealPlan.roll(range.keys()), sealJob.reason),
+                                0)),
                 failure -> findEnds(sealJob, failures)));
   }
 
@@ -248,18 +252,25 @@ public final class SegmentSealer {
   }
 
   private void onSealCommitted(SealJob sealJob) {
+    long nanos = context.loop().nanoTime() - sealJob.beganNanos;
+    for (ActiveRange range : sealJob.ranges) {
+      context.events().sealed(sealJob.topic.name(), range.segment(), sealJob.reason, nanos);
+    }
     sealJob.ids().forEach(fenced::remove);
     sealJob.ids().forEach(onSealed);
     sealJob.ids().forEach(waiters::wake);
   }
 
   /** A plan, and the ranges that it ends. */
-  private static final class SealJob {
+  private final class SealJob {
     final Topic topic;
     final SealPlan plan;
+    final SealReason reason;
+    final long beganNanos = context.loop().nanoTime();
     final List<ActiveRange> ranges;
 
-    SealJob(Topic topic, SealPlan plan) {
+    SealJob(Topic topic, SealPlan plan, SealReason reason) {
+      this.reason = reason;
       this.topic = topic;
       this.plan = plan;
       this.ranges = topic.rangesOver(plan.keys().from(), plan.keys().to());

@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.shape;
 
+import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.SealPlan;
@@ -71,7 +72,13 @@ public final class AutoSplitMerge {
                 range.sealing() == null || range.sealing().equals(SealPlan.roll(range.keys())))) {
       SplitMergePolicy.decide(
               rangeStats, loadHistory.demand(topic.settings().minRanges(), brokers, round))
-          .forEach(plan -> sealer.replace(topic, plan, Callback.ignore()));
+          .forEach(
+              plan ->
+                  sealer.replace(
+                      topic,
+                      plan,
+                      plan.successors().size() > 1 ? SealReason.SPLIT : SealReason.MERGE,
+                      Callback.ignore()));
     }
   }
 

@@ -1,9 +1,12 @@
 package dev.keel.lab.cluster.harness;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
 import dev.keel.broker.ProcessSupervisor;
 import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.Zone;
@@ -12,6 +15,8 @@ import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.space.DiskFullRetries;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,8 @@ public final class SimBroker {
   private final World world;
   private final Machine machine;
   private final BrokerSettings settings;
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final BrokerMetrics metrics = BrokerMetrics.in(registry);
   private @Nullable BrokerNode node;
   private @Nullable Supervisor supervisor;
 
@@ -88,7 +95,7 @@ public final class SimBroker {
   public void start() {
     supervisor = new Supervisor();
     try {
-      node = BrokerNode.start(machine.start(), machine.disk(), settings, supervisor);
+      node = BrokerNode.start(machine.start(), machine.disk(), settings, metrics, supervisor);
     } catch (DiskQuarantinedException damaged) {
       restart();
     } catch (DiskFullException full) {
@@ -96,6 +103,13 @@ public final class SimBroker {
       machine.kill();
       machine.start().newLoop("waiting").schedule(DiskFullRetries.STARTUP, supervisor::restart);
     }
+  }
+
+  /** Does as a scrape does. The broker must be running. */
+  public MetricSnapshots scrape() {
+    requireNonNull(node).sampleMetrics(() -> {});
+    world.runFor(Duration.ofMillis(200));
+    return registry.scrape();
   }
 
   /** Does as SIGTERM does: the process ends by itself, once it has handed its work over. */

@@ -1,0 +1,86 @@
+package dev.keel.cli.metrics;
+
+import dev.keel.broker.monitoring.BrokerMetrics;
+import dev.keel.broker.monitoring.MetricFactory;
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
+import dev.keel.gateway.http.HttpRoute;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RawBody;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Holds all the metrics of a broker's process, and serves them in Prometheus's text format. */
+public final class MetricsEndpoint {
+  /** A broker whose control loop is stuck must still be scraped, with its last gauges. */
+  private static final long SAMPLE_TIMEOUT_MILLIS = 1_000;
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final BrokerMetrics broker = BrokerMetrics.in(registry);
+  private final HostMetrics host = new HostMetrics(new MetricFactory(registry));
+  private final PrometheusTextFormatWriter format = PrometheusTextFormatWriter.create();
+
+  /** Reading the disk's size may block, and the JVM's metrics are slow to load. */
+  private final Executor thread =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("keel-metrics").daemon().factory());
+
+  public BrokerMetrics broker() {
+    return broker;
+  }
+
+  public HostMetrics host() {
+    return host;
+  }
+
+  /** {@code sampler} brings the broker's gauges up to date, and then runs its argument. */
+  public HttpRoute route(Path data, Consumer<Runnable> sampler) {
+    thread.execute(this::registerJvmMetrics);
+    return new HttpRoute(
+        "GET",
+        "/metrics",
+        request -> {
+          CompletableFuture<Done> sampled = new CompletableFuture<>();
+          sampler.accept(() -> sampled.complete(Done.DONE));
+          return PendingResponse.reading(
+              sampled
+                  .completeOnTimeout(Done.DONE, SAMPLE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                  .thenApplyAsync(done -> scrape(data), thread));
+        });
+  }
+
+  PrometheusRegistry registry() {
+    return registry;
+  }
+
+  private void registerJvmMetrics() {
+    JvmMemoryMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    JvmBufferPoolMetrics.builder().register(registry);
+    ProcessMetrics.builder().register(registry);
+  }
+
+  private RawBody scrape(Path data) {
+    host.sampleDisk(data);
+    var text = new ByteArrayOutputStream();
+    try {
+      format.write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new RawBody(format.getContentType(), Bytes.wrap(text.toByteArray()));
+  }
+}
