@@ -10,10 +10,11 @@ import java.util.concurrent.CompletableFuture;
  * sent.
  */
 public interface Producer extends AutoCloseable {
-  CompletableFuture<Done> send(String topic, String key, String value);
+  /** Sends a record whose key and value are text, in UTF-8. */
+  CompletableFuture<Receipt> send(String topic, String key, String value);
 
   /** Completes once a majority of replicas has flushed (fsynced) the record. It never blocks. */
-  CompletableFuture<Done> send(String topic, NewRecord record);
+  CompletableFuture<Receipt> send(String topic, NewRecord record);
 
   /**
    * Whether the next record would fit the buffer. A fast sender waits for {@link #room} when it is

@@ -12,7 +12,9 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.wire.DataRequest.Produce;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,8 +22,11 @@ import java.util.Map;
  * producer once and in order.
  */
 final class ProducerDeduplicator {
-  /** The records of one request that are not stored yet, which may be none. */
-  record NewRecords(int count, long lastSequence, Bytes records) {}
+  /**
+   * The records of one request that are not stored yet, which may be none, and the numbers of the
+   * others.
+   */
+  record NewRecords(int count, long lastSequence, Bytes records, List<Long> duplicates) {}
 
   private static final int ROLL_AT_PRODUCERS = 10_000;
 
@@ -124,20 +129,23 @@ final class ProducerDeduplicator {
     long[] sequences = request.sequences();
     StepFunction before = inherited.lastSequenceOf(request.producer());
     if (sequences[0] > last && (before.isEmpty() || sequences[0] > before.highest())) {
-      return new NewRecords(sequences.length, sequences[sequences.length - 1], request.records());
+      return new NewRecords(
+          sequences.length, sequences[sequences.length - 1], request.records(), List.of());
     }
     RecordPacker packer = new RecordPacker(request.records().length());
     RecordScanner scanner = new RecordScanner(request.records());
-    int count = 0;
+    List<Long> duplicates = new ArrayList<>();
     long lastFresh = 0;
     for (int i = 0; scanner.next(); i++) {
       if (sequences[i] > Math.max(last, before.at(hashes[i]))) {
         packer.addPacked(request.records().slice(scanner.start(), scanner.end() - scanner.start()));
         lastFresh = sequences[i];
-        count++;
+      } else {
+        duplicates.add(sequences[i]);
       }
     }
-    return new NewRecords(count, lastFresh, packer.finish());
+    return new NewRecords(
+        sequences.length - duplicates.size(), lastFresh, packer.finish(), duplicates);
   }
 
   private static void require(boolean wellFormed) {

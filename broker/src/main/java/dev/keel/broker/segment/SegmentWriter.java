@@ -101,7 +101,7 @@ final class SegmentWriter implements SegmentTail {
     return stopping ? Result.failed(NOT_WRITER) : Result.ok(new WriterProgress(committed));
   }
 
-  void produce(Produce request, Callback<Done> done) {
+  void produce(Produce request, Callback<Produce.Appended> done) {
     owner.clock().pollIfDue(segment.placement());
     long nowMillis = owner.clock().nowMillis();
     if (!stopping && lastTimestampMillis > nowMillis + TimestampClock.MAX_LEAD_MILLIS) {
@@ -118,11 +118,13 @@ final class SegmentWriter implements SegmentTail {
     Callback<ProducerDeduplicator.NewRecords> taken =
         done.delegateFailure(
             newRecords -> {
+              var appended = new Produce.Appended(end, newRecords.duplicates());
               if (newRecords.count() > 0) {
                 append(request.producer(), newRecords, nowMillis);
               }
               // A duplicate waits too, so that it is acknowledged only once its original is.
-              awaitCommit(newRecords.records().length(), done);
+              awaitCommit(
+                  newRecords.records().length(), done.delegateFailure(ok -> done.ok(appended)));
             });
     taken.complete(deduplicator.accept(request, meter));
     rollIfDue();

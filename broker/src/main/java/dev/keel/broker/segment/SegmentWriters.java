@@ -65,7 +65,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     return writer.reopen(request.settings());
   }
 
-  public void produce(Produce request, Callback<Done> done) {
+  public void produce(Produce request, Callback<Produce.Appended> done) {
     if (writing.containsKey(request.segment())) {
       admission.admit(request.records().length(), done, () -> produceAdmitted(request, done));
     } else {
@@ -73,7 +73,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
     }
   }
 
-  private void produceAdmitted(Produce request, Callback<Done> done) {
+  private void produceAdmitted(Produce request, Callback<Produce.Appended> done) {
     SegmentWriter writer = writing.get(request.segment());
     if (writer == null) {
       done.fail(SegmentWriter.NOT_WRITER);

@@ -7,7 +7,6 @@ import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.InternalClient;
-import dev.keel.common.Done;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
 import dev.keel.protocol.result.Failure;
@@ -93,7 +92,7 @@ public final class ProduceCommand implements Runnable {
     }
   }
 
-  private void track(long line, CompletableFuture<Done> sent) {
+  private void track(long line, CompletableFuture<?> sent) {
     var unused =
         sent.whenComplete(
             (done, error) -> {

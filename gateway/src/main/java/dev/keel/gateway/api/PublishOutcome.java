@@ -12,12 +12,12 @@ final class PublishOutcome {
   private PublishOutcome() {}
 
   /** Waits for all, since a request is refused only if every one of its records was. */
-  static CompletableFuture<Done> on(List<CompletableFuture<Done>> sends) {
+  static CompletableFuture<Done> on(List<? extends CompletableFuture<?>> sends) {
     return CompletableFuture.allOf(sends.toArray(CompletableFuture<?>[]::new))
         .handle((all, thrown) -> combine(sends));
   }
 
-  private static Done combine(List<CompletableFuture<Done>> sends) {
+  private static Done combine(List<? extends CompletableFuture<?>> sends) {
     List<Failure> failures =
         sends.stream()
             .filter(CompletableFuture::isCompletedExceptionally)

@@ -39,7 +39,15 @@ public sealed interface DataRequest<R> extends Request<R> {
       long[] sequences,
       Bytes records,
       long triedSince)
-      implements DataRequest<Done> {
+      implements DataRequest<Produce.Appended> {
+    /**
+     * Where the records lie.
+     *
+     * @param position that of the first new record; the other new ones follow it one by one
+     * @param duplicates the numbers, rising, of the records that were stored already
+     */
+    public record Appended(long position, List<Long> duplicates) {}
+
     public static final long NEVER_TRIED = Long.MAX_VALUE;
 
     /** A batch of several records is no larger than this. */

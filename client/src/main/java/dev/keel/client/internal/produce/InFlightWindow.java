@@ -1,7 +1,6 @@
 package dev.keel.client.internal.produce;
 
 import dev.keel.client.internal.session.ClientSession;
-import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
@@ -54,7 +53,7 @@ final class InFlightWindow {
     sending.request();
   }
 
-  void send(Produce batch, Callback<Done> done) {
+  void send(Produce batch, Callback<Produce.Appended> done) {
     int weight = batch.records().length() + OVERHEAD_BYTES;
     long sentNanos = session.loop().nanoTime();
     long halvingsBefore = halvings;
@@ -102,8 +101,8 @@ final class InFlightWindow {
     longest.sendBatch(MIN_BATCH_BYTES);
   }
 
-  private void adjust(Result<Done> result, long weight, long tookNanos) {
-    if (result instanceof Result.Failed<Done>(var failure)) {
+  private void adjust(Result<?> result, long weight, long tookNanos) {
+    if (result instanceof Result.Failed<?>(var failure)) {
       if (failure.code() == ErrorCode.OVERLOADED && !paused) {
         if (refusals == 0) {
           halve();

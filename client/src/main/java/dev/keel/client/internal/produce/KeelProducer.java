@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
+import dev.keel.client.Receipt;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
 import dev.keel.common.NewRecord;
@@ -29,12 +30,12 @@ public final class KeelProducer implements Producer {
   }
 
   @Override
-  public CompletableFuture<Done> send(String topic, String key, String value) {
+  public CompletableFuture<Receipt> send(String topic, String key, String value) {
     return send(topic, NewRecord.of(key, value));
   }
 
   @Override
-  public CompletableFuture<Done> send(String topic, NewRecord record) {
+  public CompletableFuture<Receipt> send(String topic, NewRecord record) {
     requireNonNull(topic);
     PendingRecord outgoing = new PendingRecord(record);
     boolean fits = bufferedBytes.getAndAdd(outgoing.memoryBytes()) < bufferBytes;

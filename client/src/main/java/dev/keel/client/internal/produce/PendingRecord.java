@@ -1,6 +1,6 @@
 package dev.keel.client.internal.produce;
 
-import dev.keel.common.Done;
+import dev.keel.client.Receipt;
 import dev.keel.common.NewRecord;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.keys.KeyRange;
@@ -18,7 +18,7 @@ final class PendingRecord {
   final NewRecord record;
   final long size;
   final long keyHash;
-  final CompletableFuture<Done> future = new CompletableFuture<>();
+  final CompletableFuture<Receipt> future = new CompletableFuture<>();
 
   /** The record's index among all that its producer has sent, to any topic. */
   long sendIndex;

@@ -1,6 +1,7 @@
 package dev.keel.client.internal.produce;
 
-import dev.keel.common.Done;
+import dev.keel.client.Receipt;
+import dev.keel.client.RecordId;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.RecordPacker;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ final class ProducePipeline {
 
   private static final class InFlightBatch {
     final List<PendingRecord> records = new ArrayList<>();
-    @Nullable Result<Done> result;
+    @Nullable Result<Produce.Appended> result;
   }
 
   private final InFlightWindow inFlightWindow;
@@ -145,24 +147,43 @@ final class ProducePipeline {
    * Responses are handled in the order of their batches, so that acknowledgments are reported in
    * order.
    */
-  private void answered(InFlightBatch batch, Result<Done> result) {
+  private void answered(InFlightBatch batch, Result<Produce.Appended> result) {
     if (!inFlight.contains(batch)) {
       return; // The pipeline was stopped.
     }
     batch.result = result;
     while (!inFlight.isEmpty() && inFlight.getFirst().result != null) {
       InFlightBatch oldest = inFlight.removeFirst();
-      if (oldest.result instanceof Result.Failed<Done>(var failure)) {
+      if (oldest.result instanceof Result.Failed<Produce.Appended>(var failure)) {
         firstFailure = firstFailure == null ? failure : firstFailure;
         requeue(oldest.records, !failure.isRefusal());
-      } else if (unacknowledged.isEmpty()) {
-        accumulator.acknowledged(oldest.records, !hasSucceeded);
-        hasSucceeded = true;
+      } else if (oldest.result instanceof Result.Ok<Produce.Appended>(var appended)
+          && unacknowledged.isEmpty()) {
+        acknowledge(oldest.records, appended);
       } else {
         requeue(oldest.records, true);
       }
     }
     proceed();
+  }
+
+  private void acknowledge(List<PendingRecord> records, Produce.Appended appended) {
+    if (!hasSucceeded) {
+      hasSucceeded = true;
+      accumulator.resetBackoff();
+    }
+    List<Long> duplicates = appended.duplicates();
+    int nextDuplicate = 0;
+    long position = appended.position();
+    for (PendingRecord record : records) {
+      RecordId id = null;
+      if (nextDuplicate < duplicates.size() && duplicates.get(nextDuplicate) == record.sequence) {
+        nextDuplicate++;
+      } else {
+        id = new RecordId(segment().topic().value(), record.keyHash, position++);
+      }
+      accumulator.acknowledged(record, new Receipt(Optional.ofNullable(id)));
+    }
   }
 
   private void requeue(List<PendingRecord> records, boolean maybeStored) {

@@ -1,6 +1,7 @@
 package dev.keel.client.internal.produce;
 
 import dev.keel.client.ProducerOptions;
+import dev.keel.client.Receipt;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -90,8 +91,8 @@ final class RecordAccumulator implements ClientSession.Resource {
     }
   }
 
-  void succeed(PendingRecord record) {
-    complete(record, Result.ok(Done.DONE));
+  void succeed(PendingRecord record, Receipt receipt) {
+    complete(record, Result.ok(receipt));
   }
 
   void fail(PendingRecord record, Failure failure) {
@@ -171,7 +172,7 @@ final class RecordAccumulator implements ClientSession.Resource {
   }
 
   /** Only a record's first result counts: one that timed out in flight may yet be answered. */
-  private void complete(PendingRecord record, Result<Done> result) {
+  private void complete(PendingRecord record, Result<Receipt> result) {
     if (record.completed) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.keel.client.internal.produce;
 
+import dev.keel.client.Receipt;
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.keys.KeyRange;
@@ -94,9 +95,12 @@ final class TopicAccumulator {
   }
 
   /** Only a new pipeline's first success resets the backoff: the others were not failing. */
-  void acknowledged(List<PendingRecord> records, boolean firstOfPipeline) {
-    failures = firstOfPipeline ? 0 : failures;
-    records.forEach(owner::succeed);
+  void resetBackoff() {
+    failures = 0;
+  }
+
+  void acknowledged(PendingRecord record, Receipt receipt) {
+    owner.succeed(record, receipt);
   }
 
   /** Takes back the records of a failed pipeline, which has nothing in flight any more. */

@@ -141,7 +141,7 @@ final class KeelClients implements SystemClients {
   }
 
   static CompletableFuture<?> report(
-      CompletableFuture<Done> operation, Consumer<CallResult> answered) {
+      CompletableFuture<?> operation, Consumer<CallResult> answered) {
     return operation.handle(
         (done, thrown) -> {
           answered.accept(

@@ -2,9 +2,9 @@ package dev.keel.lab.checker.recording;
 
 import dev.keel.client.Producer;
 import dev.keel.client.ReadRecord;
+import dev.keel.client.Receipt;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterAdmin;
-import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
@@ -136,16 +136,23 @@ public final class HistoryRecorder {
   }
 
   /** Sends a short text. Only a named producer may send an equal event again. */
-  public CompletableFuture<Result<Done>> produce(
+  public CompletableFuture<Result<Receipt>> produce(
       String client, Producer producer, AppRecord event) {
     return produce(
         client, producer, event.key().topic(), NewRecord.of(event.key().name(), event.value()));
   }
 
   /** Sends a record of any size and content. */
-  public CompletableFuture<Result<Done>> produce(
+  public CompletableFuture<Result<Receipt>> produce(
       String client, Producer producer, String topic, NewRecord record) {
-    return produceAll(client, topic, List.of(record), () -> producer.send(topic, record));
+    AppRecord event = eventOf(topic, record);
+    return record(
+        client,
+        () -> producer.send(topic, record),
+        (call, receipt) -> {
+          receipt.flatMap(Receipt::id).ifPresent(id -> operationLog.noteReceipt(call, event, id));
+          return new Produce(call, event);
+        });
   }
 
   /** Records one request that carries these records in order, as over HTTP. */

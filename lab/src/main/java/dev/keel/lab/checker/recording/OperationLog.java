@@ -1,6 +1,8 @@
 package dev.keel.lab.checker.recording;
 
+import dev.keel.client.RecordId;
 import dev.keel.lab.checker.AppRecord;
+import dev.keel.lab.checker.CallRecord;
 import dev.keel.lab.checker.Operation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,11 +24,14 @@ final class OperationLog {
 
   private record Identity(String id, long timestampMillis) {}
 
+  private record ReceiptedId(CallRecord call, AppRecord event, RecordId id) {}
+
   private final LongSupplier clock;
   private final List<Operation> operations = new ArrayList<>();
   private final Map<Long, Unfinished> unfinished = new LinkedHashMap<>();
   private final Map<AppRecord, AppRecord> events = new ConcurrentHashMap<>();
   private final Map<AppRecord, Identity> identities = new HashMap<>();
+  private final List<ReceiptedId> receipts = new ArrayList<>();
   private final List<Long> timestamps = new ArrayList<>();
   private long last = Long.MIN_VALUE;
   private boolean concluded;
@@ -63,7 +68,21 @@ final class OperationLog {
     List<Operation> all = new ArrayList<>(operations);
     long now = now();
     unfinished.forEach((began, fallback) -> all.addAll(fallback.between(began, now)));
+    // A receipt has no timestamp, and is news only where it contradicts the readers.
+    for (ReceiptedId receipt : receipts) {
+      Identity read = identities.get(receipt.event());
+      String id = receipt.id().toString();
+      if (read != null && !read.id().equals(id)) {
+        all.add(
+            new Operation.Identify(receipt.call(), receipt.event(), id, read.timestampMillis()));
+      }
+    }
     return all;
+  }
+
+  /** Notes the id that a producer was given for its record. */
+  synchronized void noteReceipt(CallRecord call, AppRecord event, RecordId id) {
+    receipts.add(new ReceiptedId(call, event, id));
   }
 
   /** Ends what has begun as it stands, and takes no note of what begins later. */

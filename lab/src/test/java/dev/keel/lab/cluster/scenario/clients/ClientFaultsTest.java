@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
-import dev.keel.common.Done;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.ClientFaults;
@@ -39,7 +38,7 @@ class ClientFaultsTest {
     cluster.createTopic("arrivals");
     var client = cluster.newClient();
     var producer = client.keel().producer(HASTY);
-    List<CompletableFuture<Done>> sent = new ArrayList<>();
+    List<CompletableFuture<?>> sent = new ArrayList<>();
     for (int i = 0; i < 3000; i++) {
       cluster.world().after(TICK.multipliedBy(i), () -> sent.add(send(producer, sent.size())));
     }
@@ -70,7 +69,7 @@ class ClientFaultsTest {
     while (next < 3000) {
       int first = next;
       var producer = client.keel().producer(HASTY.named("berth-7", first));
-      List<CompletableFuture<Done>> sent = new ArrayList<>();
+      List<CompletableFuture<?>> sent = new ArrayList<>();
       for (int i = 0; i < 300; i++) {
         cluster
             .world()
@@ -109,7 +108,7 @@ class ClientFaultsTest {
     billedRecords.assertBalanced(cluster.read("arrivals", Start.EARLIEST).records());
   }
 
-  private static CompletableFuture<Done> send(Producer producer, int number) {
+  private static CompletableFuture<?> send(Producer producer, int number) {
     return producer.send("arrivals", "key-" + number % 16, Integer.toString(number));
   }
 

@@ -13,12 +13,12 @@ import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.ReadRecord;
 import dev.keel.client.Reader;
+import dev.keel.client.Receipt;
 import dev.keel.client.RecordId;
 import dev.keel.client.Start;
 import dev.keel.client.TopicInfo;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Cursor;
-import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.NewRecord;
 import dev.keel.common.Outcome;
@@ -144,7 +144,7 @@ class ClientTest {
 
     cluster.await(keel.shutDown());
 
-    assertThat(sent).isCompletedWithValue(Done.DONE);
+    assertThat(sent).isCompleted();
     assertThat(cluster.await(cluster.admin().describeGroup("group-0")).description().members())
         .isEmpty();
     assertThat(cluster.awaitFailure(keel.clusterAdmin().listTopics()).code())
@@ -189,7 +189,7 @@ class ClientTest {
     for (int round = 0; round < 20; round++) {
       var real = InternalClient.connect("127.0.0.1:1");
       var producer = real.producer();
-      List<CompletableFuture<Done>> calls =
+      List<CompletableFuture<Receipt>> calls =
           IntStream.range(0, 4000)
               .parallel()
               .mapToObj(

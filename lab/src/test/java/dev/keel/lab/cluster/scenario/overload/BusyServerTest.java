@@ -3,7 +3,6 @@ package dev.keel.lab.cluster.scenario.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.common.Bytes;
-import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
@@ -45,7 +44,7 @@ class BusyServerTest {
   private static final Address ADDRESS = new Address("server", 7400);
   private static final Request<Listing> WORK = new ListTopics(new VnodeId(1));
   private static final Request<Listing> URGENT = new ListGroups(new VnodeId(1));
-  private static final Request<Done> ENDLESS =
+  private static final Request<Produce.Appended> ENDLESS =
       new Produce(
           new SegmentId(new TopicId(1), 1),
           new ProducerId(1),
@@ -101,7 +100,7 @@ class BusyServerTest {
 
   @Test
   void greedyClientsAreBoundedTogetherAndShutNoModestOneOut() {
-    List<CompletableFuture<Result<Done>>> calls = new ArrayList<>();
+    List<CompletableFuture<Result<Produce.Appended>>> calls = new ArrayList<>();
     for (int i = 0; i < 6; i++) {
       Client greedy = new Client();
       Stream.generate(() -> greedy.call(ENDLESS)).limit(50).forEach(calls::add);

@@ -3,9 +3,9 @@ package dev.keel.lab.cluster.scenario.producing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.ProducerOptions;
+import dev.keel.client.Receipt;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
-import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.NewRecord;
 import dev.keel.common.Outcome;
@@ -58,7 +58,7 @@ class ManyProducersTest {
     openWriters();
     SimBroker writer = writerOf(segment);
     List<RawClient> probes = IntStream.range(0, 200).mapToObj(i -> new RawClient(cluster)).toList();
-    List<CompletableFuture<Done>> sent = new ArrayList<>();
+    List<CompletableFuture<?>> sent = new ArrayList<>();
     for (RawClient probe : probes) {
       sent.addAll(crowd(probe, writer, segment, sent.size(), 1000));
     }
@@ -109,7 +109,7 @@ class ManyProducersTest {
     cluster.await(sendAs("berth-8", "a2"));
   }
 
-  private CompletableFuture<Done> sendAs(String name, String value) {
+  private CompletableFuture<Receipt> sendAs(String name, String value) {
     return cluster
         .client()
         .producer(ProducerOptions.DEFAULT.named(name, 0))
@@ -146,7 +146,7 @@ class ManyProducersTest {
   }
 
   /** Sends one record from each of {@code count} producers. */
-  private static List<CompletableFuture<Done>> crowd(
+  private static List<CompletableFuture<Produce.Appended>> crowd(
       RawClient probe, SimBroker writer, Segment segment, int first, int count) {
     return crowd(
         probe,
@@ -155,7 +155,7 @@ class ManyProducersTest {
         IntStream.range(first, first + count).mapToObj(i -> new ProducerId(FAR + i)));
   }
 
-  private static List<CompletableFuture<Done>> crowd(
+  private static List<CompletableFuture<Produce.Appended>> crowd(
       RawClient probe, SimBroker writer, Segment segment, Stream<ProducerId> producers) {
     RecordPacker packer = new RecordPacker(0);
     packer.add(NewRecord.of(keyIn(segment.keys()), ""));

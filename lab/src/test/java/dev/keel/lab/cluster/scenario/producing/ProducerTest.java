@@ -8,7 +8,6 @@ import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
-import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.NewRecord;
 import dev.keel.lab.cluster.harness.SimBroker;
@@ -24,7 +23,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,22 @@ class ProducerTest {
     sent.forEach(cluster::await);
 
     assertThat(stored()).containsExactly("a0", "a1", "b1", "c1", "a2");
+  }
+
+  @Test
+  void aReceiptHasTheIdThatReadersGetUnlessItsRecordWasADuplicate() {
+    cluster.await(feed.keel().producer(NAMED).send("arrivals", "a", "a1"));
+    var successor = feed.keel().producer(NAMED);
+    var receipts =
+        Stream.of("a1", "b1", "a2")
+            .map(value -> successor.send("arrivals", value.substring(0, 1), value))
+            .toList();
+    var ids = receipts.stream().map(receipt -> cluster.await(receipt).id()).toList();
+
+    var read = cluster.read("arrivals", Start.EARLIEST).records();
+    assertThat(ids)
+        .containsExactly(
+            Optional.empty(), Optional.of(read.get(1).id()), Optional.of(read.get(2).id()));
   }
 
   @Test
@@ -316,9 +333,9 @@ class ProducerTest {
     return new WeakReference<>(name);
   }
 
-  private static List<CompletableFuture<Done>> send(Producer producer, String... values) {
+  private static List<CompletableFuture<?>> send(Producer producer, String... values) {
     return Arrays.stream(values)
-        .map(value -> producer.send("arrivals", value.substring(0, 1), value))
+        .<CompletableFuture<?>>map(value -> producer.send("arrivals", value.substring(0, 1), value))
         .toList();
   }
 
