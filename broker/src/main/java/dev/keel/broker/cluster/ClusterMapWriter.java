@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
-import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.GossipMessenger;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
@@ -26,15 +26,15 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
 
   private final MemberList members;
   private final ClusterMapStore mapStore;
-  private final GossipProtocol gossipProtocol;
+  private final GossipMessenger gossipMessenger;
   private RootState state = new RootState();
   private @Nullable Leadership<RootCommand, ClusterMap> leadership;
 
-  ClusterMapWriter(MemberList members, ClusterMapStore mapStore, GossipProtocol gossipProtocol) {
+  ClusterMapWriter(MemberList members, ClusterMapStore mapStore, GossipMessenger gossipMessenger) {
 
     this.members = members;
     this.mapStore = mapStore;
-    this.gossipProtocol = gossipProtocol;
+    this.gossipMessenger = gossipMessenger;
   }
 
   RootState newState() {
@@ -78,7 +78,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
       propose(map, new RootCommand.RegisterBroker(broker, null), done);
       return;
     }
-    gossipProtocol.ping(
+    gossipMessenger.ping(
         previous,
         PING_TIMEOUT,
         reached -> {

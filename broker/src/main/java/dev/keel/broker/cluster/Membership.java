@@ -13,7 +13,7 @@ import dev.keel.broker.liveness.MinorityDetector;
 import dev.keel.broker.liveness.RosterPeers;
 import dev.keel.broker.liveness.gossip.AntiEntropy;
 import dev.keel.broker.liveness.gossip.GossipBroadcaster;
-import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.GossipMessenger;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.broker.liveness.gossip.SwimProber;
 import dev.keel.broker.liveness.gossip.TimedCalls;
@@ -88,7 +88,7 @@ public final class Membership {
   private final ClusterMapStore mapStore;
   private final ClusterViewPublisher viewPublisher;
   private final ConnectionPool connections;
-  private final GossipProtocol gossipProtocol;
+  private final GossipMessenger gossipMessenger;
   private final SwimProber prober;
   private final MinorityDetector minorityDetector;
   private final MajorityProof proof;
@@ -130,25 +130,26 @@ public final class Membership {
             watermarkTracker.controlWatermarks(),
             PeerDirectory.of(this::view));
     var calls = new TimedCalls(loop, connections);
-    gossipProtocol = new GossipProtocol(members, mapStore, calls);
+    gossipMessenger = new GossipMessenger(members, mapStore, calls);
     var rosterPeers = new RosterPeers(members, mapStore);
-    minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipProtocol);
+    minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
     this.proof = proof;
-    sampler = new MajoritySampler(loop, ROUND, rosterPeers, gossipProtocol, proof);
+    sampler = new MajoritySampler(loop, ROUND, rosterPeers, gossipMessenger, proof);
     rollbackCheck =
         new StartupRollbackCheck(loop, identity, members, rosterPeers, calls, onRollback);
     viewPublisher =
         new ClusterViewPublisher(loop, members, mapStore, minorityDetector, rollbackCheck);
-    prober = new SwimProber(loop, members, gossipProtocol, calls, minorityDetector::noteProbe);
+    prober = new SwimProber(loop, members, gossipMessenger, calls, minorityDetector::noteProbe);
     antiEntropy =
-        new AntiEntropy(loop, members, mapStore, gossipProtocol, addresses.seeds(), onWrongCluster);
+        new AntiEntropy(
+            loop, members, mapStore, gossipMessenger, addresses.seeds(), onWrongCluster);
     initializer =
         new ClusterInitializer(
-            loop, members, mapStore, gossipProtocol, connections, addresses.seeds());
-    mapWriter = new ClusterMapWriter(members, mapStore, gossipProtocol);
+            loop, members, mapStore, gossipMessenger, connections, addresses.seeds());
+    mapWriter = new ClusterMapWriter(members, mapStore, gossipMessenger);
     registration = new BrokerRegistration(members, mapStore, connections);
 
-    new GossipBroadcaster(loop, members, gossipProtocol).start();
+    new GossipBroadcaster(loop, members, gossipMessenger).start();
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
     minorityDetector.onChange(() -> declare(declared));
@@ -210,7 +211,7 @@ public final class Membership {
   /** Answers whether that very disk replies in time, wherever gossip last saw it. */
   public void ping(Broker broker, Duration timeout, Consumer<Boolean> reached) {
     Address address = addressOf(broker.disk()).orElse(broker.address());
-    gossipProtocol.ping(new Broker(broker.id(), broker.disk(), address), timeout, reached);
+    gossipMessenger.ping(new Broker(broker.id(), broker.disk(), address), timeout, reached);
   }
 
   public <R> void handle(ClusterRequest<R> request, Callback<R> done) {
@@ -231,9 +232,9 @@ public final class Membership {
                       .map(view -> Routes.in(view, routes.hashes(), routes.brokers())));
       case PullMap pull -> pull.replyTo(done).complete(initializedView().map(ClusterView::map));
       case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
-      case Ping ping -> ping.replyTo(done).complete(gossipProtocol.answerPing(ping.gossip()));
+      case Ping ping -> ping.replyTo(done).complete(gossipMessenger.answerPing(ping.gossip()));
       case Exchange exchange ->
-          exchange.replyTo(done).complete(gossipProtocol.answerExchange(exchange.gossip()));
+          exchange.replyTo(done).complete(gossipMessenger.answerExchange(exchange.gossip()));
       case GetWatermarks getWatermarks ->
           answerWatermarks(getWatermarks, getWatermarks.replyTo(done));
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));

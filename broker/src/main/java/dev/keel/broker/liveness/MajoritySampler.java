@@ -1,6 +1,6 @@
 package dev.keel.broker.liveness;
 
-import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.GossipMessenger;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
@@ -34,7 +34,7 @@ public final class MajoritySampler {
 
   private final Loop loop;
   private final RosterPeers rosterPeers;
-  private final GossipProtocol gossipProtocol;
+  private final GossipMessenger gossipMessenger;
   private final MajorityProof proof;
 
   /** When the latest rounds ran: as many as fit in {@link #DETECTION} when none is missed. */
@@ -46,11 +46,11 @@ public final class MajoritySampler {
       Loop loop,
       Duration round,
       RosterPeers rosterPeers,
-      GossipProtocol gossipProtocol,
+      GossipMessenger gossipMessenger,
       MajorityProof proof) {
     this.loop = loop;
     this.rosterPeers = rosterPeers;
-    this.gossipProtocol = gossipProtocol;
+    this.gossipMessenger = gossipMessenger;
     this.proof = proof;
     this.nextSampleNanos = loop.nanoTime();
     // A starting broker answers nothing until a majority has cleared its disk.
@@ -83,7 +83,7 @@ public final class MajoritySampler {
     int wanted = Math.ceilDiv(size * rosterPeers.othersForHalf(), others.size());
     List<Broker> answered = new ArrayList<>();
     for (Broker peer : others.subList(0, size)) {
-      gossipProtocol.ping(
+      gossipMessenger.ping(
           peer,
           PING_TIMEOUT,
           reached -> {

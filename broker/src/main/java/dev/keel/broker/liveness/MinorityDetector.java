@@ -1,6 +1,6 @@
 package dev.keel.broker.liveness;
 
-import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.GossipMessenger;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.runtime.Loop;
@@ -59,7 +59,7 @@ public final class MinorityDetector {
       silent.clear();
       answersWanted = wanted;
       outstanding = others.size();
-      others.forEach(peer -> gossipProtocol.ping(peer, PATIENCE, reached -> note(peer, reached)));
+      others.forEach(peer -> gossipMessenger.ping(peer, PATIENCE, reached -> note(peer, reached)));
     }
 
     private void note(Broker peer, boolean reached) {
@@ -87,7 +87,7 @@ public final class MinorityDetector {
   private final Loop loop;
   private final MemberList members;
   private final RosterPeers rosterPeers;
-  private final GossipProtocol gossipProtocol;
+  private final GossipMessenger gossipMessenger;
   private final ReconnectGracePeriod gracePeriod;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Deque<Broker> missing = new ArrayDeque<>();
@@ -102,12 +102,12 @@ public final class MinorityDetector {
   private boolean inMinority;
 
   public MinorityDetector(
-      Loop loop, MemberList members, RosterPeers rosterPeers, GossipProtocol gossipProtocol) {
+      Loop loop, MemberList members, RosterPeers rosterPeers, GossipMessenger gossipMessenger) {
     this.gracePeriod = new ReconnectGracePeriod(loop);
     this.loop = loop;
     this.members = members;
     this.rosterPeers = rosterPeers;
-    this.gossipProtocol = gossipProtocol;
+    this.gossipMessenger = gossipMessenger;
   }
 
   public boolean inMinority() {
@@ -179,7 +179,7 @@ public final class MinorityDetector {
   private void hailTheMissing() {
     for (int i = 0; i < Math.min(HAILED_PER_ROUND, missing.size()); i++) {
       missing.addLast(missing.removeFirst());
-      gossipProtocol.ping(
+      gossipMessenger.ping(
           rosterPeers.whereabouts(missing.getLast()),
           PATIENCE,
           reached -> {

@@ -11,12 +11,12 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.Segment;
-import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.topic.SegmentLoad;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.Open;
@@ -96,9 +96,9 @@ final class SegmentWriter implements SegmentTail {
     return end;
   }
 
-  Result<WriterProgress> reopen(TopicSettings current) {
+  Result<AcknowledgedEnd> reopen(TopicSettings current) {
     settings = current;
-    return stopping ? Result.failed(NOT_WRITER) : Result.ok(new WriterProgress(committed));
+    return stopping ? Result.failed(NOT_WRITER) : Result.ok(new AcknowledgedEnd(committed));
   }
 
   void produce(Produce request, Callback<Produce.Appended> done) {

@@ -5,11 +5,11 @@ import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Produce;
@@ -45,12 +45,12 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   }
 
   /** Opens a segment, unless another boot was to write it or this one has stopped writing it. */
-  public void open(Open request, int maxRecordBytes, Callback<WriterProgress> done) {
+  public void open(Open request, int maxRecordBytes, Callback<AcknowledgedEnd> done) {
     clock.afterFirstPoll(
         request.segment().placement(), () -> done.complete(open(request, maxRecordBytes)));
   }
 
-  private Result<WriterProgress> open(Open request, int maxRecordBytes) {
+  private Result<AcknowledgedEnd> open(Open request, int maxRecordBytes) {
     Segment segment = request.segment();
     SegmentWriter writer = writing.get(segment.id());
     if (writer == null) {

@@ -11,8 +11,8 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request.FindLeader;
+import dev.keel.runtime.KeyedWaiters;
 import dev.keel.runtime.Loop;
-import dev.keel.runtime.Waiters;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +26,11 @@ final class LocalLeaderTable {
 
   private final Map<VnodeId, LeaderHint> known = new HashMap<>();
   private final VnodeEventLog events;
-  private final Waiters<VnodeId> waiters;
+  private final KeyedWaiters<VnodeId> waiters;
 
   LocalLeaderTable(Loop loop, VnodeEventLog events) {
     this.events = events;
-    this.waiters = new Waiters<>(loop, Failure.notLeader(null));
+    this.waiters = new KeyedWaiters<>(loop, Failure.notLeader(null));
   }
 
   @Nullable LeaderHint of(VnodeId vnode) {

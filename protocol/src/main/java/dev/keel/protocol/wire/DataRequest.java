@@ -8,13 +8,13 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,7 @@ public sealed interface DataRequest<R> extends Request<R> {
       Segment segment,
       ProducerTable producers,
       long notBeforeMillis)
-      implements DataRequest<WriterProgress>, BetweenBrokers {}
+      implements DataRequest<AcknowledgedEnd>, BetweenBrokers {}
 
   /** Has the writer stop for good, and answer once a majority holds all that it took. */
   @Tag(105)

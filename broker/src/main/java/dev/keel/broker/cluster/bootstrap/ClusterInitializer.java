@@ -1,7 +1,7 @@
 package dev.keel.broker.cluster.bootstrap;
 
 import dev.keel.broker.cluster.map.ClusterMapStore;
-import dev.keel.broker.liveness.gossip.GossipProtocol;
+import dev.keel.broker.liveness.gossip.GossipMessenger;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
@@ -53,7 +53,7 @@ public final class ClusterInitializer {
   private final Loop loop;
   private final MemberList members;
   private final ClusterMapStore mapStore;
-  private final GossipProtocol gossipProtocol;
+  private final GossipMessenger gossipMessenger;
   private final ConnectionPool connections;
   private final List<Address> seeds;
 
@@ -61,13 +61,13 @@ public final class ClusterInitializer {
       Loop loop,
       MemberList members,
       ClusterMapStore mapStore,
-      GossipProtocol gossipProtocol,
+      GossipMessenger gossipMessenger,
       ConnectionPool connections,
       List<Address> seeds) {
     this.loop = loop;
     this.members = members;
     this.mapStore = mapStore;
-    this.gossipProtocol = gossipProtocol;
+    this.gossipMessenger = gossipMessenger;
     this.connections = connections;
     this.seeds = seeds;
   }
@@ -101,14 +101,14 @@ public final class ClusterInitializer {
   public Result<GossipMessage> answerPreInitExchange(GossipMessage gossip) {
     return mapStore.hasOrIsSavingMap()
         ? Result.failed(alreadyInitialized())
-        : gossipProtocol.answerExchange(gossip);
+        : gossipMessenger.answerExchange(gossip);
   }
 
   /** A seed that gives no answer is no obstacle: it may have died, or never have started. */
   private void askSeeds(Callback<?> refused, Runnable noneHasACluster) {
     Gather.each(
         seeds,
-        gossipProtocol::canvass,
+        gossipMessenger::canvass,
         answers ->
             answers.stream()
                 .flatMap(ClusterInitializer::failureIn)
@@ -164,7 +164,7 @@ public final class ClusterInitializer {
     Gather.<MemberState, GossipMessage>each(
         participants,
         (participant, answer) ->
-            gossipProtocol.canvass(
+            gossipMessenger.canvass(
                 participant.address(),
                 result -> answer.complete(result.then(of -> from(participant, of)))),
         answers ->

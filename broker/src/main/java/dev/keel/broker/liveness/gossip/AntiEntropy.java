@@ -35,7 +35,7 @@ public final class AntiEntropy {
   private final Loop loop;
   private final MemberList members;
   private final ClusterMapStore saved;
-  private final GossipProtocol gossipProtocol;
+  private final GossipMessenger gossipMessenger;
   private final List<Address> seeds;
   private final Consumer<Failure> onWrongCluster;
   private @Nullable Address foreignSeed;
@@ -48,13 +48,13 @@ public final class AntiEntropy {
       Loop loop,
       MemberList members,
       ClusterMapStore saved,
-      GossipProtocol gossipProtocol,
+      GossipMessenger gossipMessenger,
       List<Address> seeds,
       Consumer<Failure> onWrongCluster) {
     this.loop = loop;
     this.members = members;
     this.saved = saved;
-    this.gossipProtocol = gossipProtocol;
+    this.gossipMessenger = gossipMessenger;
     this.seeds = seeds;
     this.onWrongCluster = onWrongCluster;
   }
@@ -70,7 +70,7 @@ public final class AntiEntropy {
     if (round % Math.max(LEAST_ROUNDS_PER_EXCHANGE, members.up().size()) == 0) {
       members.neighbours(loop.random()).stream()
           .limit(1)
-          .forEach(peer -> gossipProtocol.exchange(peer.address(), Callback.ignore()));
+          .forEach(peer -> gossipMessenger.exchange(peer.address(), Callback.ignore()));
     }
     giveUpIfDisowned();
   }
@@ -82,7 +82,7 @@ public final class AntiEntropy {
   }
 
   private void greet(Address address) {
-    gossipProtocol.exchange(
+    gossipMessenger.exchange(
         address,
         Callback.of(
             reply -> introduced |= isFellow(reply),
@@ -114,12 +114,12 @@ public final class AntiEntropy {
 
   /** A seed that is just another name for a live broker stays a stray, and earns no exchange. */
   private void hail(Address stray) {
-    gossipProtocol.hail(
+    gossipMessenger.hail(
         stray,
         result -> {
           if (result instanceof Result.Ok<GossipMessage>(var reply)
               && reply.sender().address().equals(stray)) {
-            gossipProtocol.exchange(stray, Callback.ignore());
+            gossipMessenger.exchange(stray, Callback.ignore());
           }
         });
   }

@@ -15,16 +15,16 @@ public final class GossipBroadcaster {
 
   private final Loop loop;
   private final MemberList members;
-  private final GossipProtocol gossipProtocol;
+  private final GossipMessenger gossipMessenger;
   private final Deferred pushing;
   private boolean wanted;
   private int pushesInWindow;
 
-  public GossipBroadcaster(Loop loop, MemberList members, GossipProtocol gossipProtocol) {
+  public GossipBroadcaster(Loop loop, MemberList members, GossipMessenger gossipMessenger) {
     this.loop = loop;
     this.pushing = new Deferred(loop, this::push);
     this.members = members;
-    this.gossipProtocol = gossipProtocol;
+    this.gossipMessenger = gossipMessenger;
   }
 
   public void start() {
@@ -42,7 +42,7 @@ public final class GossipBroadcaster {
       pushesInWindow++;
       members
           .neighbours(loop.random())
-          .forEach(peer -> gossipProtocol.ping(peer.broker(), PING_TIMEOUT, reached -> {}));
+          .forEach(peer -> gossipMessenger.ping(peer.broker(), PING_TIMEOUT, reached -> {}));
       loop.schedule(
           WINDOW,
           () -> {

@@ -23,7 +23,7 @@ public final class SwimProber {
 
   private final Loop loop;
   private final MemberList members;
-  private final GossipProtocol gossipProtocol;
+  private final GossipMessenger gossipMessenger;
   private final TimedCalls calls;
   private final Consumer<Boolean> onProbed;
   private final List<DiskId> unprobed = new ArrayList<>();
@@ -32,13 +32,13 @@ public final class SwimProber {
   public SwimProber(
       Loop loop,
       MemberList members,
-      GossipProtocol gossipProtocol,
+      GossipMessenger gossipMessenger,
       TimedCalls calls,
       Consumer<Boolean> onProbed) {
     this.onProbed = onProbed;
     this.loop = loop;
     this.members = members;
-    this.gossipProtocol = gossipProtocol;
+    this.gossipMessenger = gossipMessenger;
     this.calls = calls;
   }
 
@@ -53,13 +53,13 @@ public final class SwimProber {
   }
 
   public void probeForAnother(Broker target, Callback<ClusterRequest.Probed> done) {
-    gossipProtocol.ping(target, PATIENCE, reached -> done.ok(new ClusterRequest.Probed(reached)));
+    gossipMessenger.ping(target, PATIENCE, reached -> done.ok(new ClusterRequest.Probed(reached)));
   }
 
   /** Only a prompt answer eases doubt, or a slow broker would keep talking itself out of it. */
   private void probe(MemberState target) {
     long sentNanos = loop.nanoTime();
-    gossipProtocol.ping(
+    gossipMessenger.ping(
         target.broker(),
         members.doubt().stretch(PATIENCE),
         reached -> {

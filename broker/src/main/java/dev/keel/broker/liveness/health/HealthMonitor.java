@@ -37,7 +37,7 @@ public final class HealthMonitor {
   private BrokerCondition condition = BrokerCondition.HEALTHY;
   private DataLoopStatus data = DataLoopStatus.NONE;
   private @Nullable HandoverProgress handoverProgress;
-  private @Nullable GracefulShutdown shutdown;
+  private @Nullable HandoverWait shutdown;
   private long lastTickNanos;
 
   /** {@code onChange} is called on {@code loop}. */
@@ -67,7 +67,7 @@ public final class HealthMonitor {
   public void handOver(Runnable mayStop) {
     loop.execute(
         () -> {
-          shutdown = new GracefulShutdown(TICK, mayStop);
+          shutdown = new HandoverWait(TICK, mayStop);
           updateCondition();
         });
   }

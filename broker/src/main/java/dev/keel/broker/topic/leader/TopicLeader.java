@@ -35,10 +35,10 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
-import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.SegmentLoad;
 import dev.keel.protocol.topic.TopicDescription;
@@ -276,7 +276,7 @@ public final class TopicLeader {
                         done,
                         topic -> {
                           // Each progress request carries the new settings to the writer.
-                          Gather.<ActiveRange, WriterProgress>each(
+                          Gather.<ActiveRange, AcknowledgedEnd>each(
                               List.copyOf(topic.ranges()),
                               (range, told) -> opener.progress(topic, range, told),
                               results -> done.ok(topic.describe(context.map())));

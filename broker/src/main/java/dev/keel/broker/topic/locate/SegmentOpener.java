@@ -11,8 +11,8 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.WriterProgress;
 import dev.keel.protocol.wire.DataRequest.Open;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,7 +72,7 @@ public final class SegmentOpener {
    * Asks the writer for its committed position. If that fails, the segment is rolled and the caller
    * must retry.
    */
-  public void progress(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
+  public void progress(Topic topic, ActiveRange range, Callback<AcknowledgedEnd> done) {
     Failure askAgain =
         Failure.refused(ErrorCode.UNAVAILABLE, "A writer of the topic is being replaced.");
     sendOpen(
@@ -86,7 +86,7 @@ public final class SegmentOpener {
   }
 
   /** Asks the writer how far it is, and does nothing about a failure. */
-  public void sendOpen(Topic topic, ActiveRange range, Callback<WriterProgress> done) {
+  public void sendOpen(Topic topic, ActiveRange range, Callback<AcknowledgedEnd> done) {
     if (sealer.isSealing(range)) {
       done.refuse(ErrorCode.MOVED, "The segment is being sealed.");
       return;

@@ -20,7 +20,7 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest.Stop;
-import dev.keel.runtime.Waiters;
+import dev.keel.runtime.KeyedWaiters;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +53,7 @@ public final class SegmentSealer {
   private final TopicContext context;
   private final SegmentPlacer placer;
   private final Consumer<SegmentId> onSealed;
-  private final Waiters<SegmentId> waiters;
+  private final KeyedWaiters<SegmentId> waiters;
   private final Set<SegmentId> beginning = new HashSet<>();
 
   /** The successors that have been proposed, and are not yet in their topics. */
@@ -69,7 +69,7 @@ public final class SegmentSealer {
     this.placer = placer;
     this.onSealed = onSealed;
     this.waiters =
-        new Waiters<>(
+        new KeyedWaiters<>(
             context.loop(),
             Failure.unknown(
                 ErrorCode.UNAVAILABLE,

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Puts this broker's beliefs into messages, and takes in what the messages of others say. */
-public final class GossipProtocol {
+public final class GossipMessenger {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final MemberList members;
@@ -28,7 +28,7 @@ public final class GossipProtocol {
   private final TimedCalls calls;
   private boolean pulling;
 
-  public GossipProtocol(MemberList members, ClusterMapStore saved, TimedCalls calls) {
+  public GossipMessenger(MemberList members, ClusterMapStore saved, TimedCalls calls) {
     this.members = members;
     this.saved = saved;
     this.calls = calls;

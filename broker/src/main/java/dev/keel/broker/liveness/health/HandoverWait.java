@@ -8,8 +8,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Waits, with a timeout, until a stopping broker's segments and vnodes have moved to other brokers.
  */
-final class GracefulShutdown {
-  private static final Logger LOG = LoggerFactory.getLogger(GracefulShutdown.class);
+final class HandoverWait {
+  private static final Logger LOG = LoggerFactory.getLogger(HandoverWait.class);
 
   /** Work that has not moved by then fails over, as after a crash. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(10);
@@ -17,7 +17,7 @@ final class GracefulShutdown {
   private final Runnable mayStop;
   private long ticksLeft;
 
-  GracefulShutdown(Duration tick, Runnable mayStop) {
+  HandoverWait(Duration tick, Runnable mayStop) {
     this.mayStop = mayStop;
     this.ticksLeft = HANDOVER_TIMEOUT.dividedBy(tick);
   }

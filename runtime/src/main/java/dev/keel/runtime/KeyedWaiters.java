@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Callbacks that wait, for a limited time, to be woken by their key. */
-public final class Waiters<K> {
+public final class KeyedWaiters<K> {
   private final class Waiter {
     final Callback<Done> done;
     final Timer timer;
@@ -34,7 +34,7 @@ public final class Waiters<K> {
   private final Failure timeout;
   private final Map<K, Set<Waiter>> waiting = new LinkedHashMap<>();
 
-  public Waiters(Loop loop, Failure timeout) {
+  public KeyedWaiters(Loop loop, Failure timeout) {
     this.loop = loop;
     this.timeout = timeout;
   }

@@ -5,4 +5,4 @@ package dev.keel.protocol.segment;
  *
  * @param end the position after the last record that a majority has flushed
  */
-public record WriterProgress(long end) {}
+public record AcknowledgedEnd(long end) {}
