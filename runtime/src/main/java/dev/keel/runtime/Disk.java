@@ -15,6 +15,10 @@ public interface Disk {
   /** The names of the files, sorted. */
   List<String> list();
 
+  default boolean exists(String name) {
+    return list().contains(name);
+  }
+
   /** Opens a file, making an empty one if there is none. */
   DiskFile open(String name);
 
@@ -40,7 +44,7 @@ public interface Disk {
 
   /** The whole of a small file. */
   default Optional<Bytes> readAll(String name) {
-    if (!list().contains(name)) {
+    if (!exists(name)) {
       return Optional.empty();
     }
     try (DiskFile file = open(name)) {

@@ -3,18 +3,23 @@ package dev.keel.storage;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
+import dev.keel.storage.catalog.CatalogFile;
 import dev.keel.storage.catalog.SegmentCatalog;
 import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.format.ChunkWriter;
-import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.journal.JournalFileStart;
+import dev.keel.storage.sorted.DeadBytes;
 import dev.keel.storage.sorted.SortedFileSet;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -25,21 +30,42 @@ import java.util.stream.Stream;
  * @param sortedUnits how many journal units the catalog and the sorted files cover
  */
 record Checkpoint(
-    JournalFileStart keepFrom, long sortedUnits, SortedFileSet fileSet, SegmentCatalog catalog) {
+    JournalFileStart keepFrom,
+    long sortedUnits,
+    SortedFileSet fileSet,
+    DeadBytes deadBytes,
+    SegmentCatalog catalog) {
   private static final String NAME = FileKind.CHECKPOINT.fileName(0);
 
-  /** Reads the last checkpoint, afresh each time. A new disk has an empty one. */
-  static Checkpoint read(Disk disk, LongConsumer sizeBytes) {
-    if (!disk.list().contains(NAME)) {
-      return new Checkpoint(
-          JournalFileStart.FIRST, 0, new SortedFileSet(List.of()), new SegmentCatalog());
+  /**
+   * Reads the last checkpoint and its catalog files. A new disk has an empty one. Each copy that is
+   * then supplied has a catalog of its own, and they share the catalog files.
+   */
+  static Supplier<Checkpoint> read(Disk disk, long gapBytes, LongConsumer sizeBytes) {
+    if (!disk.exists(NAME)) {
+      var noFiles = new SortedFileSet(List.of());
+      return () ->
+          new Checkpoint(
+              JournalFileStart.FIRST, 0, noFiles, new DeadBytes(), new SegmentCatalog(gapBytes));
     }
     try (DiskFile file = disk.open(NAME)) {
       long sortedUnits = FileKind.CHECKPOINT.readHeader(file, NAME);
-      ByteBuffer in = readBody(file);
-      sizeBytes.accept(FileKind.HEADER_BYTES + in.remaining());
-      JournalFileStart keepFrom = new JournalFileStart(in.getLong(), in.getLong());
-      return new Checkpoint(keepFrom, sortedUnits, SortedFileSet.get(in), SegmentCatalog.get(in));
+      ByteBuffer body = ChunkReader.readBody(file, NAME);
+      sizeBytes.accept(FileKind.HEADER_BYTES + body.remaining());
+      JournalFileStart keepFrom = new JournalFileStart(body.getLong(), body.getLong());
+      SortedFileSet fileSet = SortedFileSet.get(body);
+      Map<Long, CatalogFile> loaded = new HashMap<>();
+      LongFunction<CatalogFile> load =
+          number -> loaded.computeIfAbsent(number, absent -> CatalogFile.read(disk, number));
+      return () -> {
+        ByteBuffer in = body.slice();
+        return new Checkpoint(
+            keepFrom,
+            sortedUnits,
+            fileSet,
+            DeadBytes.get(in),
+            SegmentCatalog.get(in, gapBytes, load));
+      };
     }
   }
 
@@ -47,17 +73,8 @@ record Checkpoint(
   static void verify(Disk disk) {
     try (DiskFile file = disk.open(NAME)) {
       var unused = FileKind.CHECKPOINT.readHeader(file, NAME);
-      var unusedBody = readBody(file);
+      var unusedBody = ChunkReader.readBody(file, NAME);
     }
-  }
-
-  /** Checks the length too, since a truncated body of four zeros would pass as an empty chunk. */
-  private static ByteBuffer readBody(DiskFile file) {
-    int length = Math.toIntExact(file.size() - FileKind.HEADER_BYTES);
-    if (length <= ChunkWriter.CHECKSUM_BYTES) {
-      throw new DamageException(NAME, "is cut short");
-    }
-    return ChunkReader.read(file, NAME, FileKind.HEADER_BYTES, length);
   }
 
   /** Replaces the last checkpoint, atomically and durably. Returns its size. */
@@ -71,6 +88,7 @@ record Checkpoint(
       out.putLong(keepFrom.number());
       out.putLong(keepFrom.unit());
       fileSet.put(out);
+      deadBytes.put(out);
       catalog.put(out);
       out.endChunk();
       out.flush();
@@ -89,6 +107,7 @@ record Checkpoint(
     Set<String> needed = new HashSet<>(List.of(NAME));
     fileSet.files().forEach(file -> needed.add(file.name()));
     fileSet.retainedFiles().forEach(retainedFile -> needed.add(retainedFile.name()));
+    catalog.files().files().forEach(file -> needed.add(file.name()));
     FileKind.JOURNAL.numbers(disk).stream()
         .filter(number -> number >= keepFrom.number())
         .forEach(number -> needed.add(FileKind.JOURNAL.fileName(number)));

@@ -7,6 +7,7 @@ import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Loop;
+import dev.keel.storage.catalog.CatalogFileSet;
 import dev.keel.storage.catalog.CopyVersion;
 import dev.keel.storage.catalog.SegmentCatalog;
 import dev.keel.storage.catalog.SegmentCopy;
@@ -32,6 +33,8 @@ import java.util.Optional;
 final class LocalSegments {
   /** Long enough that a load which comes and goes does not keep making new pages. */
   private static final Duration PAGES_IDLE_FOR = Duration.ofMinutes(1);
+
+  private static final int EVICTIONS_PER_TURN = 512;
 
   private final Loop data;
   private final ReadThreadPool readThreadPool;
@@ -98,7 +101,7 @@ final class LocalSegments {
   /** Applies a change and, if it changed anything, adds it to the write buffer and returns true. */
   boolean apply(SegmentChange change, Bytes records) {
     long previous = copy(change.segment()).current().lastAppend();
-    if (!catalog.apply(change, dead -> {})) {
+    if (!catalog.apply(change)) {
       return false;
     }
     long address = encoder.encode(change, records);
@@ -130,6 +133,25 @@ final class LocalSegments {
         });
   }
 
+  /**
+   * Switches to new catalog files, which have rows for {@code archived}. Any loop may call this.
+   */
+  void publishCatalogFiles(CatalogFileSet files, List<SegmentId> archived) {
+    data.execute(
+        () -> {
+          catalog.useFiles(files);
+          evict(archived);
+        });
+  }
+
+  private void evict(List<SegmentId> archived) {
+    int now = Math.min(archived.size(), EVICTIONS_PER_TURN);
+    archived.subList(0, now).forEach(catalog::evictIfArchived);
+    if (now < archived.size()) {
+      data.execute(() -> evict(archived.subList(now, archived.size())));
+    }
+  }
+
   void read(SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done) {
     CopyVersion version = copy(segment).versionHolding(from).orElse(null);
     if (version == null) {
@@ -141,7 +163,7 @@ final class LocalSegments {
     if (writeBufferIndex.read(version, collector)) {
       done.ok(collector.batches());
     } else {
-      List<SortedFile> files = fileSet.during(version.span());
+      List<SortedFile> files = fileSet.during(version.extentHolding(from));
       readThreadPool.search(reader -> reader.read(files, id, collector), done);
     }
   }
@@ -158,7 +180,7 @@ final class LocalSegments {
     if (inMemory.isPresent() && isFirstOrFollowsOneInMemory(version, inMemory.get())) {
       done.ok(inMemory.get());
     } else {
-      List<SortedFile> files = fileSet.during(version.span());
+      List<SortedFile> files = fileSet.during(version.extentReaching(timestampMillis));
       readThreadPool.search(
           reader -> reader.seek(files, id, timestampMillis).or(() -> inMemory),
           // A search steps over damage, which may have hidden an earlier record than it found.

@@ -74,6 +74,7 @@ final class Scrubber {
     try {
       if (sorter.hasCheckpoint()) {
         Checkpoint.verify(disk);
+        sorter.scrubCatalogFile();
       }
     } catch (DamageException e) {
       logDamage(e);

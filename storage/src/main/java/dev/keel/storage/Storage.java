@@ -13,6 +13,7 @@ import dev.keel.storage.journal.JournalFileStart;
 import dev.keel.storage.journal.JournalReplay;
 import dev.keel.storage.space.MetadataHeadroom;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Opens a broker's storage engine, and holds its Raft log store and its segment store. It runs for
@@ -39,7 +40,9 @@ public record Storage(
     // After a kill, the directory entries that recovery relies on may not be durable yet.
     disk.flushDirectory();
     MetadataHeadroom metadata = new MetadataHeadroom();
-    Checkpoint checkpoint = Checkpoint.read(disk, metadata::setCheckpointBytes);
+    Supplier<Checkpoint> checkpoints =
+        Checkpoint.read(disk, settings.sorted().gapBytes(), metadata::setCheckpointBytes);
+    Checkpoint checkpoint = checkpoints.get();
     JournalFileStart keepFrom = checkpoint.keepFrom();
 
     Loop journalLoop = host.newLoop("journal");
@@ -52,13 +55,12 @@ public record Storage(
         new LocalSegments(data, settings, checkpoint, writeBuffer, encoder, readThreadPool);
     JournalFilePreallocator preallocator =
         new JournalFilePreallocator(disk, sorterLoop, settings.journal(), keepFrom.number());
-    // A second reading gives the sorter a catalog of its own.
     WriteBufferSorter sorter =
         new WriteBufferSorter(
             disk,
             sorterLoop,
             settings,
-            Checkpoint.read(disk, bytes -> {}),
+            checkpoints.get(),
             writeBuffer,
             preallocator,
             localSegments,

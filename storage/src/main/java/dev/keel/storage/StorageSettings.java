@@ -41,12 +41,13 @@ public record StorageSettings(
               /* blocksPerPage= */ 128,
               /* stepBytes= */ 2 * MIB,
               /* compactionWidth= */ 16,
-              /* longRunBytes= */ 16 * KIB,
+              /* youngFiles= */ 1024,
               /* smallFileBytes= */ 8 * MIB,
               /* largestFileBytes= */ 2048L * MIB,
               /* smallBatchBytes= */ 512,
               /* largeBatchBytes= */ 16 * KIB,
-              /* openFiles= */ 32),
+              /* openFiles= */ 32,
+              /* catalogRows= */ 2048),
           /* sortBytes= */ 32 * MIB,
           /* sortPeriod= */ Duration.ofSeconds(10),
           /* cacheBytes= */ 48 * MIB,
@@ -65,12 +66,13 @@ public record StorageSettings(
               /* blocksPerPage= */ 4,
               /* stepBytes= */ 4 * KIB,
               /* compactionWidth= */ 3,
-              /* longRunBytes= */ 4 * KIB,
+              /* youngFiles= */ 48,
               /* smallFileBytes= */ 4 * KIB,
               /* largestFileBytes= */ 128 * KIB,
               /* smallBatchBytes= */ 1_500,
               /* largeBatchBytes= */ 2 * KIB,
-              /* openFiles= */ 3),
+              /* openFiles= */ 3,
+              /* catalogRows= */ 4),
           /* sortBytes= */ 16 * KIB,
           /* sortPeriod= */ Duration.ofSeconds(1),
           /* cacheBytes= */ 24 * KIB,
@@ -100,6 +102,19 @@ public record StorageSettings(
 
   WriteBuffer newWriteBuffer() {
     return new WriteBuffer(Math.min(LARGEST_PAGE_BYTES, journal.bufferBytes()));
+  }
+
+  public StorageSettings withSorted(SortedFileSettings other) {
+    return new StorageSettings(
+        journal,
+        other,
+        sortBytes,
+        sortPeriod,
+        cacheBytes,
+        overloadBytes,
+        headroomBytes,
+        scrubBytesPerSecond,
+        readers);
   }
 
   public StorageSettings withScrubBytesPerSecond(long bytesPerSecond) {

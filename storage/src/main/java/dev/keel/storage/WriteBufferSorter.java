@@ -1,8 +1,10 @@
 package dev.keel.storage;
 
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
+import dev.keel.storage.catalog.CatalogArchiver;
 import dev.keel.storage.catalog.SegmentCatalog;
 import dev.keel.storage.format.WriteBuffer;
 import dev.keel.storage.journal.ChangeFormat;
@@ -47,8 +49,10 @@ final class WriteBufferSorter {
   /** Caps the pause, since a step's time may include a stall of the disk or of the process. */
   private static final Duration MAX_COMPACTION_PAUSE = Duration.ofSeconds(1);
 
-  /** A device may go on trimming a deleted file after the call has returned. */
-  private static final Duration PAUSE_AFTER_DELETE = Duration.ofMillis(100);
+  /** A device may go on trimming a deleted file after the call, for longer the larger it was. */
+  private static final long DELETED_BYTES_PER_MILLI = 256 << 10;
+
+  private static final Duration MAX_PAUSE_AFTER_DELETE = Duration.ofMillis(100);
 
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
@@ -59,6 +63,7 @@ final class WriteBufferSorter {
   private final LocalSegments localSegments;
   private final MetadataHeadroom metadata;
   private final SegmentCatalog catalog;
+  private final CatalogArchiver archiver;
   private final Compactor compactor;
   private final List<SortedFile> retired = new ArrayList<>();
   private final Deque<SortedFile> unused = new ArrayDeque<>();
@@ -95,12 +100,14 @@ final class WriteBufferSorter {
             disk,
             settings.sorted(),
             from.fileSet(),
+            from.deadBytes(),
             catalog,
-            this::retire,
+            retired::addAll,
             damageNotifier::reportSortedFile);
     this.unsortedBatches = new UnsortedBatches(writeBuffer, settings.sorted());
     this.writeBuffer = writeBuffer;
     this.buffer = ByteBuffer.allocateDirect(settings.sorted().bufferBytes());
+    this.archiver = new CatalogArchiver(disk, catalog, settings.sorted().catalogRows(), buffer);
     this.keepFrom = from.keepFrom();
     this.sortedUnits = from.sortedUnits();
     this.checkpointedUnits = sortedUnits;
@@ -165,6 +172,15 @@ final class WriteBufferSorter {
     sort(true, Optional.empty());
   }
 
+  /** See {@link CatalogArchiver#scrubNext}. On a full disk, a later pass repairs the file. */
+  void scrubCatalogFile() {
+    try {
+      archiver.scrubNext();
+    } catch (DiskFullException e) {
+      preallocator.deleteReusable();
+    }
+  }
+
   private void sort(boolean withCheckpoint, Optional<JournalFileMap> finished) {
     retryNeeded = true;
     long sortedBytes = 0;
@@ -210,15 +226,38 @@ final class WriteBufferSorter {
     }
   }
 
-  private void retire(List<SortedFile> files) {
-    retired.addAll(files);
-    sortAndCheckpoint();
+  /** One checkpoint releases all the files that compaction has retired since the last. */
+  private void releaseRetired() {
+    if (!retired.isEmpty()) {
+      sortAndCheckpoint();
+    }
+  }
+
+  /** This only makes checkpoints smaller, so it must not keep a full disk from writing one. */
+  private void archiveCopies() {
+    if (disk.freeBytes() < keptBytes()) {
+      return;
+    }
+    try {
+      List<SegmentId> archived = archiver.archive();
+      if (!archived.isEmpty()) {
+        localSegments.publishCatalogFiles(catalog.files(), archived);
+        if (archiver.dropExpiredRows()) {
+          localSegments.publishCatalogFiles(catalog.files(), List.of());
+        }
+      }
+    } catch (DiskFullException e) {
+      preallocator.deleteReusable();
+    }
   }
 
   /** Writes a checkpoint, and releases the files that it no longer references. */
   private void checkpoint() {
+    archiveCopies();
     metadata.setCheckpointBytes(
-        new Checkpoint(keepFrom, sortedUnits, compactor.fileSet(), catalog).write(disk, buffer));
+        new Checkpoint(keepFrom, sortedUnits, compactor.fileSet(), compactor.deadBytes(), catalog)
+            .write(disk, buffer));
+    archiver.deleteObsolete();
     checkpointedEnd = appliedEnd;
     checkpointedUnits = sortedUnits;
     List<SortedFile> gone = List.copyOf(retired);
@@ -244,7 +283,7 @@ final class WriteBufferSorter {
   }
 
   private void tick() {
-    if (retryNeeded) {
+    if (retryNeeded || !retired.isEmpty()) {
       sortAndCheckpoint();
     }
     DiskUsage usage = measure();
@@ -260,11 +299,13 @@ final class WriteBufferSorter {
    * quotas.
    */
   private DiskUsage measure() {
-    long keptBytes =
-        settings.headroomBytes() + compactor.fileSet().largestFileBytes() + metadata.bytes();
     // Less than the reserve, so that a device which something else has filled still takes groups.
     long metadataKeptBytes = settings.headroomBytes() / 4 + metadata.bytes();
-    return new DiskUsage(retryNeeded ? 0 : disk.freeBytes(), keptBytes, metadataKeptBytes);
+    return new DiskUsage(retryNeeded ? 0 : disk.freeBytes(), keptBytes(), metadataKeptBytes);
+  }
+
+  private long keptBytes() {
+    return settings.headroomBytes() + compactor.largestFileBytes() + metadata.bytes();
   }
 
   /**
@@ -280,6 +321,7 @@ final class WriteBufferSorter {
     while (owedBytes > 0 && compactor.mayFreeSpace(measure()) && compactor.step(measure())) {
       owedBytes -= settings.sorted().stepBytes();
     }
+    releaseRetired();
   }
 
   private void beginCompacting() {
@@ -299,10 +341,14 @@ final class WriteBufferSorter {
       pause =
           Duration.ofNanos(
               Math.min(COMPACTION_PAUSE_FACTOR * tookNanos, MAX_COMPACTION_PAUSE.toNanos()));
+      if (!compacting || usage.isTight()) {
+        releaseRetired();
+      }
     } else {
       compacting = true;
+      long pauseMillis = unused.element().bytes() / DELETED_BYTES_PER_MILLI;
       delete(unused.remove());
-      pause = PAUSE_AFTER_DELETE;
+      pause = Duration.ofMillis(Math.min(pauseMillis, MAX_PAUSE_AFTER_DELETE.toMillis()));
     }
     if (compacting) {
       loop.schedule(usage.isTight() ? Duration.ZERO : pause, this::compactionStep);

@@ -46,7 +46,7 @@ final class QuarantinedFiles {
   }
 
   boolean hasMarker() {
-    return disk.list().contains(MARKER);
+    return disk.exists(MARKER);
   }
 
   /**

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 class StoragePinTest {
   private static final int ROW_BYTES = 32;
   private static final int SEGMENTS = 12;
+  private static final int FINISHED_SEGMENTS = StorageSettings.TINY.sorted().catalogRows();
 
   @Test
   void storageWritesThePinnedBytes() throws IOException {
@@ -63,6 +64,7 @@ class StoragePinTest {
   private static String writeSampleDisk() {
     var disk = new SampleDisk("");
     disk.change(0);
+    disk.completeEnoughForACatalogFile();
     for (int i = 0; i < 10; i++) {
       // These are large enough for their journal file to be retained as data.
       disk.append(5, Bytes.wrap(new byte[2 * StorageSettings.TINY.sorted().largeBatchBytes()]));
@@ -118,6 +120,13 @@ class StoragePinTest {
       storage.raftLogs().append(new VnodeId(first), Bytes.utf8("entry"));
     }
 
+    void completeEnoughForACatalogFile() {
+      for (int number = SEGMENTS; number < SEGMENTS + FINISHED_SEGMENTS; number++) {
+        append(number, Bytes.utf8("all of " + number));
+        storage.segments().markComplete(segment(number));
+      }
+    }
+
     void append(int number, Bytes records) {
       long position = storage.segments().end(segment(number));
       storage
@@ -131,7 +140,7 @@ class StoragePinTest {
       List<Object> contents = new ArrayList<>();
       contents.add(storage.raftLogs().takeRecovered());
       SegmentStore segments = storage.segments();
-      for (int number = 0; number < SEGMENTS; number++) {
+      for (int number = 0; number < SEGMENTS + FINISHED_SEGMENTS; number++) {
         SegmentId segment = segment(number);
         contents.add(List.of(segments.summary(segment), segments.isFenced(segment)));
         for (long position = 0; position < segments.end(segment); position += 3) {

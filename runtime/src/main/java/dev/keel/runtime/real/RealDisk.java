@@ -87,6 +87,12 @@ public final class RealDisk implements Disk, AutoCloseable {
     return FileOperations.get("list", directory, this::names);
   }
 
+  /** A failure to look is not taken for absence, which would pass for a new disk. */
+  @Override
+  public boolean exists(String name) {
+    return !Files.notExists(pathOf(name));
+  }
+
   @Override
   public DiskFile open(String name) {
     return openCached(pathOf(name), TRANSFER_BYTES);

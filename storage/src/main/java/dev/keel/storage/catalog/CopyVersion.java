@@ -6,7 +6,9 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.CopyVersionId;
+import dev.keel.storage.format.Varint;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The positions and sizes of one version of a segment copy. A copy gets a second version only when
@@ -23,6 +25,11 @@ public final class CopyVersion {
   private long lastTimestampMillis;
   private long firstAppend;
   private long lastAppend;
+
+  /** The {@link AppendCounter}'s bytes after the last append. */
+  private long lastAppendBytes;
+
+  private AppendGaps gaps = AppendGaps.NONE;
 
   CopyVersion(int number) {
     this.number = number;
@@ -66,6 +73,20 @@ public final class CopyVersion {
     return new AppendSpan(firstAppend, lastAppend + 1);
   }
 
+  /** The parts of its span outside its {@link AppendGaps}. */
+  public List<AppendSpan> extents() {
+    return gaps.extents(span());
+  }
+
+  public AppendSpan extentHolding(long position) {
+    return gaps.extentBefore(gap -> gap.end() > position, span());
+  }
+
+  /** The extent that has the first batch with at least this timestamp. */
+  public AppendSpan extentReaching(long timestampMillis) {
+    return gaps.extentBefore(gap -> gap.lastTimestampMillis() >= timestampMillis, span());
+  }
+
   int number() {
     return number;
   }
@@ -74,41 +95,54 @@ public final class CopyVersion {
     return recordBytes;
   }
 
-  void append(BatchHeader batch, long appendNumber) {
+  void append(BatchHeader batch, AppendCounter counter) {
     check(batch.count() > 0, "a batch has records");
+    boolean followsGap = !isEmpty() && counter.isGapSince(lastAppendBytes);
+    long appendNumber = counter.count(batch);
     if (isEmpty()) {
       start = batch.position();
       firstAppend = appendNumber;
     } else {
       check(batch.position() == end, "a batch begins at the end of its copy");
     }
+    if (followsGap) {
+      var gap =
+          new AppendGaps.Gap(
+              new AppendSpan(lastAppend + 1, appendNumber), end, lastTimestampMillis);
+      gaps = gaps.with(gap, new AppendSpan(firstAppend, appendNumber + 1));
+    }
     end = batch.end();
     recordBytes += batch.recordBytes();
     storedBytes += batch.batchBytes() + ChunkWriter.CHECKSUM_BYTES;
     lastTimestampMillis = batch.timestampMillis();
     lastAppend = appendNumber;
+    lastAppendBytes = counter.bytes();
   }
 
   void put(ChunkWriter out) {
-    out.putInt(number);
-    out.putLong(start);
-    out.putLong(end);
-    out.putLong(recordBytes);
-    out.putLong(storedBytes);
-    out.putLong(lastTimestampMillis);
-    out.putLong(firstAppend);
-    out.putLong(lastAppend);
+    Varint.put(out, number);
+    Varint.put(out, start);
+    Varint.put(out, end - start);
+    Varint.put(out, recordBytes);
+    Varint.put(out, storedBytes - recordBytes);
+    Varint.put(out, lastTimestampMillis);
+    Varint.put(out, firstAppend);
+    Varint.put(out, lastAppend - firstAppend);
+    Varint.put(out, lastAppendBytes);
+    gaps.put(out);
   }
 
   static CopyVersion get(ByteBuffer in) {
-    CopyVersion version = new CopyVersion(in.getInt());
-    version.start = in.getLong();
-    version.end = in.getLong();
-    version.recordBytes = in.getLong();
-    version.storedBytes = in.getLong();
-    version.lastTimestampMillis = in.getLong();
-    version.firstAppend = in.getLong();
-    version.lastAppend = in.getLong();
+    CopyVersion version = new CopyVersion(Varint.getInt(in));
+    version.start = Varint.get(in);
+    version.end = version.start + Varint.get(in);
+    version.recordBytes = Varint.get(in);
+    version.storedBytes = version.recordBytes + Varint.get(in);
+    version.lastTimestampMillis = Varint.get(in);
+    version.firstAppend = Varint.get(in);
+    version.lastAppend = version.firstAppend + Varint.get(in);
+    version.lastAppendBytes = Varint.get(in);
+    version.gaps = AppendGaps.get(in);
     return version;
   }
 }

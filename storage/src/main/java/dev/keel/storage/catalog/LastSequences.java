@@ -2,6 +2,7 @@ package dev.keel.storage.catalog;
 
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.storage.format.ChunkWriter;
+import dev.keel.storage.format.Varint;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,14 +46,14 @@ final class LastSequences {
   }
 
   void writeTo(ChunkWriter out) {
-    out.putInt(size);
+    Varint.put(out, size);
     for (int index = 0; index < 2 * size; index++) {
       out.putLong(pairs[index]);
     }
   }
 
   void readFrom(ByteBuffer in) {
-    for (int left = in.getInt(); left > 0; left--) {
+    for (int left = Varint.getInt(in); left > 0; left--) {
       put(in.getLong(), in.getLong());
     }
   }

@@ -15,19 +15,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata of all segment copies on this broker, built by applying {@link SegmentChange}s in
  * order. The data loop has one catalog, which is up to date. The sorter has another, which lags, so
  * that a checkpoint costs the data loop nothing.
+ *
+ * <p>Only recent copies are objects. The others are rows in {@link CatalogFile}s, which both
+ * catalogs share. An object hides its segment's row, and a change to a row makes it an object
+ * again.
  */
 public final class SegmentCatalog {
-  private static final SegmentCopy UNKNOWN = emptyCopy(CopyState.OPEN);
-  private static final SegmentCopy DELETED = emptyCopy(CopyState.DELETED);
+  private static final SegmentCopy UNKNOWN = new SegmentCopy(0, 0);
+  private static final SegmentCopy DELETED = tombstone(0, 0);
 
   private static final class Topic {
     final NavigableMap<Long, SegmentCopy> copies = new TreeMap<>();
@@ -35,27 +43,60 @@ public final class SegmentCatalog {
   }
 
   private final Map<TopicId, Topic> topics = new LinkedHashMap<>();
-  private final CopyTable undeleted = new CopyTable();
-  private long appends;
+  private final CopyTable recent = new CopyTable();
+  private final AppendCounter counter;
+  private CatalogFileSet files = CatalogFileSet.EMPTY;
+
+  /** The row that was last found, since reads and compactions ask for one many times running. */
+  private @Nullable SegmentCopy lastRow;
+
+  /** {@code gapBytes} is the shortest of the {@link AppendGaps} that are remembered. */
+  public SegmentCatalog(long gapBytes) {
+    this.counter = new AppendCounter(gapBytes);
+  }
 
   /** How many appends there have ever been. See {@link AppendSpan}. */
   public long appends() {
-    return appends;
+    return counter.appends();
   }
 
   /** A segment's copy, which is empty if there is none. */
   public SegmentCopy copy(SegmentId segment) {
-    SegmentCopy copy = undeleted.find(segment);
+    SegmentCopy copy = recent.find(segment);
     if (copy != null) {
       return copy;
     }
-    Topic topic = topics.get(segment.topic());
-    if (topic == null) {
-      return UNKNOWN;
+    if (segment.number() < lowestKept(segment.topic().value())) {
+      return DELETED;
     }
-    return segment.number() < topic.lowestKept || topic.copies.containsKey(segment.number())
-        ? DELETED
-        : UNKNOWN;
+    if (lastRow == null || !lastRow.segment().equals(segment)) {
+      lastRow = files.find(segment);
+    }
+    return lastRow != null ? lastRow : UNKNOWN;
+  }
+
+  public CatalogFileSet files() {
+    return files;
+  }
+
+  /** Switches to files that hold all that the present ones do, and nothing newer than this does. */
+  public void useFiles(CatalogFileSet next) {
+    files = next;
+    lastRow = null;
+  }
+
+  /** Drops a copy's object, unless the copy has changed since its row was written. */
+  public void evictIfArchived(SegmentId segment) {
+    SegmentCopy copy = recent.find(segment);
+    SegmentCopy row = copy == null ? null : files.find(segment);
+    if (copy != null && row != null && copy.isSameAs(row)) {
+      recent.remove(segment);
+      Topic topic = topic(segment.topic());
+      topic.copies.remove(segment.number());
+      if (topic.copies.isEmpty() && topic.lowestKept == Long.MIN_VALUE) {
+        topics.remove(segment.topic());
+      }
+    }
   }
 
   /** Whether a version's records are still wanted. One that is dead never comes back. */
@@ -65,45 +106,79 @@ public final class SegmentCatalog {
 
   /** The live versions that may have records in an unreadable span. */
   public List<CopyVersionId> versionsTouchedBy(UnreadableSpan unreadableSpan) {
-    List<CopyVersionId> touched = new ArrayList<>();
-    forEach(
-        unreadableSpan::mayTouch,
-        (segment, copy) ->
-            copy.versions()
-                .filter(version -> unreadableSpan.mayTouch(segment, version))
-                .forEach(version -> touched.add(version.idIn(segment))));
-    return touched;
+    Set<CopyVersionId> touched = new TreeSet<>();
+    Consumer<SegmentCopy> addTouched =
+        copy -> touchedVersions(copy, unreadableSpan).forEach(touched::add);
+    recentCopies(unreadableSpan::mayTouch).forEach(addTouched);
+    files.forEachNear(
+        unreadableSpan,
+        row -> {
+          // The row may be hidden, so it only says which copy to look at.
+          if (unreadableSpan.mayTouch(row.segment(), row.current())) {
+            addTouched.accept(copy(row.segment()));
+          }
+        });
+    return List.copyOf(touched);
   }
 
   /** The segments whose copies have yet to be repaired. */
   public List<SegmentId> damaged() {
-    List<SegmentId> damaged = new ArrayList<>();
-    forEach(
-        topic -> true,
-        (segment, copy) -> copy.damagedVersion().ifPresent(old -> damaged.add(segment)));
-    return damaged;
+    return recentCopies(topic -> true)
+        .filter(copy -> copy.damagedVersion().isPresent())
+        .map(SegmentCopy::segment)
+        .toList();
   }
 
   /**
-   * Applies a change, and says whether it made any difference.
-   *
-   * @param onDead is called with each version whose records the change makes garbage
+   * Applies a change, and says whether it made any difference. It reads no row but the change's.
    */
-  public boolean apply(SegmentChange change, Consumer<CopyVersion> onDead) {
+  public boolean apply(SegmentChange change) {
+    return applyToRecent(change, dead -> {});
+  }
+
+  /** Does the same, and calls {@code onDead} with each version that the change makes garbage. */
+  public void apply(SegmentChange change, Consumer<CopyVersion> onDead) {
+    if (change instanceof SegmentChange.DeleteBelow(var below)) {
+      files.forEachOf(
+          below.topic(),
+          lowestKept(below.topic().value()),
+          below.number(),
+          row -> {
+            if (row.isSameAs(copy(row.segment())) && recent.find(row.segment()) == null) {
+              onDead.accept(row.current());
+            }
+          });
+    }
+    var unused = applyToRecent(change, onDead);
+  }
+
+  long lowestKept(long topicId) {
+    Topic topic = topics.get(new TopicId(topicId));
+    return topic == null ? Long.MIN_VALUE : topic.lowestKept;
+  }
+
+  /** The objects that could be rows, in order. */
+  List<SegmentCopy> finishedCopies() {
+    return recentCopies(topic -> true)
+        .filter(SegmentCopy::isFinished)
+        .sorted(SegmentCopy.ORDER)
+        .toList();
+  }
+
+  private boolean applyToRecent(SegmentChange change, Consumer<CopyVersion> onDead) {
     return switch (change) {
       case SegmentChange.Append(var segment, var batch) -> append(segment, batch, onDead);
       case SegmentChange.Advance(var segment, var copyState) -> advance(segment, copyState, onDead);
-      case SegmentChange.Damaged(var segment) -> startNewVersion(copy(segment), onDead);
+      case SegmentChange.Damaged(var segment) -> startNewVersion(segment, onDead);
       case SegmentChange.DeleteBelow(var lowestKept) -> deleteBelow(lowestKept, onDead);
     };
   }
 
   private boolean append(SegmentId segment, BatchHeader batch, Consumer<CopyVersion> onDead) {
-    SegmentCopy copy = copy(segment);
-    if (copy.copyState() == CopyState.DELETED) {
+    if (copy(segment).copyState() == CopyState.DELETED) {
       return false;
     }
-    (copy.current().isEmpty() ? getOrCreate(segment) : copy).append(batch, appends++, onDead);
+    recentCopy(segment).append(batch, counter, onDead);
     return true;
   }
 
@@ -118,17 +193,17 @@ public final class SegmentCatalog {
     }
     if (copyState == CopyState.DELETED) {
       copy.versions().forEach(onDead);
-      undeleted.remove(segment);
-      topic(segment.topic()).copies.put(segment.number(), DELETED);
+      recent.remove(segment);
+      add(tombstone(segment.topic().value(), segment.number()));
     } else {
-      getOrCreate(segment).advance(copyState);
+      recentCopy(segment).advance(copyState);
     }
     return true;
   }
 
-  private static boolean startNewVersion(SegmentCopy copy, Consumer<CopyVersion> onDead) {
-    check(!copy.current().isEmpty(), "only a copy that has records can be damaged");
-    copy.startNewVersion(onDead);
+  private boolean startNewVersion(SegmentId segment, Consumer<CopyVersion> onDead) {
+    check(!copy(segment).current().isEmpty(), "only a copy that has records can be damaged");
+    recentCopy(segment).startNewVersion(onDead);
     return true;
   }
 
@@ -139,47 +214,55 @@ public final class SegmentCatalog {
     }
     topic.lowestKept = lowestKept.number();
     Map<Long, SegmentCopy> below = topic.copies.headMap(lowestKept.number());
-    below.keySet().forEach(number -> undeleted.remove(new SegmentId(lowestKept.topic(), number)));
+    below.keySet().forEach(number -> recent.remove(new SegmentId(lowestKept.topic(), number)));
     below.values().stream().flatMap(SegmentCopy::versions).forEach(onDead);
     below.clear();
     return true;
   }
 
-  private void forEach(Predicate<TopicId> wanted, BiConsumer<SegmentId, SegmentCopy> action) {
-    topics.forEach(
-        (id, topic) -> {
-          if (wanted.test(id)) {
-            topic.copies.forEach((number, copy) -> action.accept(new SegmentId(id, number), copy));
-          }
-        });
+  private static Stream<CopyVersionId> touchedVersions(SegmentCopy copy, UnreadableSpan span) {
+    return copy.versions()
+        .filter(version -> span.mayTouch(copy.segment(), version))
+        .map(version -> version.idIn(copy.segment()));
   }
 
-  private SegmentCopy getOrCreate(SegmentId segment) {
-    SegmentCopy copy = undeleted.find(segment);
-    return copy != null ? copy : add(new SegmentCopy(segment.topic().value(), segment.number()));
+  private Stream<SegmentCopy> recentCopies(Predicate<TopicId> wanted) {
+    return topics.entrySet().stream()
+        .filter(topic -> wanted.test(topic.getKey()))
+        .flatMap(topic -> topic.getValue().copies.values().stream());
   }
 
-  private SegmentCopy add(SegmentCopy copy) {
-    boolean deleted = copy.copyState() == CopyState.DELETED;
-    topic(new TopicId(copy.topic)).copies.put(copy.number, deleted ? DELETED : copy);
-    if (!deleted) {
-      undeleted.add(copy);
+  /** The object of a copy that is not deleted. It is made from the copy's row, if there is one. */
+  private SegmentCopy recentCopy(SegmentId segment) {
+    SegmentCopy copy = recent.find(segment);
+    if (copy == null) {
+      SegmentCopy row = files.find(segment);
+      copy = row != null ? row : new SegmentCopy(segment.topic().value(), segment.number());
+      add(copy);
     }
     return copy;
+  }
+
+  private void add(SegmentCopy copy) {
+    topic(new TopicId(copy.topic)).copies.put(copy.number, copy);
+    recent.add(copy);
   }
 
   private Topic topic(TopicId id) {
     return topics.computeIfAbsent(id, absent -> new Topic());
   }
 
-  private static SegmentCopy emptyCopy(CopyState copyState) {
-    SegmentCopy copy = new SegmentCopy(0, 0);
-    copy.advance(copyState);
+  private static SegmentCopy tombstone(long topic, long number) {
+    SegmentCopy copy = new SegmentCopy(topic, number);
+    copy.advance(CopyState.DELETED);
     return copy;
   }
 
+  /** Writes the objects, and the numbers of the files. */
   public void put(ChunkWriter out) {
-    out.putLong(appends);
+    counter.writeTo(out);
+    out.putInt(files.files().size());
+    files.files().forEach(file -> out.putLong(file.number()));
     out.putInt(topics.size());
     topics.forEach(
         (id, topic) -> {
@@ -194,9 +277,14 @@ public final class SegmentCatalog {
         });
   }
 
-  public static SegmentCatalog get(ByteBuffer in) {
-    SegmentCatalog catalog = new SegmentCatalog();
-    catalog.appends = in.getLong();
+  public static SegmentCatalog get(ByteBuffer in, long gapBytes, LongFunction<CatalogFile> load) {
+    SegmentCatalog catalog = new SegmentCatalog(gapBytes);
+    catalog.counter.readFrom(in);
+    List<CatalogFile> files = new ArrayList<>();
+    for (int left = in.getInt(); left > 0; left--) {
+      files.add(load.apply(in.getLong()));
+    }
+    catalog.useFiles(new CatalogFileSet(List.copyOf(files)));
     for (int topicsLeft = in.getInt(); topicsLeft > 0; topicsLeft--) {
       long topic = in.getLong();
       catalog.topic(new TopicId(topic)).lowestKept = in.getLong();

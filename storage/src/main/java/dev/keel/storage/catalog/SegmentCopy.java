@@ -1,10 +1,13 @@
 package dev.keel.storage.catalog;
 
 import dev.keel.protocol.segment.CopySummary;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
 import dev.keel.storage.format.BatchHeader;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.journal.CopyState;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -18,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * dropped only when the new version reaches the same end, or the copy is marked complete.
  */
 public final class SegmentCopy {
+  static final Comparator<SegmentCopy> ORDER =
+      Comparator.<SegmentCopy>comparingLong(copy -> copy.topic)
+          .thenComparingLong(copy -> copy.number);
+
   // These three are for the CopyTable.
   final long topic;
   final long number;
@@ -57,6 +64,25 @@ public final class SegmentCopy {
         current.end(), current.recordBytes(), current.lastTimestampMillis(), lastSequences.toMap());
   }
 
+  SegmentId segment() {
+    return new SegmentId(new TopicId(topic), number);
+  }
+
+  /** Whether only damage or a deletion is likely to change it. */
+  boolean isFinished() {
+    return copyState.hasReached(CopyState.COMPLETE) && damagedVersion == null;
+  }
+
+  /**
+   * Compares with a finished copy of the same segment. A copy never returns to an earlier state.
+   */
+  boolean isSameAs(SegmentCopy finished) {
+    return isFinished()
+        && copyState == finished.copyState
+        && current.number() == finished.current.number()
+        && current.end() == finished.current.end();
+  }
+
   Stream<CopyVersion> versions() {
     return Stream.concat(Stream.of(current), damagedVersion().stream());
   }
@@ -67,8 +93,8 @@ public final class SegmentCopy {
             || (damagedVersion != null && damagedVersion.number() == versionNumber));
   }
 
-  void append(BatchHeader batch, long appendNumber, Consumer<CopyVersion> onDead) {
-    current.append(batch, appendNumber);
+  void append(BatchHeader batch, AppendCounter counter, Consumer<CopyVersion> onDead) {
+    current.append(batch, counter);
     if (!copyState.hasReached(CopyState.COMPLETE)) {
       lastSequences.put(batch.producer(), batch.lastSequence());
     }

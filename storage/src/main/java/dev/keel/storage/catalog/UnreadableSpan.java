@@ -19,7 +19,6 @@ public record UnreadableSpan(AppendSpan span, CopyVersionId first, CopyVersionId
     return !version.isEmpty()
         && first.compareTo(id) <= 0
         && id.compareTo(last) <= 0
-        && version.span().first() < span.end()
-        && span.first() < version.span().end();
+        && version.span().overlaps(span);
   }
 }

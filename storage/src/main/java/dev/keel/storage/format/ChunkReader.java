@@ -33,6 +33,18 @@ public final class ChunkReader {
         .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
   }
 
+  /**
+   * The one chunk that follows a file's header. It checks the length too, since a truncated body of
+   * four zeros would pass as an empty chunk.
+   */
+  public static ByteBuffer readBody(DiskFile file, String name) {
+    int length = Math.toIntExact(file.size() - FileKind.HEADER_BYTES);
+    if (length <= ChunkWriter.CHECKSUM_BYTES) {
+      throw new DamageException(name, "is cut short");
+    }
+    return read(file, name, FileKind.HEADER_BYTES, length);
+  }
+
   /** Bytes that are known to have been flushed, and whose checksum is kept elsewhere. */
   public static ByteBuffer read(DiskFile file, String name, long offset, int length, int checksum) {
     ByteBuffer bytes = readUnchecked(file, name, offset, ByteBuffer.allocate(length));

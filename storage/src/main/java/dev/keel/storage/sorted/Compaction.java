@@ -66,7 +66,7 @@ final class Compaction {
 
   Optional<SortedFile> finish() {
     opened.forEach(SortedFileReader::close);
-    int tier = inputs.getFirst().tier();
+    int tier = inputs.stream().mapToInt(SortedFile::tier).max().orElseThrow();
     return output.finish(inputs.size() > 1 ? tier + 1 : tier, span(), Optional.empty());
   }
 

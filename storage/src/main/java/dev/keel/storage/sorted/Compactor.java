@@ -10,13 +10,9 @@ import dev.keel.storage.format.FileKind;
 import dev.keel.storage.journal.JournalFileMap;
 import dev.keel.storage.space.DiskUsage;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +32,11 @@ public final class Compactor {
   private final KnownDamage knownDamage;
   private final ByteBuffer compactionBuffer;
 
-  /** The files whose count of dead bytes is exact, since nothing in them has died since. */
-  private final Set<SortedFile> counted = new HashSet<>();
-
+  private final DeadBytes deadBytes;
+  private final ReclaimQueue reclaimQueue;
   private SortedFileSet fileSet;
+  private long largestFileBytes;
+  private boolean wasTight;
   private long nextNumber;
   private @Nullable Compaction compaction;
 
@@ -54,6 +51,7 @@ public final class Compactor {
       Disk disk,
       SortedFileSettings settings,
       SortedFileSet fileSet,
+      DeadBytes deadBytes,
       SegmentCatalog catalog,
       Consumer<List<SortedFile>> onRetired,
       Consumer<DamagedRegion> onDamage) {
@@ -70,11 +68,23 @@ public final class Compactor {
         };
     this.compactionBuffer = ByteBuffer.allocateDirect(settings.bufferBytes());
     this.knownDamage = new KnownDamage(catalog);
+    this.deadBytes = deadBytes;
+    this.reclaimQueue = new ReclaimQueue(deadBytes, knownDamage);
+    this.largestFileBytes = fileSet.largestFileBytes();
+    fileSet.files().forEach(reclaimQueue::add);
     this.nextNumber = fileSet.files().stream().mapToLong(SortedFile::number).max().orElse(0) + 1;
   }
 
   public SortedFileSet fileSet() {
     return fileSet;
+  }
+
+  public DeadBytes deadBytes() {
+    return deadBytes;
+  }
+
+  public long largestFileBytes() {
+    return largestFileBytes;
   }
 
   /** Writes the newest file, which covers the catalog's last appends, or leaves none. */
@@ -103,7 +113,7 @@ public final class Compactor {
     try {
       unsortedBatches.writeLive(writer, finished.filter(map -> retainedFile.isPresent()));
       Optional<SortedFile> added = writer.finish(0, span, retainedFile);
-      fileSet = fileSet.with(span, added.stream().toList());
+      updateFileSet(span, added);
       return added;
     } catch (DiskFullException e) {
       writer.abort();
@@ -111,12 +121,12 @@ public final class Compactor {
     }
   }
 
-  /** How a version is spread over the files of its span is unknown, so each may hold all of it. */
+  /** How a version is spread over the files of its extents is unknown, so each may hold it all. */
   public void onDead(CopyVersion version) {
     if (!version.isEmpty()) {
-      change(
-          version.span(),
-          file -> file.withDeadBytesAtMost(file.deadBytesAtMost() + version.storedBytes()));
+      for (AppendSpan extent : version.extents()) {
+        fileSet.during(extent).forEach(file -> addDeadBytes(file, version.storedBytes()));
+      }
     }
   }
 
@@ -126,23 +136,28 @@ public final class Compactor {
    */
   public void markDamaged(DamagedRegion damage) {
     AppendSpan span = damage.unreadableSpan().span();
-    if (fileSet.during(span).stream().anyMatch(file -> file.number() == damage.file())) {
-      knownDamage.add(damage);
-      change(span, SortedFile::asDamaged);
+    for (SortedFile file : fileSet.during(span)) {
+      if (file.number() == damage.file()) {
+        knownDamage.add(damage);
+        updateFileSet(file.span(), Optional.of(file.asDamaged()));
+      }
     }
   }
 
   /** Whether some file may be worth writing again for the space that it would free. */
   public boolean mayFreeSpace(DiskUsage usage) {
-    CompactionPolicy policy = new CompactionPolicy(settings, usage);
-    return find(file -> needsDeadByteCount(file, policy) || needsRewrite(file, policy)).isPresent();
+    CompactionPolicy policy = policyFor(usage);
+    return reclaimQueue
+        .nextToCount(policy)
+        .or(() -> reclaimQueue.nextToRewrite(policy))
+        .isPresent();
   }
 
   /** Takes one step of compaction, and says whether there was one to take. */
   public boolean step(DiskUsage usage) {
     try {
       if (compaction == null) {
-        return beginNextTask(new CompactionPolicy(settings, usage));
+        return beginNextTask(policyFor(usage));
       }
       continueCompaction(compaction);
       return true;
@@ -170,13 +185,23 @@ public final class Compactor {
     }
   }
 
+  /** A tight disk lowers the thresholds, so the files that were passed over are looked at again. */
+  private CompactionPolicy policyFor(DiskUsage usage) {
+    if (usage.isTight() && !wasTight) {
+      fileSet.files().forEach(reclaimQueue::add);
+    }
+    wasTight = usage.isTight();
+    return new CompactionPolicy(settings, usage, deadBytes);
+  }
+
   private boolean beginNextTask(CompactionPolicy policy) {
-    Optional<SortedFile> uncounted = find(file -> needsDeadByteCount(file, policy));
+    Optional<SortedFile> uncounted = reclaimQueue.nextToCount(policy);
     if (uncounted.isPresent()) {
       countDeadBytes(uncounted.get());
       return true;
     }
-    find(file -> needsRewrite(file, policy))
+    reclaimQueue
+        .nextToRewrite(policy)
         .map(List::of)
         .or(() -> policy.nextCompaction(fileSet.files()))
         .ifPresent(
@@ -186,38 +211,27 @@ public final class Compactor {
     return compaction != null;
   }
 
-  private boolean needsDeadByteCount(SortedFile file, CompactionPolicy policy) {
-    return policy.needsDeadByteCount(file) && !counted.contains(file);
-  }
-
-  private boolean needsRewrite(SortedFile file, CompactionPolicy policy) {
-    boolean wanted =
-        file.damaged()
-            ? knownDamage.isHarmless(file)
-            : policy.needsRewrite(file) && counted.contains(file);
-    return wanted && policy.hasSpaceToRewrite(file);
-  }
-
   private void countDeadBytes(SortedFile file) {
-    long deadBytes = deadBytesIn(file);
-    if (deadBytes == file.bytes()) {
+    long dead = deadBytesIn(file);
+    if (dead == file.bytes()) {
       replace(file.span(), Optional.empty());
     } else {
-      change(file.span(), same -> same.withDeadBytesAtMost(deadBytes));
-      counted.addAll(fileSet.during(file.span()));
+      deadBytes.setExact(file, dead);
+      // The count may have found the file damaged.
+      fileSet.during(file.span()).forEach(reclaimQueue::add);
     }
   }
 
   private long deadBytesIn(SortedFile file) {
-    long deadBytes = 0;
+    long dead = 0;
     try (SortedFileReader opened = new SortedFileReader(disk::openUncached, file, onDamage)) {
       for (SortedFileReader.BlockIterator iterator = opened.blocks();
           iterator.hasBlock();
           iterator.advance()) {
-        deadBytes += catalog.isLive(iterator.block().versionId()) ? 0 : iterator.block().length();
+        dead += catalog.isLive(iterator.block().versionId()) ? 0 : iterator.block().length();
       }
     }
-    return deadBytes;
+    return dead;
   }
 
   /** A compaction that meets damage still reads to the end, to find any other damage. */
@@ -228,10 +242,11 @@ public final class Compactor {
     List<SortedFile> inputs = fileSet.during(running.span());
     if (inputs.stream().allMatch(knownDamage::isHarmless)) {
       // Versions that died while the compaction ran may have been copied already.
-      long bound = inputs.stream().mapToLong(SortedFile::deadBytesAtMost).sum();
+      long bound = inputs.stream().mapToLong(deadBytes::atMost).sum();
       Optional<SortedFile> output = running.finish();
       compaction = null;
-      replace(running.span(), output.map(file -> file.withDeadBytesAtMost(bound)));
+      replace(running.span(), output);
+      output.ifPresent(file -> addDeadBytes(file, bound));
     } else {
       abortCompaction();
     }
@@ -239,19 +254,26 @@ public final class Compactor {
 
   private void replace(AppendSpan span, Optional<SortedFile> replacement) {
     List<SortedFile> retired = fileSet.during(span);
-    fileSet = fileSet.with(span, replacement.stream().toList());
-    retired.forEach(counted::remove);
-    onRetired.accept(retired);
+    updateFileSet(span, replacement);
+    retired.forEach(deadBytes::forget);
     retired.forEach(knownDamage::onRetired);
+    onRetired.accept(retired);
   }
 
-  private Optional<SortedFile> find(Predicate<SortedFile> test) {
-    return fileSet.files().stream().filter(test).findFirst();
+  private void addDeadBytes(SortedFile file, long bytes) {
+    deadBytes.raise(file, bytes);
+    reclaimQueue.add(file);
   }
 
-  private void change(AppendSpan span, UnaryOperator<SortedFile> how) {
-    fileSet.during(span).forEach(counted::remove);
-    fileSet = fileSet.with(span, fileSet.during(span).stream().map(how).toList());
+  private void updateFileSet(AppendSpan span, Optional<SortedFile> replacement) {
+    List<SortedFile> replaced = fileSet.during(span);
+    fileSet = fileSet.with(span, replacement.stream().toList());
+    replaced.forEach(reclaimQueue::remove);
+    replacement.ifPresent(reclaimQueue::add);
+    largestFileBytes =
+        replaced.stream().anyMatch(file -> file.sizeBytes() == largestFileBytes)
+            ? fileSet.largestFileBytes()
+            : Math.max(largestFileBytes, replacement.map(SortedFile::sizeBytes).orElse(0L));
   }
 
   private SortedFileWriter newWriter(ByteBuffer buffer) {

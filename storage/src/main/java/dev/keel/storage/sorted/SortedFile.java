@@ -3,6 +3,7 @@ package dev.keel.storage.sorted;
 import dev.keel.storage.catalog.AppendSpan;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.Varint;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
@@ -11,8 +12,6 @@ import java.util.Optional;
  *
  * @param tier how many compactions its records have been through
  * @param bytes the size of its blocks, with those in its retained journal file
- * @param segments how many segments have records in it
- * @param deadBytesAtMost a bound on how much of {@code bytes} belongs to dead versions
  * @param damaged whether some part of it has been found unreadable
  */
 public record SortedFile(
@@ -20,10 +19,8 @@ public record SortedFile(
     int tier,
     AppendSpan span,
     long bytes,
-    int segments,
     long rootOffset,
     int rootLength,
-    long deadBytesAtMost,
     boolean damaged,
     Optional<RetainedJournalFile> retainedFile) {
 
@@ -36,66 +33,37 @@ public record SortedFile(
     return rootOffset + rootLength + retainedFile.map(RetainedJournalFile::sizeBytes).orElse(0L);
   }
 
-  SortedFile withDeadBytesAtMost(long bound) {
-    return new SortedFile(
-        number,
-        tier,
-        span,
-        bytes,
-        segments,
-        rootOffset,
-        rootLength,
-        Math.min(bound, bytes),
-        damaged,
-        retainedFile);
-  }
-
   SortedFile asDamaged() {
-    return new SortedFile(
-        number,
-        tier,
-        span,
-        bytes,
-        segments,
-        rootOffset,
-        rootLength,
-        deadBytesAtMost,
-        true,
-        retainedFile);
+    return new SortedFile(number, tier, span, bytes, rootOffset, rootLength, true, retainedFile);
   }
 
   void put(ChunkWriter out) {
-    out.putLong(number);
-    out.putInt(tier);
-    out.putLong(span.first());
-    out.putLong(span.end());
-    out.putLong(bytes);
-    out.putInt(segments);
-    out.putLong(rootOffset);
-    out.putInt(rootLength);
-    out.putLong(deadBytesAtMost);
+    Varint.put(out, number);
+    Varint.put(out, tier);
+    span.put(out);
+    Varint.put(out, bytes);
+    Varint.put(out, rootOffset);
+    Varint.put(out, rootLength);
     out.putByte(damaged ? 1 : 0);
     out.putByte(retainedFile.isPresent() ? 1 : 0);
     retainedFile.ifPresent(
         kept -> {
-          out.putLong(kept.number());
-          out.putLong(kept.sizeBytes());
+          Varint.put(out, kept.number());
+          Varint.put(out, kept.sizeBytes());
         });
   }
 
   static SortedFile get(ByteBuffer in) {
     return new SortedFile(
-        in.getLong(),
-        in.getInt(),
-        new AppendSpan(in.getLong(), in.getLong()),
-        in.getLong(),
-        in.getInt(),
-        in.getLong(),
-        in.getInt(),
-        in.getLong(),
+        Varint.get(in),
+        Varint.getInt(in),
+        AppendSpan.get(in),
+        Varint.get(in),
+        Varint.get(in),
+        Varint.getInt(in),
         in.get() == 1,
         in.get() == 1
-            ? Optional.of(new RetainedJournalFile(in.getLong(), in.getLong()))
+            ? Optional.of(new RetainedJournalFile(Varint.get(in), Varint.get(in)))
             : Optional.empty());
   }
 }

@@ -17,7 +17,7 @@ public record SortedFileSet(List<SortedFile> files) {
     return files.subList(indexOfFirstDuring(span), indexOfFirstAfter(span));
   }
 
-  public long largestFileBytes() {
+  long largestFileBytes() {
     return files.stream().mapToLong(SortedFile::sizeBytes).max().orElse(0);
   }
 
@@ -31,7 +31,8 @@ public record SortedFileSet(List<SortedFile> files) {
 
   /** Puts {@code replacements} in place of the files during {@code span}. */
   SortedFileSet with(AppendSpan span, List<SortedFile> replacements) {
-    List<SortedFile> changed = new ArrayList<>(files.subList(0, indexOfFirstDuring(span)));
+    List<SortedFile> changed = new ArrayList<>(files.size() + replacements.size());
+    changed.addAll(files.subList(0, indexOfFirstDuring(span)));
     changed.addAll(replacements);
     changed.addAll(files.subList(indexOfFirstAfter(span), files.size()));
     return new SortedFileSet(changed);

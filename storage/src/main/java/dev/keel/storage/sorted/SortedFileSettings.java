@@ -7,25 +7,27 @@ package dev.keel.storage.sorted;
  * @param blocksPerPage how many blocks one page of the index covers
  * @param stepBytes how much is written between flushes, and compacted between looks at other work
  * @param compactionWidth how many files of one tier are compacted into one of the next
- * @param longRunBytes how much of each segment a file must hold, on average, to need no compaction
- * @param smallFileBytes the size under which files are compacted however long their runs are
+ * @param youngFiles how many of the newest files are merged in tiers, and not yet by size alone
+ * @param smallFileBytes the size under which even a young retained journal file is compacted
  * @param largestFileBytes the size beyond which files are not compacted
  * @param smallBatchBytes the size under which batches are no reason to keep the journal's file
  * @param largeBatchBytes the size from which a batch may stay in the journal's file, whatever lies
  *     around it
  * @param openFiles how many files each reader keeps open
+ * @param catalogRows how many complete or deleted copies make a catalog file
  */
 public record SortedFileSettings(
     int blockBytes,
     int blocksPerPage,
     int stepBytes,
     int compactionWidth,
-    int longRunBytes,
+    int youngFiles,
     int smallFileBytes,
     long largestFileBytes,
     int smallBatchBytes,
     int largeBatchBytes,
-    int openFiles) {
+    int openFiles,
+    int catalogRows) {
 
   /** The most segments, of equal size, that can share a file and each be dense in it. */
   private static final int DENSE_SEGMENTS = 32;
@@ -48,6 +50,27 @@ public record SortedFileSettings(
   public boolean looksWorthKeeping(int batchBytes, long gap) {
     return batchBytes >= largeBatchBytes
         || (batchBytes >= smallBatchBytes && gap <= 2 * DENSE_SEGMENTS);
+  }
+
+  /** How much the broker must take between two of a copy's appends for a read to skip the gap. */
+  public long gapBytes() {
+    return largestFileBytes / 2;
+  }
+
+  /** The same, with other thresholds for what happens as files and copies age. */
+  public SortedFileSettings withAging(int youngFiles, long largestFileBytes, int catalogRows) {
+    return new SortedFileSettings(
+        blockBytes,
+        blocksPerPage,
+        stepBytes,
+        compactionWidth,
+        youngFiles,
+        smallFileBytes,
+        largestFileBytes,
+        smallBatchBytes,
+        largeBatchBytes,
+        openFiles,
+        catalogRows);
   }
 
   /** How much is handed to the disk in one write, or taken from it in one read ahead. */

@@ -32,7 +32,6 @@ final class SortedFileWriter {
   private long blockOffset;
   private long flushedOffset;
   private long bytes;
-  private int segments;
 
   SortedFileWriter(Disk disk, SortedFileSettings settings, long number, ByteBuffer buffer) {
     this.disk = disk;
@@ -72,7 +71,7 @@ final class SortedFileWriter {
   /** Makes the file durable, or leaves none if nothing was added. */
   Optional<SortedFile> finish(
       int tier, AppendSpan span, Optional<RetainedJournalFile> retainedFile) {
-    if (segments == 0) {
+    if (lastVersionId == null) {
       abort();
       return Optional.empty();
     }
@@ -83,17 +82,7 @@ final class SortedFileWriter {
     file.close();
     disk.flushDirectory();
     return Optional.of(
-        new SortedFile(
-            number,
-            tier,
-            span,
-            bytes,
-            segments,
-            top.offset(),
-            top.length(),
-            0,
-            false,
-            retainedFile));
+        new SortedFile(number, tier, span, bytes, top.offset(), top.length(), false, retainedFile));
   }
 
   void abort() {
@@ -105,7 +94,6 @@ final class SortedFileWriter {
     if (!versionId.equals(lastVersionId)) {
       endBlock();
       lastVersionId = versionId;
-      segments++;
     }
   }
 

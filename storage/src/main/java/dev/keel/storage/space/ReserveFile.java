@@ -23,7 +23,7 @@ final class ReserveFile {
   ReserveFile(Disk disk, long usualBytes) {
     this.disk = disk;
     this.usualBytes = usualBytes;
-    if (disk.list().contains(NAME)) {
+    if (disk.exists(NAME)) {
       try (DiskFile file = disk.open(NAME)) {
         this.bytes = file.size();
       }

@@ -61,6 +61,11 @@ public final class ReservedDisk implements Disk {
   }
 
   @Override
+  public boolean exists(String name) {
+    return disk.exists(name);
+  }
+
+  @Override
   public DiskFile open(String name) {
     return new ReservedFile(name, retryWithReserve(name, 0, () -> disk.open(name)));
   }
@@ -116,7 +121,7 @@ public final class ReservedDisk implements Disk {
   }
 
   private long floorFor(String name) {
-    if (FileKind.SORTED.owns(name)) {
+    if (FileKind.SORTED.owns(name) || FileKind.CATALOG.owns(name)) {
       return coreBytes + metadata.checkpointBytes();
     }
     if (FileKind.JOURNAL.owns(name)) {

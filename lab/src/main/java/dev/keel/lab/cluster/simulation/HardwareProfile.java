@@ -16,7 +16,18 @@ record HardwareProfile(Duration longestFlush, Duration longestFrame, StorageSett
     return new HardwareProfile(
         random.micros(1_000, 40_000),
         random.micros(200, 10_000),
-        random.oneIn(3) ? withLittleMemory(random.scale(2_000, 20_000)) : StorageSettings.TINY);
+        withEarlyAging(
+            random,
+            random.oneIn(3)
+                ? withLittleMemory(random.scale(2_000, 20_000))
+                : StorageSettings.TINY));
+  }
+
+  /** Within one run, files grow old, quiet segments have gaps, and copies go to catalog files. */
+  private static StorageSettings withEarlyAging(RandomChoices random, StorageSettings storage) {
+    int youngFiles = random.oneIn(2) ? 0 : random.scale(1, 48);
+    return storage.withSorted(
+        storage.sorted().withAging(youngFiles, random.scale(2_000, 128_000), random.from(1, 4)));
   }
 
   /** Each disk has a pace of its own, so that some replicas always lag. */

@@ -112,6 +112,9 @@ public final class Simulation {
     await("the audit has read all", traffic.audit());
     runLog.note("comparing the copies");
     scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster)::inspect);
+    cluster
+        .brokers()
+        .forEach(broker -> StorageCase.count(broker, scenario.hardwareProfile(), runLog));
     return cluster;
   }
 

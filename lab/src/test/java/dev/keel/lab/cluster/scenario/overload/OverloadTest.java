@@ -131,12 +131,13 @@ class OverloadTest {
         usual.blocksPerPage(),
         stepBytes,
         usual.compactionWidth(),
-        usual.longRunBytes(),
+        usual.youngFiles(),
         smallFileBytes,
         usual.largestFileBytes(),
         largeBatchBytes / 32,
         largeBatchBytes,
-        usual.openFiles());
+        usual.openFiles(),
+        usual.catalogRows());
   }
 
   /** Offers far more than they can take, and sees that they keep their pace. */

@@ -1,0 +1,33 @@
+package dev.keel.lab.cluster.simulation;
+
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.simulation.faults.RunLog;
+import dev.keel.simulator.Machine;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageCensus;
+import dev.keel.storage.format.DamageException;
+
+/**
+ * What a run's disks hold at its end, which shows that the run reached storage's background work.
+ */
+enum StorageCase {
+  MERGED_FILE,
+  /** A merged file on a disk that has no young files, so that it was merged for its age. */
+  FILE_MERGED_BY_AGE,
+  CATALOG_FILE,
+  /** The checkpoint or a catalog file was damaged, and the scrub had not come to it yet. */
+  UNREADABLE_CHECKPOINT;
+
+  static void count(SimBroker broker, HardwareProfile hardware, RunLog runLog) {
+    Machine copy = new World(0).addMachine("copy");
+    copy.drive().restore(broker.machine().drive().copy());
+    try {
+      StorageCensus census = StorageCensus.of(copy.disk());
+      boolean allOld = hardware.storage().sorted().youngFiles() == 0;
+      runLog.count("storage", allOld ? FILE_MERGED_BY_AGE : MERGED_FILE, census.mergedFiles());
+      runLog.count("storage", CATALOG_FILE, census.catalogFiles());
+    } catch (DamageException e) {
+      runLog.count("storage", UNREADABLE_CHECKPOINT, 1);
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package dev.keel.storage;
+
+import dev.keel.runtime.Disk;
+import dev.keel.storage.sorted.SortedFile;
+import java.util.List;
+
+/**
+ * Counts of the files that a disk's last checkpoint names, for tools and tests.
+ *
+ * @param mergedFiles the sorted files that compaction made of several
+ */
+public record StorageCensus(int sortedFiles, long mergedFiles, int catalogFiles) {
+  /** Blocks. The storage engine must be stopped, or the disk a copy. */
+  public static StorageCensus of(Disk disk) {
+    Checkpoint checkpoint = Checkpoint.read(disk, Long.MAX_VALUE, bytes -> {}).get();
+    List<SortedFile> files = checkpoint.fileSet().files();
+    return new StorageCensus(
+        files.size(),
+        files.stream().filter(file -> file.tier() > 0).count(),
+        checkpoint.catalog().files().files().size());
+  }
+}

@@ -1,0 +1,118 @@
+package dev.keel.storage;
+
+import static dev.keel.storage.StorageFixture.segment;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.storage.format.FileKind;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Complete copies leave the checkpoint for catalog files, and behave as they did. */
+class CatalogFileTest {
+  private static final int COPIES = 400;
+  private static final SegmentId OLD = segment(1, 3);
+
+  private final StorageFixture fixture = new StorageFixture(1).start();
+  private final Map<SegmentId, List<Batch>> written = new LinkedHashMap<>();
+
+  @BeforeEach
+  void completeManyCopies() {
+    complete(0, COPIES);
+  }
+
+  @Test
+  void theCheckpointStaysSmallAndTheFilesFew() {
+    assertThat(fixture.contents(FileKind.CHECKPOINT.fileName(0)).length()).isLessThan(COPIES * 2);
+    assertThat(fixture.files(FileKind.CATALOG)).hasSizeBetween(1, 6);
+    assertAllReadAfterARestart();
+  }
+
+  @Test
+  void aDeletionHidesTheRowInAnOlderFile() {
+    fixture.segments().delete(OLD);
+    written.put(OLD, List.of());
+    complete(COPIES, COPIES + 10);
+
+    fixture.append(OLD, 10);
+    assertThat(fixture.segments().end(OLD)).isZero();
+    assertAllReadAfterARestart();
+    assertThat(fixture.segments().isFenced(OLD)).isTrue();
+  }
+
+  @Test
+  void retentionFreesTheRecordsAndTheRows() {
+    long before = bytesIn(FileKind.CATALOG);
+    fixture.segments().deleteBelow(segment(1, COPIES));
+    written.replaceAll((segment, batches) -> List.of());
+    complete(COPIES, COPIES + 30);
+
+    assertThat(bytesIn(FileKind.CATALOG)).isLessThan(before / 5);
+    assertThat(bytesIn(FileKind.SORTED)).isLessThan(30 * 1_000);
+    assertAllReadAfterARestart();
+  }
+
+  @Test
+  void aCopyThatIsOnlyARowIsFoundDamagedAndRepaired() {
+    String file = fixture.flipBitOf(fixture.readOn(OLD, 0).getFirst().records(), FileKind.SORTED);
+    fixture.idle();
+    fixture.cutPowerAndRestart();
+
+    assertThat(written.keySet()).filteredOn(fixture::isDamaged).containsExactly(OLD);
+    fixture.assertRepairs(file, written);
+    fixture.segments().markComplete(OLD);
+    complete(COPIES, COPIES + 10);
+    assertAllReadAfterARestart();
+  }
+
+  @ParameterizedTest
+  @EnumSource(ScrubTest.Corruption.class)
+  void theScrubRepairsDamageFromMemory(ScrubTest.Corruption corruption) {
+    List<String> files = fixture.files(FileKind.CATALOG);
+    files.forEach(file -> corruption.befall(fixture, file, 40));
+    fixture.world.runFor(Duration.ofSeconds(30));
+
+    assertThat(fixture.files(FileKind.CATALOG)).doesNotContainAnyElementsOf(files);
+    assertAllReadAfterARestart();
+  }
+
+  @ParameterizedTest
+  @EnumSource(ScrubTest.Corruption.class)
+  void damageThatAStartMeetsStopsIt(ScrubTest.Corruption corruption) {
+    String file = fixture.files(FileKind.CATALOG).getFirst();
+    fixture.machine.kill();
+    corruption.befall(fixture, file, 40);
+
+    assertThatThrownBy(fixture::start).hasStackTraceContaining("The file " + file);
+  }
+
+  private void complete(int first, int end) {
+    for (int number = first; number < end; number++) {
+      SegmentId segment = segment(1, number);
+      written.put(segment, fixture.fill(List.of(segment), 2, 100));
+      fixture.segments().markComplete(segment);
+      fixture.world.runFor(Duration.ofMillis(200));
+    }
+    fixture.idle();
+  }
+
+  private void assertAllReadAfterARestart() {
+    written.forEach(
+        (segment, batches) -> assertThat(fixture.readOn(segment, 0)).isEqualTo(batches));
+    fixture.cutPowerAndRestart();
+    written.forEach(
+        (segment, batches) -> assertThat(fixture.readOn(segment, 0)).isEqualTo(batches));
+  }
+
+  private long bytesIn(FileKind kind) {
+    return fixture.files(kind).stream().mapToLong(fixture.machine.drive()::sizeOf).sum();
+  }
+}
