@@ -13,6 +13,7 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     scope = ScopeType.INHERIT,
     subcommands = {
+      AgeCommand.class,
       BenchCommand.class,
       ChaosCommand.class,
       CheckCommand.class,
