@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HostilePeerTest {
-  private static final String PREAMBLE = "4b45454c0101";
+  private static final String PREAMBLE = "4b45454c0201";
   private static final Bytes HELLO = Bytes.utf8("hello");
 
   private final Loopback net = new Loopback(Duration.ofDays(1));
@@ -36,8 +36,8 @@ class HostilePeerTest {
   @ValueSource(
       strings = {
         "474554202f20485454502f312e310d0a", // an HTTP request
-        "4b45454c0201", // a later version
-        "4b45454c0107", // no such plane
+        "4b45454c7f01", // a later version
+        "4b45454c0207", // no such plane
         PREAMBLE + "01000001", // one byte too long
         PREAMBLE + "ffffffff"
       })
