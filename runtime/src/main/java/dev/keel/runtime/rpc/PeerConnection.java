@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** The calling end of a connection to one broker. When that fails, it dials again by itself. */
 final class PeerConnection implements Connection.Handler {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
-  private static final Duration WATCHER_DELAY = Duration.ofSeconds(1);
+  private static final Duration ESTABLISHED_AFTER = Duration.ofSeconds(3);
+  private static final Duration SEED_IDLE_LIMIT = Duration.ofSeconds(2);
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
   private static final Failure REQUEST_TOO_LARGE =
       Failure.refused(ErrorCode.TOO_LARGE, "The request is too large to send.");
@@ -73,7 +74,7 @@ final class PeerConnection implements Connection.Handler {
   // In ticks.
   private long now;
   private long usedAt;
-  private long calledUntil;
+  private long reusedUntil;
   private long keptAliveAt = Long.MIN_VALUE;
 
   PeerConnection(Shared shared, @Nullable DiskId peer, Supplier<Optional<Address>> address) {
@@ -88,7 +89,9 @@ final class PeerConnection implements Connection.Handler {
 
   <R> void call(Request<R> request, Callback<R> done) {
     usedAt = now;
-    calledUntil = now + shared.timeouts().ticksIn(IDLE_LIMIT);
+    if (isEstablished()) {
+      reusedUntil = now + shared.timeouts().ticksIn(IDLE_LIMIT);
+    }
     if (isDown()) {
       backoff.hurry();
       shared.loop().execute(() -> done.fail(unreachable()));
@@ -136,9 +139,7 @@ final class PeerConnection implements Connection.Handler {
    * Whether to dial a watcher. A client waits a moment first, so that a crowd's own dials go ahead.
    */
   boolean needsWatcher() {
-    return state != State.DOWN
-        && (detector.isSlow()
-            || (reliesOnWatcher() && now >= shared.timeouts().ticksIn(WATCHER_DELAY)));
+    return state != State.DOWN && (detector.isSlow() || (reliesOnWatcher() && isEstablished()));
   }
 
   /**
@@ -146,7 +147,11 @@ final class PeerConnection implements Connection.Handler {
    * reports.
    */
   boolean reliesOnWatcher() {
-    return shared.self() == null && (watches > 0 || now < calledUntil);
+    return shared.self() == null && (watches > 0 || now < reusedUntil);
+  }
+
+  private boolean isEstablished() {
+    return now >= shared.timeouts().ticksIn(ESTABLISHED_AFTER);
   }
 
   void addWatches(int change) {
@@ -164,7 +169,7 @@ final class PeerConnection implements Connection.Handler {
     now++;
     calls.expire(now, this);
     Action action = detector.tick(interest());
-    if (watches == 0 && calls.isEmpty() && now - usedAt > shared.timeouts().ticksIn(IDLE_LIMIT)) {
+    if (watches == 0 && calls.isEmpty() && now - usedAt > shared.timeouts().ticksIn(idleLimit())) {
       close();
     } else if (state != State.DOWN) {
       act(action);
@@ -269,6 +274,11 @@ final class PeerConnection implements Connection.Handler {
       return Interest.WATCHED;
     }
     return keptAliveAt >= now - 2 ? Interest.KEEP_ALIVE : Interest.NONE;
+  }
+
+  /** A client asks a seed once, and from then on the brokers that it knows. */
+  private Duration idleLimit() {
+    return peer == null && shared.self() == null ? SEED_IDLE_LIMIT : IDLE_LIMIT;
   }
 
   private boolean isUrgent() {
