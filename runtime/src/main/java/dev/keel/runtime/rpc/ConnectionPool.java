@@ -58,6 +58,7 @@ public final class ConnectionPool {
   /** Walked by index, because what a connection reports may make others. */
   private final List<Entry> all = new ArrayList<>();
 
+  private @Nullable PeerConnection lastDialledWatcher;
   private int lastRedialled;
   private @Nullable Timer ticker;
   private boolean closed;
@@ -199,7 +200,20 @@ public final class ConnectionPool {
     return shared.self() != null && !shared.self().equals(peer);
   }
 
-  PeerConnection connection(DiskId peer) {
+  /** Watchers are dialled one at a time, so the slower the cluster, the fewer. */
+  boolean mayDialWatcher() {
+    return lastDialledWatcher == null || !lastDialledWatcher.isConnecting();
+  }
+
+  PeerConnection connectionToWatcher(DiskId watcher) {
+    PeerConnection connection = connection(watcher);
+    if (connection.isConnecting()) {
+      lastDialledWatcher = connection;
+    }
+    return connection;
+  }
+
+  private PeerConnection connection(DiskId peer) {
     PeerConnection connection = byDisk.get(peer);
     if (connection == null) {
       connection = new PeerConnection(shared, peer, () -> directory.addressOf(peer));

@@ -114,6 +114,10 @@ final class PeerConnection implements Connection.Handler {
     }
   }
 
+  boolean isConnecting() {
+    return state == State.CONNECTING;
+  }
+
   boolean isUp() {
     return state == State.UP;
   }
@@ -139,12 +143,16 @@ final class PeerConnection implements Connection.Handler {
    * Whether to dial a watcher. A client waits a moment first, so that a crowd's own dials go ahead.
    */
   boolean needsWatcher() {
-    return state != State.DOWN && (detector.isSlow() || (reliesOnWatcher() && isEstablished()));
+    // A connection that was made only for reports needs none, or each slow dial would cause the
+    // next.
+    boolean awaited = watches > 0 || !calls.isEmpty();
+    return state != State.DOWN
+        && ((awaited && detector.isSlow()) || (reliesOnWatcher() && isEstablished()));
   }
 
   /**
-   * Whether this is a client's connection that is in use, and not one that it keeps only for
-   * reports.
+   * Whether this is a client's connection that is in use, and was not made for one look-up or only
+   * for reports.
    */
   boolean reliesOnWatcher() {
     return shared.self() == null && (watches > 0 || now < reusedUntil);

@@ -51,7 +51,7 @@ final class WatcherSubscription {
         return;
       }
     }
-    if (connection.needsWatcher()) {
+    if (connection.needsWatcher() && pool.mayDialWatcher()) {
       candidates = directory.watchersOf(peer);
       candidates.stream()
           .filter(candidate -> !pool.isDown(candidate))
@@ -61,7 +61,7 @@ final class WatcherSubscription {
   }
 
   private void subscribeAt(DiskId candidate) {
-    watcher = pool.connection(candidate);
+    watcher = pool.connectionToWatcher(candidate);
     watcher.tell(new Notice.Watch(peer));
   }
 }

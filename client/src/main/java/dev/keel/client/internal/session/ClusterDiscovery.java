@@ -47,6 +47,11 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
    */
   private static final int KNOWN_BROKERS_TRIED = 3;
 
+  /** Any seed may be gone. A broker that is known and not down is more likely just busy. */
+  private static final Duration SEED_HEAD_START = Duration.ofMillis(150);
+
+  private static final Duration KNOWN_BROKER_HEAD_START = Duration.ofMillis(500);
+
   private record Waiter(long hash, Callback<VnodeId> done) {}
 
   private final ClientSession session;
@@ -301,7 +306,13 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     if (first.isEmpty()) {
       attempts.addAll(knownBrokers(true).stream().map(atBroker).toList());
     }
-    new HedgedRequest<>(session.loop(), attempts, nobodyAnswers(), done).attemptNext();
+    new HedgedRequest<>(
+            session.loop(),
+            attempts,
+            first.isEmpty() ? SEED_HEAD_START : KNOWN_BROKER_HEAD_START,
+            nobodyAnswers(),
+            done)
+        .attemptNext();
   }
 
   private Result<Routes> take(Routes routes) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * client in trouble does not multiply its load.
  */
 final class HedgedRequest<R> {
-  private static final Duration FIRST_HEAD_START = Duration.ofMillis(150);
+
   private static final int MOST_IN_FLIGHT = 2;
 
   /**
@@ -31,14 +31,20 @@ final class HedgedRequest<R> {
   private final Deque<Attempt<R>> inFlight = new ArrayDeque<>();
   private final Callback<R> done;
   private Failure reason;
-  private Duration headStart = FIRST_HEAD_START;
+  private Duration headStart;
   private @Nullable Timer timer;
   private boolean finished;
 
   /** If no attempt succeeds, a reason that a broker gave is preferred to {@code silence}. */
-  HedgedRequest(Loop loop, List<Attempt<R>> attempts, Failure silence, Callback<R> done) {
+  HedgedRequest(
+      Loop loop,
+      List<Attempt<R>> attempts,
+      Duration firstHeadStart,
+      Failure silence,
+      Callback<R> done) {
     this.loop = loop;
     this.unmade = new ArrayDeque<>(attempts);
+    this.headStart = firstHeadStart;
     this.reason = silence;
     this.done = done;
   }

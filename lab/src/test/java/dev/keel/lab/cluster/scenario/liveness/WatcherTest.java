@@ -158,6 +158,27 @@ class WatcherTest {
     assertThat(members()).isEqualTo(before);
   }
 
+  /**
+   * A slow dial to a watcher once made the client dial that one's watcher, and so on round the
+   * roster.
+   */
+  @Test
+  void aClientToWhichEveryBrokerIsSlowDialsOnlyAFew() {
+    SimCluster large = new SimCluster(new World(1), 24, 24, StorageSettings.TINY);
+    large.createTopic("arrivals");
+    SimClient distant = large.newClient(List.of(large.seeds().getFirst()));
+    Duration delay = Duration.ofMillis(300);
+    large
+        .brokers()
+        .forEach(
+            broker -> large.world().setLatency(distant.machine(), broker.machine(), delay, delay));
+
+    large.await(distant.keel().producer().send("arrivals", "a", "a0"));
+    large.runFor(Duration.ofSeconds(20));
+
+    assertThat(distant.machine().dials()).isLessThanOrEqualTo(8);
+  }
+
   @Test
   void nothingButTheClientKeepsItsMembersAlive() {
     client.machine().pause();
