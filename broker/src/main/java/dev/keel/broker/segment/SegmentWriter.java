@@ -62,6 +62,10 @@ final class SegmentWriter implements SegmentTail {
   private long flushedLocally;
   private long committed;
   private long announced;
+
+  /** Since when the commit position has been behind the end without moving. */
+  private long awaitingCommitNanos;
+
   private long bytes;
   private long batches;
   private long firstTimestampMillis;
@@ -224,6 +228,11 @@ final class SegmentWriter implements SegmentTail {
     }
     // A permit covers only what every follower has, and waiting for the slower follower is quicker
     // than asking the gate.
+    if (committed > before) {
+      long now = context.loop().nanoTime();
+      owner.announcementTimer().noteCommitTime(now - awaitingCommitNanos);
+      awaitingCommitNanos = now;
+    }
     boolean awaitsAll = !closed && !tailListeners.isEmpty() && quorum.allAcceptAppends();
     announce(awaitsAll ? Math.min(committed, quorum.flushedOnAll()) : committed);
     if (committed > Math.max(before, announced)) {
@@ -273,6 +282,9 @@ final class SegmentWriter implements SegmentTail {
     bytes += batch.records().length();
     batches++;
     context.traffic().produced(batch);
+    if (batch.position() == committed) {
+      awaitingCommitNanos = context.loop().nanoTime();
+    }
     unannounced.add(batch);
     context.store().append(segment.id(), batch);
     context
