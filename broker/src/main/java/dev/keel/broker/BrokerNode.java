@@ -120,7 +120,8 @@ public final class BrokerNode {
                     storage.segments(),
                     proof,
                     metrics.traffic(),
-                    new ControlRequestForwarder(dataLoop, controlLoop, control::get)::forward));
+                    new ControlRequestForwarder(dataLoop, controlLoop, control::get)::forward,
+                    peer -> controlLoop.execute(() -> control.get().compareMapsWith(peer))));
   }
 
   /**

@@ -127,6 +127,7 @@ final class ControlPlane implements RpcHandler {
     membership.onChange(peerLog::update);
     membership.onChange(this::update);
     peers.listen(peerLog);
+    router.onOtherRing((broker, request) -> compareMapsWith(broker));
     peers.listen(
         new ConnectionPool.Listener() {
           @Override
@@ -159,6 +160,10 @@ final class ControlPlane implements RpcHandler {
       metrics.state().setView(self, view);
     }
     vnodes.sampleMetrics(done);
+  }
+
+  void compareMapsWith(DiskId peer) {
+    membership.compareMapsWith(peer);
   }
 
   Connection.Handler accept(Connection connection) {
@@ -216,6 +221,7 @@ final class ControlPlane implements RpcHandler {
                   raft.moveReplica(moveReplica.group(), moveReplica.move())
                       .map(ReplicaMove.Report::new));
       case InspectRoot inspect -> root.inspect(inspect.replyTo(done));
+      case Request.SplitVnode split -> root.splitVnode(split, split.replyTo(done));
       case Relay<?> relay -> relay(relay, done);
       case Heartbeat heartbeat -> vnodes.onHeartbeat(heartbeat, reply, heartbeat.replyTo(done));
 

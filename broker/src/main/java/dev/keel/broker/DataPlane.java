@@ -48,6 +48,7 @@ import dev.keel.runtime.rpc.ServerConnection;
 import dev.keel.runtime.rpc.VnodeRouter;
 import dev.keel.runtime.rpc.WatermarkExchange;
 import dev.keel.storage.SegmentStore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +79,10 @@ final class DataPlane implements RpcHandler {
   private final PeerWatcher watcher;
   private @Nullable ClusterView view;
 
-  /** {@code control} takes the requests that are not about records. */
+  /**
+   * @param control takes the requests that are not about records
+   * @param onOtherRing takes a broker whose ring differs from this one's
+   */
   DataPlane(
       Loop loop,
       Network network,
@@ -87,7 +91,8 @@ final class DataPlane implements RpcHandler {
       SegmentStore store,
       MajorityProof proof,
       TrafficMetrics traffic,
-      RpcHandler control) {
+      RpcHandler control,
+      Consumer<DiskId> onOtherRing) {
     PeerDirectory directory = PeerDirectory.of(() -> view);
     ConnectionPool peers =
         new ConnectionPool(loop, network, Plane.DATA, identity.disk(), watermarks, directory);
@@ -100,6 +105,7 @@ final class DataPlane implements RpcHandler {
     this.control = control;
     this.store = store;
     this.router = new VnodeRouter(loop, leaders, new RetryBudget(loop));
+    router.onOtherRing((broker, request) -> onOtherRing.accept(broker));
     DataContext context =
         new DataContext(loop, identity.disk(), identity.boot(), store, peers, router, traffic);
     this.writers = new SegmentWriters(context);

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
-/** Creates, alters, describes and deletes topics and groups. */
+/** Creates, alters, describes and deletes topics and groups, and splits vnodes. */
 public interface Admin {
   /** Succeeds too if the topic exists with the same settings. */
   CompletableFuture<TopicInfo> createTopic(String topic, TopicSettings settings);
@@ -35,4 +35,13 @@ public interface Admin {
 
   /** Deletes a group, which must have no members, and with it its committed cursor. */
   CompletableFuture<Done> deleteGroup(String group);
+
+  /**
+   * Halves the vnode (shard of the metadata) with the most topics and groups, while it serves.
+   * Gives the new number of vnodes.
+   */
+  CompletableFuture<Integer> splitFullestVnode();
+
+  /** Doubles the vnodes, and gives their new number. After a failure, some may have been split. */
+  CompletableFuture<Integer> splitAllVnodes();
 }

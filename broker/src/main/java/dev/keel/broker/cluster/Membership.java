@@ -52,8 +52,10 @@ import dev.keel.runtime.Plane;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.PeerDirectory;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,7 @@ public final class Membership {
 
   private final ClusterMapWriter mapWriter;
   private final BrokerRegistration registration;
+  private final Set<DiskId> comparingMaps = new HashSet<>();
   private BrokerCondition declared = BrokerCondition.HEALTHY;
 
   /**
@@ -206,6 +209,25 @@ public final class Membership {
   /** Proposes the map of the next epoch, if this broker leads the root. */
   public void replaceMap(ClusterMap next, Callback<ClusterMap> done) {
     mapWriter.replaceMap(next, done);
+  }
+
+  /** Adopts a map that the root has committed, unless a later one is here. */
+  public void offerMap(ClusterMap map) {
+    mapStore.offer(map);
+  }
+
+  /**
+   * Has whichever of this broker and a peer has the older map pull the other's, ahead of gossip. A
+   * ping does that, since it and its reply carry their senders' epochs.
+   */
+  public void compareMapsWith(DiskId peer) {
+    Optional<Broker> broker =
+        Optional.ofNullable(mapStore.current()).flatMap(map -> map.broker(peer));
+    if (broker.isPresent()
+        && !peer.equals(members.self().broker().disk())
+        && comparingMaps.add(peer)) {
+      ping(broker.get(), ROUND, reached -> comparingMaps.remove(peer));
+    }
   }
 
   /** Answers whether that very disk replies in time, wherever gossip last saw it. */

@@ -58,7 +58,10 @@ final class StreamPermit {
     permit.close();
   }
 
-  /** A revocation in progress ends soon, so it is retried here without failing the stream. */
+  /**
+   * A revocation ends soon, and so does an old ring, so both are retried here without failing the
+   * stream.
+   */
   private void confirm(FetchClaim claim, int attemptsLeft, Callback<Done> done) {
     permit.request();
     gate.confirm(
@@ -71,7 +74,7 @@ final class StreamPermit {
               done.ok(Done.DONE);
             },
             refusal -> {
-              if (isRevocationInProgress(refusal) && attemptsLeft > 1 && !closed) {
+              if (endsSoon(refusal) && attemptsLeft > 1 && !closed) {
                 gate.retryLater(() -> confirm(claim, attemptsLeft - 1, done));
               } else {
                 done.fail(refusal);
@@ -79,7 +82,8 @@ final class StreamPermit {
             }));
   }
 
-  private static boolean isRevocationInProgress(Failure refusal) {
-    return refusal.code() == ErrorCode.UNAVAILABLE && refusal.redirect() != null;
+  private static boolean endsSoon(Failure refusal) {
+    return (refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.NOT_LEADER)
+        && refusal.redirect() != null;
   }
 }

@@ -11,7 +11,9 @@ import dev.keel.broker.raft.context.ReplicaSetView;
 import dev.keel.broker.raft.leader.LeaderState;
 import dev.keel.broker.raft.log.RaftLogRecord;
 import dev.keel.broker.raft.log.RaftLogRecovery;
+import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.node.EntryApplier;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.DiskId;
@@ -19,6 +21,7 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.codec.MalformedException;
@@ -116,6 +119,27 @@ public final class RaftHost {
     }
     RaftLogRecovery recovery = new RaftLogRecovery(replicaSetView, records);
     replicas.put(group, new RaftReplica<>(context, recovery, commands, machine, listener));
+  }
+
+  /** Whether this disk has a Raft log for a group whose replica has not been started. */
+  public boolean hasLog(VnodeId group) {
+    return unclaimedLogs.containsKey(group);
+  }
+
+  /**
+   * Gives a replica that is yet to be started a Raft log that begins with a snapshot. Every replica
+   * that is seeded must get the same state and term. The group's first leader has a later term.
+   */
+  public void seed(VnodeId group, ReplicaSet replicaSet, Term term, List<Bytes> state) {
+    check(!hosts(group) && !hasLog(group), "only a new replica is seeded");
+    List<Bytes> records =
+        SeededRaftLog.of(
+            replicaSet.incarnationOf(self).orElseThrow(),
+            replicaSet,
+            term,
+            EntryApplier.firstSnapshot(state));
+    context.raftLogs().replace(group, records);
+    unclaimedLogs.put(group, records);
   }
 
   /** Another broker that leads the group or is about to, as far as the replica here knows. */

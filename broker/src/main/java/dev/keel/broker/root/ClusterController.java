@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.liveness.LostBrokerDetector;
+import dev.keel.common.Done;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.VnodeRouter;
@@ -19,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The cluster's control loop, which runs on the root's leader for one term. In each round it
- * computes the next cluster map, with lost brokers and replica moves, and proposes it as one
- * change.
+ * computes the next cluster map, with lost brokers, vnode splits and replica moves, and proposes it
+ * as one change.
  */
 final class ClusterController {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterController.class);
@@ -30,6 +33,7 @@ final class ClusterController {
   private final Membership membership;
   private final LostBrokerDetector lostBrokers;
   private final VnodeLeaderPoller poller;
+  private final VnodeSplitPlanner splits;
   private final List<Timer> timers;
   private boolean proposing;
 
@@ -37,6 +41,7 @@ final class ClusterController {
     this.membership = membership;
     this.lostBrokers = new LostBrokerDetector(lostAfter.dividedBy(ROUND));
     this.poller = new VnodeLeaderPoller(router);
+    this.splits = new VnodeSplitPlanner(loop, router, membership::compareMapsWith);
     this.timers =
         List.of(
             loop.every(ROUND, this::runRound),
@@ -45,18 +50,25 @@ final class ClusterController {
 
   void resign() {
     timers.forEach(Timer::cancel);
+    splits.resign();
+  }
+
+  void splitVnode(Request.SplitVnode request, Callback<Done> done) {
+    splits.request(request, view(), done);
   }
 
   private void runRound() {
     ClusterView view = view();
     lostBrokers.endRound(view);
     poller.requestMoves(view.map());
+    splits.follow(view.map());
     if (proposing || view.inMinority()) {
       return;
     }
     ClusterMap map = view.map();
+    ClusterMap updated = splits.applyTo(poller.applyTo(map.withLost(lostBrokers.lost(view))), view);
     ClusterMap next =
-        ReplicaPlanner.plan(poller.applyTo(map.withLost(lostBrokers.lost(view))), view);
+        VnodeSplitPlanner.withoutMovesOfSplitting(ReplicaPlanner.plan(updated, view), updated);
     if (!next.equals(map)) {
       proposing = true;
       membership.replaceMap(
@@ -65,12 +77,21 @@ final class ClusterController {
             proposing = false;
             if (result instanceof Result.Ok<ClusterMap>(var revised)) {
               logChanges(map, revised);
+              splits.follow(revised);
             }
           });
     }
   }
 
   private static void logChanges(ClusterMap before, ClusterMap after) {
+    after.ring().pendingChildren().stream()
+        .filter(child -> before.ring().find(child.id()).isEmpty())
+        .forEach(
+            child ->
+                LOG.info(
+                    "Splitting {}: {} takes the upper half of its arc.",
+                    child.parent(),
+                    child.id()));
     for (Broker broker : before.roster()) {
       DiskId disk = broker.disk();
       if (after.broker(disk).isEmpty()) {

@@ -7,6 +7,7 @@ import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
+import dev.keel.common.Done;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
@@ -15,7 +16,9 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.VnodeRouter;
 import java.time.Duration;
@@ -60,6 +63,14 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
     membership.rootListener().leaderIs(leader);
   }
 
+  public void splitVnode(Request.SplitVnode request, Callback<Done> done) {
+    if (controller == null) {
+      done.fail(Failure.notLeader(raft.likelyLeaderOf(VnodeId.ROOT)));
+    } else {
+      controller.splitVnode(request, done);
+    }
+  }
+
   /** Every broker is asked, since gossip would take seconds to notice one that has just gone. */
   public void inspect(Callback<RootStatus> done) {
     raft.checkVoters(
@@ -81,6 +92,7 @@ public final class RootReplica implements RoleListener<RootCommand, ClusterMap> 
                     new RootStatus(
                         view.map().epoch(),
                         unreachable.stream().flatMap(List::stream).toList(),
-                        allVotersLive))));
+                        allVotersLive,
+                        view.map().ring().vnodes().size()))));
   }
 }

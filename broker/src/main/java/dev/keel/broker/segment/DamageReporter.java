@@ -1,5 +1,6 @@
 package dev.keel.broker.segment;
 
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
@@ -60,13 +61,16 @@ public final class DamageReporter {
     }
     List<SegmentId> some = damaged.stream().limit(MAX_REPORTED).toList();
     some.forEach(damaged::addLast);
+    Ring ring = context.router().ring();
     Gather.<Vnode, ReportDamage.Accepted>all(
-        context.router().ring().vnodes(),
+        ring.vnodes(),
         (vnode, answered) ->
             context
                 .router()
                 .call(
-                    new ReportDamage(vnode.id(), context.self(), some), REQUEST_TIMEOUT, answered),
+                    new ReportDamage(vnode.id(), context.self(), some, ring.lastHashOf(vnode)),
+                    REQUEST_TIMEOUT,
+                    answered),
         result -> {
           if (result instanceof Result.Ok<List<ReportDamage.Accepted>>(var answers)) {
             releaseUnreferenced(some, answers);

@@ -3,12 +3,22 @@ package dev.keel.broker.vnode;
 import dev.keel.broker.group.state.GroupCommand;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.protocol.Tag;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.VnodeId;
 
-/** One command in a vnode's Raft log. */
-sealed interface VnodeCommand {
+/** One command in a vnode's Raft log. An {@code arcVersion} says which arc its proposer served. */
+public sealed interface VnodeCommand {
   @Tag(1)
-  record ForTopics(TopicCommand command) implements VnodeCommand {}
+  record ForTopics(TopicCommand command, int arcVersion) implements VnodeCommand {}
 
   @Tag(2)
-  record ForGroups(GroupCommand command) implements VnodeCommand {}
+  record ForGroups(GroupCommand command, int arcVersion) implements VnodeCommand {}
+
+  /** Narrows the arc, and hands the rest over to a child that is pending in this committed map. */
+  @Tag(3)
+  record Split(ClusterMap map, VnodeId child) implements VnodeCommand {}
+
+  /** Drops the state that was handed over to a child, whose split is complete. */
+  @Tag(4)
+  record DropHandover(VnodeId child) implements VnodeCommand {}
 }

@@ -15,6 +15,9 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.group.MemberRef;
@@ -27,13 +30,17 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.FindLeader;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.protocol.wire.VnodeRequest;
+import dev.keel.runtime.Deferred;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +58,12 @@ public final class VnodeHost {
   private final RootReplica root;
   private final LedVnodeSampler sampler;
   private final Map<VnodeId, VnodeLeader> led = new HashMap<>();
+  private final Map<VnodeId, VnodeRoleListener> replicas = new LinkedHashMap<>();
+
+  /** The pending children of splits that this disk is to host, but has no state for yet. */
+  private final Set<VnodeId> awaitingHandover = new HashSet<>();
+
+  private final Deferred takingHandovers;
 
   public VnodeHost(
       ControlContext context,
@@ -64,17 +77,52 @@ public final class VnodeHost {
     this.membership = membership;
     this.leaders = new LocalLeaderTable(context.loop(), context.events());
     this.sampler = new LedVnodeSampler(context, led, metrics);
+    this.takingHandovers = new Deferred(context.loop(), this::takeHandovers);
   }
 
   /** Runs exactly the replicas that the cluster map assigns to this disk. */
   public void host(ClusterMap map) {
+    awaitingHandover.clear();
+    map.ring().pendingChildren().stream()
+        .map(Vnode::id)
+        .filter(child -> !raft.hasLog(child))
+        .forEach(awaitingHandover::add);
     map.replicaSets()
         .forEach(
             (group, replicaSet) -> {
-              if (raft.update(group, replicaSet)) {
+              if (!raft.update(group, replicaSet)) {
+                awaitingHandover.remove(group);
+              } else if (!awaitingHandover.contains(group)) {
                 start(group, replicaSet);
               }
             });
+    replicas.keySet().removeIf(vnode -> !raft.hosts(vnode));
+    replicas.values().forEach(VnodeRoleListener::advanceSplit);
+    takingHandovers.request();
+  }
+
+  /**
+   * Starts each pending child from the state that its parent's replica here has handed over. If
+   * pending children could start empty, two empty replicas could elect a leader that had no state.
+   */
+  private void takeHandovers() {
+    for (VnodeRoleListener parent : List.copyOf(replicas.values())) {
+      SplitHandover handover = parent.state.handover();
+      if (handover == null) {
+        continue;
+      }
+      membership.offerMap(handover.map());
+      if (awaitingHandover.remove(handover.child())) {
+        ReplicaSet replicaSet =
+            context.router().ring().find(handover.child()).orElseThrow().replicaSet();
+        raft.seed(handover.child(), replicaSet, handover.term(), handover.snapshot());
+        start(handover.child(), replicaSet);
+      }
+    }
+  }
+
+  private boolean hostsOrAwaits(VnodeId vnode) {
+    return raft.hosts(vnode) || awaitingHandover.contains(vnode);
   }
 
   /**
@@ -101,7 +149,7 @@ public final class VnodeHost {
   }
 
   public void findLeader(FindLeader request, Callback<FindLeader.Found> done) {
-    if (raft.hosts(request.vnode())) {
+    if (hostsOrAwaits(request.vnode())) {
       leaders.find(
           request,
           done.delegateFailure(
@@ -112,12 +160,7 @@ public final class VnodeHost {
   }
 
   public void handle(VnodeRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
-    handle(
-        request.vnodeIn(context.router().ring()),
-        request,
-        reply,
-        RequestWaits.MAX_LEADER_WAITS,
-        done);
+    handle(request, reply, RequestWaits.MAX_LEADER_WAITS, done);
   }
 
   /** Members learn of a new leader a moment before it serves, so their heartbeats wait for it. */
@@ -144,7 +187,7 @@ public final class VnodeHost {
 
   private boolean mayBecomeLeader(VnodeId vnode) {
     LeaderHint hint = leaders.of(vnode);
-    return raft.hosts(vnode)
+    return hostsOrAwaits(vnode)
         && !led.containsKey(vnode)
         && (hint == null || hint.leader().equals(context.self()));
   }
@@ -161,22 +204,39 @@ public final class VnodeHost {
   }
 
   private void handle(
-      VnodeId vnode,
-      VnodeRequest<?> request,
-      Consumer<Notice> reply,
-      int waitsLeft,
-      Callback<?> done) {
+      VnodeRequest<?> request, Consumer<Notice> reply, int waitsLeft, Callback<?> done) {
+    Ring ring = context.router().ring();
+    VnodeId vnode = request.vnodeIn(ring);
     VnodeLeader here = led.get(vnode);
     LeaderHint hint = leaders.of(vnode);
-    if (here != null) {
+    if (here != null && request.lastHash() <= here.lastHash()) {
       here.handle(request, reply, done);
+    } else if (here != null) {
+      done.fail(redirectTo(ring.at(request.lastHash()).id()));
     } else if (hint != null && !hint.leader().equals(context.self())) {
       done.fail(Failure.notLeader(hint));
-    } else if (raft.hosts(vnode) && waitsLeft > 0) {
-      leaders.awaitLeader(vnode, () -> handle(vnode, request, reply, waitsLeft - 1, done));
+    } else if (hostsOrAwaits(vnode) && waitsLeft > 0) {
+      leaders.awaitLeader(vnode, () -> handle(request, reply, waitsLeft - 1, done));
     } else {
-      done.fail(Failure.notLeader(null));
+      done.fail(raft.hosts(vnode) ? Failure.notLeader(null) : redirectTo(vnode));
     }
+  }
+
+  /**
+   * Names the vnode even if its leader is not known, since a caller that chose another vnode learns
+   * of a split that way. A hint of no term replaces no other.
+   */
+  private Failure redirectTo(VnodeId vnode) {
+    LeaderHint hint = context.router().lastKnown(vnode);
+    return Failure.notLeader(
+        hint != null
+            ? hint
+            : context
+                .router()
+                .ring()
+                .find(vnode)
+                .map(owner -> new LeaderHint(vnode, Term.NONE, owner.replicas().getFirst()))
+                .orElse(null));
   }
 
   /** Uses the local replica's leader where there is one, and otherwise gossip. */
@@ -198,6 +258,7 @@ public final class VnodeHost {
           leaders.watching(group, root));
     } else {
       VnodeRoleListener vnodeRoleListener = new VnodeRoleListener(group);
+      replicas.put(group, vnodeRoleListener);
       raft.start(
           group,
           replicaSet,
@@ -218,8 +279,9 @@ public final class VnodeHost {
 
   private final class VnodeRoleListener implements RoleListener<VnodeCommand, Done> {
     final VnodeId vnode;
-    final VnodeState state = new VnodeState();
+    final VnodeState state = new VnodeState(takingHandovers::request);
     @Nullable DiskId predecessor;
+    @Nullable VnodeSplitter splitter;
 
     VnodeRoleListener(VnodeId vnode) {
       this.vnode = vnode;
@@ -227,13 +289,40 @@ public final class VnodeHost {
 
     @Override
     public void lead(Leadership<VnodeCommand, Done> leadership) {
-      VnodeLeader leader = new VnodeLeader(context, raft, vnode, leadership, state);
-      led.put(vnode, leader);
+      VnodeLeader leader = serve(leadership);
       if (predecessor != null && context.replicas().isDown(predecessor)) {
         leader.takeOverFrom(predecessor);
       } else if (predecessor != null) {
         askPredecessor(predecessor, leader);
       }
+      splitter =
+          new VnodeSplitter(
+              context,
+              vnode,
+              leadership,
+              state,
+              this::stopServing,
+              () -> {
+                serve(leadership).coordinator().afterHandover();
+                leaders.wake(vnode);
+              });
+      advanceSplit();
+    }
+
+    void advanceSplit() {
+      if (splitter != null) {
+        splitter.advance();
+      }
+    }
+
+    private VnodeLeader serve(Leadership<VnodeCommand, Done> leadership) {
+      VnodeLeader leader = new VnodeLeader(context, raft, vnode, leadership, state);
+      led.put(vnode, leader);
+      return leader;
+    }
+
+    private void stopServing() {
+      Optional.ofNullable(led.remove(vnode)).ifPresent(VnodeLeader::resign);
     }
 
     /**
@@ -260,7 +349,9 @@ public final class VnodeHost {
 
     @Override
     public void resign() {
-      requireNonNull(led.remove(vnode)).resign();
+      requireNonNull(splitter).resign();
+      splitter = null;
+      stopServing();
     }
 
     @Override

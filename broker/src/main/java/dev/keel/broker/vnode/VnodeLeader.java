@@ -16,6 +16,7 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.Notice;
@@ -34,25 +35,36 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** A vnode's leader for one term: its {@link TopicLeader} and its groups' {@link Coordinator}. */
+/**
+ * A vnode's leader for one term and one arc: its {@link TopicLeader} and its groups' {@link
+ * Coordinator}.
+ */
 final class VnodeLeader {
-  /** A view of the vnode's leadership that proposes one kind of command. */
-  private record LeadershipView<C>(
-      Leadership<VnodeCommand, Done> whole, Function<C, VnodeCommand> wrap)
-      implements Leadership<C, Done> {
+  /** A view of the vnode's leadership that proposes one kind of command, until this resigns. */
+  private final class LeadershipView<C> implements Leadership<C, Done> {
+    private final Function<C, VnodeCommand> wrap;
+
+    LeadershipView(Function<C, VnodeCommand> wrap) {
+      this.wrap = wrap;
+    }
+
     @Override
     public Term term() {
-      return whole.term();
+      return leadership.term();
     }
 
     @Override
     public void propose(C command, Callback<Done> done) {
-      whole.propose(wrap.apply(command), done);
+      if (resigned) {
+        context.loop().execute(() -> done.fail(notLeader()));
+      } else {
+        leadership.propose(wrap.apply(command), done);
+      }
     }
 
     @Override
     public void readIndex(Callback<Term> done) {
-      whole.readIndex(done);
+      VnodeLeader.this.readIndex(done);
     }
   }
 
@@ -64,6 +76,8 @@ final class VnodeLeader {
   private final GroupStateMachine groups;
   private final TopicLeader topicLeader;
   private final Coordinator coordinator;
+  private final long lastHash;
+  private boolean resigned;
 
   VnodeLeader(
       ControlContext context,
@@ -77,13 +91,15 @@ final class VnodeLeader {
     this.leadership = leadership;
     this.topics = state.topics();
     this.groups = state.groups();
+    this.lastHash = state.lastHash();
+    int arcVersion = state.arcVersion();
     this.topicLeader =
         new TopicLeader(
             new TopicContext(
                 context.loop(),
                 context.self(),
                 vnode,
-                new LeadershipView<>(leadership, VnodeCommand.ForTopics::new),
+                new LeadershipView<>(command -> new VnodeCommand.ForTopics(command, arcVersion)),
                 topics,
                 context.replicas(),
                 context.retries(),
@@ -94,7 +110,7 @@ final class VnodeLeader {
             context.loop(),
             self,
             context.brokerName(),
-            new LeadershipView<>(leadership, VnodeCommand.ForGroups::new),
+            new LeadershipView<>(command -> new VnodeCommand.ForGroups(command, arcVersion)),
             groups,
             context.router(),
             context.commitLinger(),
@@ -104,6 +120,10 @@ final class VnodeLeader {
 
   GroupStateMachine groups() {
     return groups;
+  }
+
+  long lastHash() {
+    return lastHash;
   }
 
   Coordinator coordinator() {
@@ -119,6 +139,7 @@ final class VnodeLeader {
   }
 
   void resign() {
+    resigned = true;
     topicLeader.resign();
     coordinator.resign(raft.likelyLeaderOf(self.vnode()));
   }
@@ -181,6 +202,14 @@ final class VnodeLeader {
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {
-    leadership.readIndex(done.delegateFailure(term -> done.ok(answer.get())));
+    readIndex(done.delegateFailure(term -> done.ok(answer.get())));
+  }
+
+  private void readIndex(Callback<Term> done) {
+    leadership.readIndex(result -> done.complete(resigned ? Result.failed(notLeader()) : result));
+  }
+
+  private Failure notLeader() {
+    return Failure.notLeader(raft.likelyLeaderOf(self.vnode()));
   }
 }

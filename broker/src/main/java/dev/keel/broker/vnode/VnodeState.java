@@ -8,12 +8,18 @@ import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.protocol.Tag;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.codec.Codec;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one vnode. Followers keep it too, so a new leader has nothing to load.
@@ -28,14 +34,44 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
 
     @Tag(2)
     record OfGroups(GroupSnapshotItem item) implements Item {}
+
+    @Tag(10)
+    record OfArc(long lastHash, int version, @Nullable SplitHandover handover) implements Item {}
   }
 
   record Snapshot(List<Item> items) {}
 
   private static final Codec<Snapshot> CODEC = Codec.of(Snapshot.class);
 
+  private static final Result<Done> APPLIED = Result.ok(Done.DONE);
+  private static final Result<Done> OLD_ARC = Result.failed(Failure.notLeader(null));
+
+  private final Runnable onHandover;
   private TopicStateMachine topics = new TopicStateMachine();
   private GroupStateMachine groups = new GroupStateMachine();
+
+  /** Where the latest split has ended the arc. Before any split, every ring agrees on the arc. */
+  private long lastHash = Long.MAX_VALUE;
+
+  private int arcVersion;
+  private @Nullable SplitHandover handover;
+
+  /** {@code onHandover} runs inside Raft, whenever this replica comes by a {@link #handover}. */
+  VnodeState(Runnable onHandover) {
+    this.onHandover = onHandover;
+  }
+
+  long lastHash() {
+    return lastHash;
+  }
+
+  int arcVersion() {
+    return arcVersion;
+  }
+
+  @Nullable SplitHandover handover() {
+    return handover;
+  }
 
   TopicStateMachine topics() {
     return topics;
@@ -48,15 +84,56 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
   @Override
   public Result<Done> apply(VnodeCommand command, Term term) {
     return switch (command) {
-      case VnodeCommand.ForTopics(var change) -> topics.apply(change);
-      case VnodeCommand.ForGroups(var change) -> groups.apply(change, term);
+      case VnodeCommand.ForTopics(var change, int version) ->
+          version == arcVersion ? topics.apply(change) : OLD_ARC;
+      case VnodeCommand.ForGroups(var change, int version) ->
+          version == arcVersion ? groups.apply(change, term) : OLD_ARC;
+      case VnodeCommand.Split(var map, var child) ->
+          split(map, map.ring().find(child).orElseThrow(), term);
+      case VnodeCommand.DropHandover(var child) -> {
+        handover = handover != null && handover.child().equals(child) ? null : handover;
+        yield APPLIED;
+      }
     };
+  }
+
+  /**
+   * The state machines are replaced and not narrowed, so work that began before the split never
+   * finds a moved topic or group missing. The root orders a split only once the one before is
+   * complete, so an earlier handover is no longer needed.
+   */
+  private Result<Done> split(ClusterMap map, Vnode child, Term term) {
+    if (child.start() <= lastHash) {
+      Predicate<String> moves = name -> Ring.hashOf(name) >= child.start();
+      VnodeState upper = new VnodeState(() -> {});
+      upper.topics = topics.select(topic -> moves.test(topic.value()), false);
+      upper.groups = groups.select(group -> moves.test(group.value()));
+      upper.lastHash = lastHash;
+      topics = topics.select(topic -> !moves.test(topic.value()), true);
+      groups = groups.select(group -> !moves.test(group.value()));
+      setArc(
+          new Item.OfArc(
+              child.start() - 1,
+              arcVersion + 1,
+              new SplitHandover(child.id(), map, term, upper.snapshot())));
+    }
+    return APPLIED;
+  }
+
+  private void setArc(Item.OfArc arc) {
+    lastHash = arc.lastHash();
+    arcVersion = arc.version();
+    handover = arc.handover();
+    if (handover != null) {
+      onHandover.run();
+    }
   }
 
   /** Chunks are cut at a fixed size, so that no one topic or group can outgrow a chunk. */
   @Override
   public List<Bytes> snapshot() {
     List<Item> items = new ArrayList<>();
+    items.add(new Item.OfArc(lastHash, arcVersion, handover));
     topics.save(item -> items.add(new Item.OfTopics(item)));
     groups.save(item -> items.add(new Item.OfGroups(item)));
     Bytes whole = CODEC.encode(new Snapshot(items));
@@ -77,6 +154,7 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
       switch (saved) {
         case Item.OfTopics(var item) -> topics.restore(item);
         case Item.OfGroups(var item) -> groups.restore(item);
+        case Item.OfArc arc -> setArc(arc);
       }
     }
   }

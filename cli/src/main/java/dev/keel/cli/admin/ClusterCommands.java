@@ -11,6 +11,7 @@ import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.gateway.json.ClusterJson;
 import java.time.Duration;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,6 +72,17 @@ public final class ClusterCommands {
       footer = "  keel cluster status --json")
   void status() {
     show(server.ask(ClusterAdmin::clusterStatus));
+  }
+
+  @Command(
+      name = "split-vnode",
+      description = "Halve the vnode with the most topics and groups, while the cluster serves.",
+      footer = "  keel cluster split-vnode --all")
+  void splitVnode(
+      @Option(names = "--all", description = "Halve every vnode, which doubles their number.")
+          boolean all) {
+    int vnodes = server.ask(all ? ClusterAdmin::splitAllVnodes : ClusterAdmin::splitFullestVnode);
+    output.print(Map.of("vnodes", vnodes), "The cluster now has " + vnodes + " vnodes.");
   }
 
   private void show(ClusterStatus status) {

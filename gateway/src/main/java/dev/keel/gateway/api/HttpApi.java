@@ -56,6 +56,8 @@ public final class HttpApi {
             refuseInMinority(inMinority, withBody("POST", MEMBER + "/commit", members::commit)),
             withoutFields("DELETE", MEMBER, members::leave),
             withoutFields("GET", "/v1/cluster", request -> cluster.describe()),
+            refuseInMinority(
+                inMinority, withBody("POST", "/v1/cluster/split-vnode", cluster::splitVnode)),
             new HttpRoute("GET", "/health/live", request -> cluster.live()),
             refuseInMinority(
                 inMinority, new HttpRoute("GET", "/health/ready", request -> cluster.ready()))));

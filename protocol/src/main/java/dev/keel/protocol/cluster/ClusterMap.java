@@ -117,10 +117,7 @@ public record ClusterMap(
   public ClusterMap withReplicaSets(Map<VnodeId, ReplicaSet> changed) {
     List<Vnode> vnodes =
         ring.vnodes().stream()
-            .map(
-                old ->
-                    new Vnode(
-                        old.id(), old.start(), changed.getOrDefault(old.id(), old.replicaSet())))
+            .map(old -> old.with(changed.getOrDefault(old.id(), old.replicaSet())))
             .toList();
     return new ClusterMap(
         id,
@@ -136,6 +133,10 @@ public record ClusterMap(
   public ClusterMap withRoster(List<Broker> brokers) {
     List<DiskId> stillLost = brokers.stream().map(Broker::disk).filter(this::isLost).toList();
     return new ClusterMap(id, epoch, maxRecordBytes, brokers, root, ring, stillLost);
+  }
+
+  public ClusterMap withRing(Ring changed) {
+    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, changed, lost);
   }
 
   public ClusterMap withLost(List<DiskId> disks) {

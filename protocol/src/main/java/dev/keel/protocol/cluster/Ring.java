@@ -3,10 +3,15 @@ package dev.keel.protocol.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** The vnodes in the order of their arcs, which together cover every 64-bit hash. */
 public record Ring(List<Vnode> vnodes) {
+  public static final int MAX_VNODES = 4_096;
+
   public Ring {
     if (vnodes.isEmpty() || vnodes.getFirst().start() != Long.MIN_VALUE) {
       throw new IllegalArgumentException("A ring must cover every hash.");
@@ -15,7 +20,58 @@ public record Ring(List<Vnode> vnodes) {
 
   /** The vnode that owns the topic or group of this name. */
   public VnodeId ownerOf(String name) {
-    return vnodes.get(indexOf(hashOf(name))).id();
+    return at(hashOf(name)).id();
+  }
+
+  public Vnode at(long hash) {
+    return vnodes.get(indexOf(hash));
+  }
+
+  public Optional<Vnode> find(VnodeId id) {
+    return vnodes.stream().filter(vnode -> vnode.id().equals(id)).findFirst();
+  }
+
+  public long lastHashOf(Vnode vnode) {
+    return lastHashOf(indexOf(vnode.start()));
+  }
+
+  /** The children of the splits that are not complete. */
+  public List<Vnode> pendingChildren() {
+    return vnodes.stream().filter(vnode -> vnode.parent() != null).toList();
+  }
+
+  /** Whether a vnode is the parent or the child of a split that is not complete. */
+  public boolean isSplitting(VnodeId id) {
+    return pendingChildren().stream()
+        .anyMatch(child -> id.equals(child.id()) || id.equals(child.parent()));
+  }
+
+  /** Where the upper half of an arc starts. */
+  public static long middleOf(long firstHash, long lastHash) {
+    return firstHash + ((lastHash - firstHash) >>> 1) + 1;
+  }
+
+  /** The ring in which a new, pending vnode on these replicas has the upper half of an arc. */
+  public Ring split(Vnode parent, List<DiskId> replicas) {
+    int highestId = vnodes.stream().mapToInt(vnode -> vnode.id().value()).max().orElseThrow();
+    long start = middleOf(parent.start(), lastHashOf(parent));
+    List<Vnode> grown = new ArrayList<>(vnodes);
+    grown.add(
+        indexOf(parent.start()) + 1,
+        new Vnode(new VnodeId(highestId + 1), start, ReplicaSet.initial(replicas), parent.id()));
+    return new Ring(List.copyOf(grown));
+  }
+
+  /** The ring in which the splits that made these vnodes are complete. */
+  public Ring withSplitsCompleted(Set<VnodeId> children) {
+    return new Ring(
+        vnodes.stream()
+            .map(
+                vnode ->
+                    children.contains(vnode.id())
+                        ? new Vnode(vnode.id(), vnode.start(), vnode.replicaSet(), null)
+                        : vnode)
+            .toList());
   }
 
   /** Where the topic or group of this name lies on the ring. */

@@ -8,5 +8,7 @@ import java.util.List;
  * @param unresponsive those that serve by the map of that {@code epoch}, but did not answer just
  *     now
  * @param votersCaughtUp whether every voter has answered since the question came, and is caught up
+ * @param vnodes how many that map has
  */
-public record RootStatus(long epoch, List<DiskId> unresponsive, boolean votersCaughtUp) {}
+public record RootStatus(
+    long epoch, List<DiskId> unresponsive, boolean votersCaughtUp, int vnodes) {}

@@ -6,6 +6,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.VnodeId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,11 @@ public record Failure(
       case UNAVAILABLE, OVERLOADED, NOT_LEADER, MOVED, OUT_OF_ORDER, MINORITY, DISK_FULL -> true;
       default -> false;
     };
+  }
+
+  /** Whether a request for this vnode reached a broker whose ring gives it to another. */
+  public boolean redirectsFrom(VnodeId vnode) {
+    return code == ErrorCode.NOT_LEADER && redirect != null && !redirect.vnode().equals(vnode);
   }
 
   public Failure withCoordinator(LeaderHint coordinator) {

@@ -5,7 +5,6 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Ring;
-import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.group.Assignment;
@@ -23,8 +22,8 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
   GroupName group();
 
   @Override
-  default VnodeId vnodeIn(Ring ring) {
-    return ring.ownerOf(group().value());
+  default long lastHash() {
+    return Ring.hashOf(group().value());
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.common.Done;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
@@ -25,6 +26,7 @@ public sealed interface Request<R>
         Request.FindLeader,
         Request.MoveReplica,
         Request.InspectRoot,
+        Request.SplitVnode,
         Request.Relay,
         Request.Heartbeat {
   /**
@@ -49,6 +51,14 @@ public sealed interface Request<R>
 
   @Tag(3)
   record InspectRoot() implements Request<RootStatus> {}
+
+  /**
+   * Asks the root's leader to halve a vnode's arc, and is answered once the split is complete.
+   *
+   * @param lastHash where the caller saw the arc end, so that a resend splits nothing again
+   */
+  @Tag(10)
+  record SplitVnode(VnodeId vnode, long lastHash) implements Request<Done> {}
 
   /** Has a replica make one attempt at a leader that it can reach and the caller cannot. */
   @Tag(4)

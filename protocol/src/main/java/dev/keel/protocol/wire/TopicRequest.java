@@ -5,7 +5,6 @@ import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
-import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
@@ -30,8 +29,8 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   TopicName topic();
 
   @Override
-  default VnodeId vnodeIn(Ring ring) {
-    return ring.ownerOf(topic().value());
+  default long lastHash() {
+    return Ring.hashOf(topic().value());
   }
 
   /** Asks how many topics the vnode of this name has deleted, which a creation must quote. */

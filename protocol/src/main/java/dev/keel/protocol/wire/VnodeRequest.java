@@ -17,7 +17,15 @@ import java.util.Map;
 /** A request for the leader of one vnode. */
 public sealed interface VnodeRequest<R> extends Request<R>
     permits TopicRequest, GroupRequest, VnodeRequest.ById {
-  VnodeId vnodeIn(Ring ring);
+  default VnodeId vnodeIn(Ring ring) {
+    return ring.at(lastHash()).id();
+  }
+
+  /**
+   * The highest hash on the ring that the request concerns. A split takes the upper half of an arc,
+   * so a vnode whose arc ends below this was chosen by an old ring, and refuses the request.
+   */
+  long lastHash();
 
   /** Whether the request is read-only, and hands out neither a writer nor an assignment. */
   default boolean isServedInMinority() {
@@ -34,13 +42,18 @@ public sealed interface VnodeRequest<R> extends Request<R>
     default VnodeId vnodeIn(Ring ring) {
       return vnode();
     }
+
+    @Override
+    default long lastHash() {
+      return Long.MIN_VALUE;
+    }
   }
 
   @Tag(401)
-  record ListTopics(VnodeId vnode) implements ById<Listing> {}
+  record ListTopics(VnodeId vnode, long lastHash) implements ById<Listing> {}
 
   @Tag(402)
-  record ListGroups(VnodeId vnode) implements ById<Listing> {}
+  record ListGroups(VnodeId vnode, long lastHash) implements ById<Listing> {}
 
   record Listing(List<String> names) {}
 
@@ -53,11 +66,20 @@ public sealed interface VnodeRequest<R> extends Request<R>
       implements ById<ConfirmFetches.Decisions>, BetweenBrokers {
     /** Claims by their index. All that are not refused stand, and earn a permit unless listed. */
     public record Decisions(Map<Integer, Failure> refusals, List<Integer> withoutPermit) {}
+
+    @Override
+    public long lastHash() {
+      long last = Long.MIN_VALUE;
+      for (FetchClaim claim : claims) {
+        last = Math.max(last, Ring.hashOf(claim.memberRef().group().value()));
+      }
+      return last;
+    }
   }
 
   /** Revokes these groups' permits, so that no writer delivers anything new under them. */
   @Tag(405)
-  record RevokePermits(VnodeId vnode, List<GroupTopic> readers)
+  record RevokePermits(VnodeId vnode, List<GroupTopic> readers, long lastHash)
       implements ById<RevokePermits.Revoked>, BetweenBrokers {
     /** A group, in one of the vnode's topics. */
     public record GroupTopic(GroupName group, TopicId topic) {}
@@ -74,7 +96,7 @@ public sealed interface VnodeRequest<R> extends Request<R>
 
   /** Reports a replica's damaged copies, some of which may be of this vnode's segments. */
   @Tag(407)
-  record ReportDamage(VnodeId vnode, DiskId replica, List<SegmentId> segments)
+  record ReportDamage(VnodeId vnode, DiskId replica, List<SegmentId> segments, long lastHash)
       implements ById<ReportDamage.Accepted>, BetweenBrokers {
     /** The segments that the vnode will repair. */
     public record Accepted(List<SegmentId> segments) {}

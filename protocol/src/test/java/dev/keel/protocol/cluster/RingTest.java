@@ -22,7 +22,7 @@ class RingTest {
     Ring ring =
         new Ring(
             IntStream.range(0, starts.size())
-                .mapToObj(i -> new Vnode(new VnodeId(i + 1), starts.get(i), LINEUP))
+                .mapToObj(i -> new Vnode(new VnodeId(i + 1), starts.get(i), LINEUP, null))
                 .toList());
     long hash = Hashing.xxh3_64().hashBytesToLong(name.getBytes(UTF_8));
 

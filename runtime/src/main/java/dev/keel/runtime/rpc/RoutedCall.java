@@ -7,19 +7,25 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request;
+import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One request to a vnode's leader, retried until it is answered or times out. */
+/**
+ * One request to a vnode's leader, retried until it is answered or times out. Each attempt chooses
+ * the vnode anew, since it may have been split.
+ */
 final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
   private final Supplier<? extends Request<R>> request;
-  private final VnodeRoute route;
+  private final Supplier<VnodeRoute> routes;
+  private final VnodeRouter router;
   private final RetryBudget retries;
   private final Callback<R> done;
   private final Timer deadline;
+  private VnodeRoute route;
   private @Nullable Failure lastFailure;
   private int failures;
   private boolean inFlight;
@@ -29,12 +35,15 @@ final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
   RoutedCall(
       Loop loop,
       Supplier<? extends Request<R>> request,
-      VnodeRoute route,
+      Supplier<VnodeRoute> routes,
+      VnodeRouter router,
       RetryBudget retries,
       Duration timeout,
       Callback<R> done) {
     this.request = request;
-    this.route = route;
+    this.routes = routes;
+    this.route = routes.get();
+    this.router = router;
     this.retries = retries;
     this.done = done;
     this.deadline = loop.schedule(timeout, this::expire);
@@ -42,6 +51,7 @@ final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
 
   void attempt() {
     if (!finished) {
+      route = routes.get();
       route.dispatch(this);
     }
   }
@@ -49,25 +59,33 @@ final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
   @Override
   public void sendTo(LeaderHint leader) {
     inFlight = true;
+    Request<R> sent = request.get();
     route.send(
         leader.leader(),
-        request.get(),
+        sent,
         result -> {
           inFlight = false;
           if (result instanceof Result.Failed<R>(var failure) && failure.isTransient()) {
-            retry(leader, failure);
+            retry(leader, sent, failure);
           } else {
             finish(result);
           }
         });
   }
 
-  private void retry(LeaderHint used, Failure failure) {
+  private void retry(LeaderHint used, Request<R> sent, Failure failure) {
     maybeApplied |= !failure.isRefusal();
+    if (failure.redirectsFrom(used.vnode())) {
+      router.reportOtherRing(used.leader(), sent);
+      if (sent instanceof VnodeRequest.ById) {
+        finish(Result.failed(failure)); // Only its caller can divide it among the new vnodes.
+        return;
+      }
+    }
     if (failure.code() == ErrorCode.NOT_LEADER) {
       route.invalidate(used);
       if (failure.redirect() != null) {
-        route.learn(failure.redirect());
+        router.learn(failure.redirect());
       }
     } else {
       lastFailure = failure;
@@ -76,7 +94,10 @@ final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
       route.invalidate(used); // The other side may have a leader by now.
     }
     // Only a route that has since changed, or must be looked up anyway, is tried without a pause.
-    failures = used.equals(route.leader()) ? Math.max(2, failures + 1) : 1;
+    failures =
+        used.equals(route.leader()) || failure.redirectsFrom(used.vnode())
+            ? Math.max(2, failures + 1)
+            : 1;
     retries.after(failures, this::attempt);
   }
 

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class VnodeRouter {
   private @Nullable ClusterMap map;
   private Runnable onLost = () -> {};
   private Runnable onNewTerm = () -> {};
+  private BiConsumer<DiskId, Request<?>> onOtherRing = (broker, request) -> {};
 
   public VnodeRouter(Loop loop, ConnectionPool connections, RetryBudget retries) {
     this.loop = loop;
@@ -94,6 +96,14 @@ public final class VnodeRouter {
     onNewTerm = listener;
   }
 
+  /**
+   * Sets the listener for when a broker gives a request to another vnode than this process did. One
+   * of the two has yet to learn of a split.
+   */
+  public void onOtherRing(BiConsumer<DiskId, Request<?>> listener) {
+    onOtherRing = listener;
+  }
+
   public Ring ring() {
     return requireNonNull(map, "The router has not been told of a cluster.").ring();
   }
@@ -106,18 +116,22 @@ public final class VnodeRouter {
 
   /** Tries until there is an answer that is not transient, or {@code timeout} has passed. */
   public <R> void call(VnodeRequest<R> request, Duration timeout, Callback<R> done) {
-    call(request.vnodeIn(ring()), request, timeout, done);
+    callRebuilding(() -> request.vnodeIn(ring()), () -> request, timeout, done);
   }
 
   /** The same, for any request and any Raft group, the root included. */
   public <R> void call(VnodeId vnode, Request<R> request, Duration timeout, Callback<R> done) {
-    callRebuilding(vnode, () -> request, timeout, done);
+    callRebuilding(() -> vnode, () -> request, timeout, done);
   }
 
-  /** The same, for a request that is made anew for each attempt, once its leader is known. */
+  /** The same, for a vnode and a request that are chosen anew for each attempt. */
   public <R> void callRebuilding(
-      VnodeId vnode, Supplier<? extends Request<R>> request, Duration timeout, Callback<R> done) {
-    new RoutedCall<>(loop, request, route(vnode), retries, timeout, done).attempt();
+      Supplier<VnodeId> vnode,
+      Supplier<? extends Request<R>> request,
+      Duration timeout,
+      Callback<R> done) {
+    new RoutedCall<>(loop, request, () -> route(vnode.get()), this, retries, timeout, done)
+        .attempt();
   }
 
   /**
@@ -142,6 +156,10 @@ public final class VnodeRouter {
 
   void reportNewTerm() {
     onNewTerm.run();
+  }
+
+  void reportOtherRing(DiskId broker, Request<?> request) {
+    onOtherRing.accept(broker, request);
   }
 
   void reportLost() {

@@ -13,6 +13,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.MemberState;
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -48,7 +49,6 @@ import org.jspecify.annotations.Nullable;
  * higher yields.
  */
 public final class ClusterInitializer {
-  private static final int MAX_VNODES = 4_096;
 
   private final Loop loop;
   private final MemberList members;
@@ -86,8 +86,8 @@ public final class ClusterInitializer {
   }
 
   public void initializeHere(Init init, Callback<ClusterMap> done) {
-    if (init.vnodes() < 1 || init.vnodes() > MAX_VNODES) {
-      done.refuse(ErrorCode.BAD_REQUEST, "A cluster has from 1 to " + MAX_VNODES + " vnodes.");
+    if (init.vnodes() < 1 || init.vnodes() > Ring.MAX_VNODES) {
+      done.refuse(ErrorCode.BAD_REQUEST, "A cluster has from 1 to " + Ring.MAX_VNODES + " vnodes.");
     } else if (init.maxRecordBytes() < 1
         || init.maxRecordBytes() > ClusterMap.HIGHEST_MAX_RECORD_BYTES) {
       done.refuse(

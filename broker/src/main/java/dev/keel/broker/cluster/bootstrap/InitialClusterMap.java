@@ -38,7 +38,8 @@ public final class InitialClusterMap {
                     new Vnode(
                         new VnodeId(i + 1),
                         Long.MIN_VALUE + i * arc,
-                        ReplicaSet.initial(roundRobin(i, copysets))))
+                        ReplicaSet.initial(roundRobin(i, copysets)),
+                        null))
             .toList();
     List<DiskId> root = new ZoneRule(roster).selectRoot(copysets.circle().reversed());
 

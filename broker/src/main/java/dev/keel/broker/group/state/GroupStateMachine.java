@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The replicated state machine for all the consumer groups of one vnode. */
 public final class GroupStateMachine {
@@ -160,6 +161,26 @@ public final class GroupStateMachine {
       highestDeleted = seen.next().isAfter(highestDeleted) ? seen.next() : highestDeleted;
     }
     return Result.ok(Done.DONE);
+  }
+
+  /** One side of a vnode's split: the chosen groups, and the counters, which go to both sides. */
+  public GroupStateMachine select(Predicate<GroupName> chosen) {
+    GroupStateMachine side = new GroupStateMachine();
+    save(
+        item -> {
+          boolean taken =
+              switch (item) {
+                case GroupSnapshotItem.GroupEntry(var group) -> chosen.test(group.name());
+                case GroupSnapshotItem.MissedHeartbeat(var change) ->
+                    !(change instanceof MissedHeartbeatRecord.OfMember about)
+                        || chosen.test(about.memberRef().group());
+                case GroupSnapshotItem.Counters counters -> true;
+              };
+          if (taken) {
+            side.restore(item);
+          }
+        });
+    return side;
   }
 
   public void save(Consumer<GroupSnapshotItem> out) {

@@ -2,6 +2,7 @@ package dev.keel.broker.raft.node;
 
 import dev.keel.broker.raft.context.PauseExcludingClock;
 import dev.keel.broker.raft.context.ReplicaSetView;
+import dev.keel.broker.raft.log.SeededRaftLog;
 import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.broker.raft.message.RaftRpc.PreVote;
 import dev.keel.broker.raft.message.RaftRpc.RequestPreVote;
@@ -40,7 +41,9 @@ public final class ElectionPriority {
     this.clock = clock;
     this.node = node;
     List<ReplicaIncarnation> hosts = replicaSetView.replicaSet().hosts();
-    if (!hosts.getFirst().equals(replicaSetView.self())) {
+    // Clients are waiting for a seeded group, so it does not wait for a replica that may be down.
+    if (!hosts.getFirst().equals(replicaSetView.self())
+        && !SeededRaftLog.endsAtSeed(node.lastEntry())) {
       awaitedSinceStart.addAll(hosts);
       headStartUntilMillis = clock.millis() + HEAD_START_MILLIS;
     }

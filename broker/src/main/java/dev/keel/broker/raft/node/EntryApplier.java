@@ -13,6 +13,7 @@ import dev.keel.runtime.Network;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,12 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
   public EntryApplier(Codec<C> codec, StateMachine<C, R> machine) {
     this.codec = codec;
     this.machine = machine;
+  }
+
+  /** The chunks of the snapshot with which a new group's log begins. */
+  public static List<Bytes> firstSnapshot(List<Bytes> stateChunks) {
+    Bytes header = Codec.of(SnapshotHeader.class).encode(new SnapshotHeader(null));
+    return Stream.concat(Stream.of(header), stateChunks.stream()).toList();
   }
 
   /** The latest move that has been committed. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -449,6 +450,31 @@ public final class TopicStateMachine {
   private static Failure noSuchTopic(TopicName name) {
     return Failure.refused(
         ErrorCode.NO_SUCH_TOPIC, "There is no topic '" + name + "': create it first.");
+  }
+
+  /**
+   * One side of a vnode's split: the chosen topics, which are shared and not copied. The counters
+   * go to both sides, so that they keep rising for every name.
+   *
+   * @param withDeleted whether this side takes the replica tasks of deleted topics, which have no
+   *     name
+   */
+  public TopicStateMachine select(Predicate<TopicName> chosen, boolean withDeleted) {
+    TopicStateMachine side = new TopicStateMachine();
+    side.layoutVersion = layoutVersion;
+    side.deletions = deletions;
+    all().stream().filter(topic -> chosen.test(topic.name())).forEach(side::add);
+    orphans.all().stream().filter(tail -> chosen.test(tail.topic())).forEach(side.orphans::add);
+    for (DiskId replica : replicaTasks.replicasWithTasks()) {
+      replicaTasks.tasksOf(replica).stream()
+          .filter(
+              task ->
+                  find(task.id().topic()) == null
+                      ? withDeleted
+                      : side.find(task.id().topic()) != null)
+          .forEach(task -> side.replicaTasks.add(replica, task));
+    }
+    return side;
   }
 
   public void save(Consumer<TopicSnapshotItem> out) {

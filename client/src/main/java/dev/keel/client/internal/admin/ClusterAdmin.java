@@ -13,6 +13,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.DecodedCursor;
@@ -48,11 +49,14 @@ import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeRequest.ListGroups;
 import dev.keel.protocol.wire.VnodeRequest.ListTopics;
 import dev.keel.protocol.wire.VnodeRequest.Listing;
+import dev.keel.protocol.wire.VnodeStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -86,6 +90,10 @@ public final class ClusterAdmin {
     return session.submit(session::view);
   }
 
+  public CompletableFuture<ClusterView> freshView() {
+    return session.submit(session::freshView);
+  }
+
   /**
    * A view in which to look up the names of a topic's brokers. If the cached view lacks one of the
    * topic's disks, a fresh view is requested; if that request fails, the cached view is returned.
@@ -112,6 +120,45 @@ public final class ClusterAdmin {
             session.freshView(
                 done.delegateFailure(
                     view -> new ClusterStatusQuery(view, done).begin(session.router()))));
+  }
+
+  /** Halves the vnode with the most topics and groups, and gives the new number of vnodes. */
+  public CompletableFuture<Integer> splitFullestVnode() {
+    return clusterStatus()
+        .thenCompose(
+            status -> {
+              VnodeStatus fullest =
+                  status.vnodes().stream()
+                      .max(Comparator.comparingInt(vnode -> vnode.topics() + vnode.groups()))
+                      .orElseThrow(
+                          () ->
+                              KeelException.refused(
+                                  ErrorCode.UNAVAILABLE,
+                                  "No vnode has a leader: check that a majority of the brokers is up."));
+              return splitVnode(status.view().map().ring(), fullest.leader().vnode());
+            });
+  }
+
+  /** Halves the arc that a vnode has in this ring, unless that has been done since. */
+  public CompletableFuture<Integer> splitVnode(Ring ring, VnodeId vnode) {
+    Vnode parent = ring.find(vnode).orElseThrow();
+    return session.submit(
+        done ->
+            session.view(
+                done.delegateFailure(
+                    view -> new VnodeSplitSeries(session, ring, List.of(parent), done).begin())));
+  }
+
+  /** Doubles the vnodes, and gives their new number. After a failure, some may have been split. */
+  public CompletableFuture<Integer> splitAllVnodes() {
+    return session.submit(
+        done ->
+            session.freshView(
+                done.delegateFailure(
+                    view -> {
+                      Ring ring = view.map().ring();
+                      new VnodeSplitSeries(session, ring, ring.vnodes(), done).begin();
+                    })));
   }
 
   /** Succeeds too if the topic exists with these very settings. */
@@ -311,22 +358,9 @@ public final class ClusterAdmin {
     return session.submit(done -> session.call(request, done));
   }
 
-  private CompletableFuture<List<String>> list(Function<VnodeId, VnodeRequest<Listing>> request) {
-    return session.submit(
-        done ->
-            session.view(
-                done.delegateFailure(
-                    view ->
-                        Gather.<Vnode, Listing>all(
-                            view.map().ring().vnodes(),
-                            (vnode, listed) -> session.call(request.apply(vnode.id()), listed),
-                            done.delegateFailure(
-                                listings ->
-                                    done.ok(
-                                        listings.stream()
-                                            .flatMap(listing -> listing.names().stream())
-                                            .sorted()
-                                            .toList()))))));
+  private CompletableFuture<List<String>> list(
+      BiFunction<VnodeId, Long, VnodeRequest<Listing>> request) {
+    return session.submit(done -> new NameListing(session, request, done).begin());
   }
 
   private void status(GroupDescription group, Callback<GroupStatus> done) {

@@ -32,7 +32,8 @@ public record ClusterStatus(ClusterView view, @Nullable RootStatus root, List<Vn
     long wholeVnodes = vnodes.stream().filter(this::isFullyReplicated).count();
     int shortRoot = root != null && root.votersCaughtUp() && areServing(VnodeId.ROOT) ? 0 : 1;
     int silent = root == null ? 0 : root.unresponsive().size();
-    return segments + map.ring().vnodes().size() - (int) wholeVnodes + shortRoot + silent;
+    int allVnodes = Math.max(map.ring().vnodes().size(), root == null ? 0 : root.vnodes());
+    return segments + allVnodes - (int) wholeVnodes + shortRoot + silent;
   }
 
   /**

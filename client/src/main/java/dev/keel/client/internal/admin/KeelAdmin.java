@@ -70,6 +70,16 @@ public final class KeelAdmin implements Admin {
     return admin.deleteGroup(group);
   }
 
+  @Override
+  public CompletableFuture<Integer> splitFullestVnode() {
+    return admin.splitFullestVnode();
+  }
+
+  @Override
+  public CompletableFuture<Integer> splitAllVnodes() {
+    return admin.splitAllVnodes();
+  }
+
   private static TopicInfo topicInfo(TopicDescription topic) {
     return new TopicInfo(
         topic.name().value(), topic.settings(), topic.ranges().size(), topic.offline().size());

@@ -167,7 +167,7 @@ final class MemberCommits {
     }
     CommitWithCurrentToken request = new CommitWithCurrentToken(cursor);
     session.callRebuilding(
-        memberSession.vnode(),
+        memberSession::vnode,
         request,
         Callback.of(
             ok -> {

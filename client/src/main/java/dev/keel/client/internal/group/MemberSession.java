@@ -6,6 +6,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cursor.DecodedCursor;
@@ -31,7 +32,7 @@ final class MemberSession {
   private final Heartbeats heartbeats;
   private final PollDispatcher dispatcher;
   private final MemberRef memberRef;
-  private final VnodeId vnode;
+  private final long groupHash;
   private final Runnable onExpired;
   private final AssignmentSync assignmentSync;
   private final MemberCommits commits;
@@ -59,7 +60,7 @@ final class MemberSession {
     this.assignment = assignment;
     this.issuer = DecodedCursor.Issuer.of(memberRef, assignment.token().generation());
     this.beat = new Heartbeat.Beat(memberRef, assignment.token().generation());
-    this.vnode = session.vnodeOf(group);
+    this.groupHash = Ring.hashOf(group.value());
     this.revoking = assignment.isRevoking();
     this.streamTerm = token().term();
     this.onExpired = onExpired;
@@ -73,6 +74,7 @@ final class MemberSession {
   }
 
   void begin() {
+    checkVnode(assignment);
     heartbeats.add(this);
     assignment.topics().forEach(share -> read(share, KeySet.NONE));
     commits.releaseIfDue();
@@ -92,7 +94,7 @@ final class MemberSession {
   }
 
   VnodeId vnode() {
-    return vnode;
+    return session.vnodeOf(groupHash);
   }
 
   Heartbeat.Beat beat() {
@@ -127,7 +129,7 @@ final class MemberSession {
   /** Reopens the member's streams if the term has changed, and says whether it has. */
   boolean followTerm() {
     Term latest = token().term();
-    if (!latest.isAfter(streamTerm)) {
+    if (latest.equals(streamTerm)) {
       return false;
     }
     streamTerm = latest;
@@ -173,11 +175,23 @@ final class MemberSession {
   }
 
   private @Nullable LeaderHint lastLeader() {
-    return session.router().lastKnown(vnode);
+    return session.router().lastKnown(vnode());
+  }
+
+  /**
+   * A broker that leads both halves of a split vnode answers for either, with no redirect. Then
+   * only the answer's term shows that this client is following the terms of the wrong vnode.
+   */
+  private void checkVnode(Assignment answer) {
+    LeaderHint leader = lastLeader();
+    if (leader != null && !leader.term().equals(answer.token().term())) {
+      session.recheckVnode(groupHash, leader.leader());
+    }
   }
 
   /** An answer of an earlier term than has been {@link #accepted} since has nothing new in it. */
   private void applyAssignment(Assignment answer) {
+    checkVnode(answer);
     Assignment old = assignment;
     Assignment next = old.token().isAfter(answer.token()) ? old : answer;
     assignment = next;

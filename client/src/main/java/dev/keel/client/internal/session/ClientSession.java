@@ -6,15 +6,13 @@ import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.wire.GroupRequest;
 import dev.keel.protocol.wire.RequestTimeouts;
-import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
@@ -71,6 +69,12 @@ public final class ClientSession {
     this.router = new VnodeRouter(loop, connections, retries);
     connections.listen(discovery);
     router.onLost(discovery::refresh);
+    router.onOtherRing(
+        (broker, request) -> {
+          if (request instanceof VnodeRequest<?> named && !(named instanceof VnodeRequest.ById)) {
+            discovery.recheck(named.lastHash(), broker);
+          }
+        });
   }
 
   /** Runs an operation on the loop. A {@link KeelException} that it throws fails the future. */
@@ -129,24 +133,37 @@ public final class ClientSession {
 
   public <R> void call(VnodeRequest<R> request, Duration limit, Callback<R> done) {
     long startNanos = loop.nanoTime();
-    Callback<VnodeId> found =
-        done.delegateFailure(
-            vnode ->
-                router.call(
-                    vnode,
-                    request,
-                    limit.minusNanos(loop.nanoTime() - startNanos),
-                    Callback.of(done::ok, failure -> done.fail(discovery.explain(failure)))));
-    switch (request) {
-      case TopicRequest<R> aboutTopic -> discovery.findVnode(aboutTopic.topic().value(), found);
-      case GroupRequest<R> aboutGroup -> discovery.findVnode(aboutGroup.group().value(), found);
-      case VnodeRequest.ById<R> byId -> view(done.delegateFailure(view -> found.ok(byId.vnode())));
+    Consumer<Supplier<VnodeId>> send =
+        vnode -> route(vnode, () -> request, limit.minusNanos(loop.nanoTime() - startNanos), done);
+    if (request instanceof VnodeRequest.ById<R> byId) {
+      view(done.delegateFailure(view -> send.accept(byId::vnode)));
+    } else {
+      long hash = request.lastHash();
+      discovery.findVnode(
+          hash, done.delegateFailure(found -> send.accept(() -> discovery.vnodeOf(hash))));
     }
   }
 
-  /** The vnode of a group that this client has called. */
-  public VnodeId vnodeOf(GroupName group) {
-    return discovery.vnodeOf(group.value());
+  private <R> void route(
+      Supplier<VnodeId> vnode,
+      Supplier<VnodeRequest<R>> request,
+      Duration limit,
+      Callback<R> done) {
+    router.callRebuilding(
+        vnode,
+        request,
+        limit,
+        Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))));
+  }
+
+  /** The vnode of a hash on the ring that this client has called. A split may change it. */
+  public VnodeId vnodeOf(long hash) {
+    return discovery.vnodeOf(hash);
+  }
+
+  /** Asks again for the vnode of such a hash, at a broker that seems to know of a split. */
+  public void recheckVnode(long hash, DiskId broker) {
+    discovery.recheck(hash, broker);
   }
 
   /** The cluster's limit, which is known once any call has been answered. */
@@ -159,12 +176,8 @@ public final class ClientSession {
    * must have a cluster view already.
    */
   public <R> void callRebuilding(
-      VnodeId vnode, Supplier<VnodeRequest<R>> request, Callback<R> done) {
-    router.callRebuilding(
-        vnode,
-        request,
-        REQUEST_TIMEOUT,
-        Callback.of(done::ok, failure -> done.fail(discovery.explain(failure))));
+      Supplier<VnodeId> vnode, Supplier<VnodeRequest<R>> request, Callback<R> done) {
+    route(vnode, request, REQUEST_TIMEOUT, done);
   }
 
   /** The cached cluster view, which is fetched if there is none yet. */

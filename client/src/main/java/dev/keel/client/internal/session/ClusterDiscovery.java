@@ -6,7 +6,6 @@ import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Routes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
@@ -24,8 +23,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -61,7 +62,12 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
   private final Set<DiskId> wantedBrokers = new LinkedHashSet<>();
   private final Set<DiskId> everWanted = new HashSet<>();
   private final Set<DiskId> down = new HashSet<>();
+
+  /** One hash for each vnode that may have been split. The answer corrects a whole arc. */
+  private final Map<VnodeId, Long> doubted = new LinkedHashMap<>();
+
   private final Deferred asking;
+  private @Nullable DiskId betterInformed;
   private @Nullable Routes latest;
   private @Nullable ClusterView view;
   private Duration gap = SHORTEST_GAP;
@@ -76,11 +82,8 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     this.asking = new Deferred(session.loop(), this::askForRoutes);
   }
 
-  /**
-   * Finds the vnode that owns the topic or group of this name, after which the router can reach it.
-   */
-  void findVnode(String name, Callback<VnodeId> done) {
-    long hash = Ring.hashOf(name);
+  /** Finds the vnode that owns a hash, after which the router can reach it. */
+  void findVnode(long hash, Callback<VnodeId> done) {
     VnodeId known = table.ownerOf(hash);
     if (known != null) {
       done.ok(known);
@@ -90,9 +93,16 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     }
   }
 
-  /** The vnode of a name that has been found before. */
-  VnodeId vnodeOf(String name) {
-    return requireNonNull(table.ownerOf(Ring.hashOf(name)));
+  /** The vnode of a hash that has been found before. */
+  VnodeId vnodeOf(long hash) {
+    return requireNonNull(table.ownerOf(hash));
+  }
+
+  /** Asks again for the owner of a hash, at a broker that seems to know of a split. */
+  void recheck(long hash, DiskId broker) {
+    doubted.putIfAbsent(vnodeOf(hash), hash);
+    betterInformed = broker;
+    asking.request();
   }
 
   /** Known once any vnode has been found. */
@@ -224,7 +234,8 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
   }
 
   private void askForRoutes() {
-    if (inFlight || (waiting.isEmpty() && wantedBrokers.isEmpty() && !refreshWanted)) {
+    if (inFlight
+        || (waiting.isEmpty() && doubted.isEmpty() && wantedBrokers.isEmpty() && !refreshWanted)) {
       return;
     }
     boolean refreshing = refreshWanted;
@@ -234,14 +245,18 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
         new GetRoutes(
             together(
                 asked.stream().map(Waiter::hash).toList(),
-                refreshing ? table.firstHashes() : Set.of()),
+                together(doubted.values(), refreshing ? table.firstHashes() : Set.of())),
             together(wantedBrokers, refreshing ? down : Set.of()));
     waiting.subList(0, asked.size()).clear();
+    List<DiskId> askFirst =
+        together(Stream.ofNullable(betterInformed).toList(), knownBrokers(!refreshing));
+    doubted.clear();
+    betterInformed = null;
     wantedBrokers.clear();
     refreshWanted = false;
     inFlight = true;
     ask(
-        knownBrokers(!refreshing),
+        askFirst,
         shuffled(seeds),
         request,
         (Routes routes) -> take(routes),

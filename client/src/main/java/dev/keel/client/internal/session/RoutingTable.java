@@ -1,5 +1,7 @@
 package dev.keel.client.internal.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Routes;
 import dev.keel.protocol.cluster.VnodeId;
@@ -13,26 +15,30 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The arcs of the ring, and the brokers, that one client has had a use for. */
+/**
+ * The arcs of the ring, and the brokers, that one client has had a use for. Each hash has the owner
+ * that the latest map gave it. So a hash that a split has taken from a known arc keeps its old
+ * owner, until a broker refuses a request for it.
+ */
 final class RoutingTable {
-  private record KnownArc(Routes.Arc arc, long epoch) {}
+  private record Owner(@Nullable VnodeId vnode, long epoch) {}
 
-  private final NavigableMap<Long, KnownArc> byFirstHash = new TreeMap<>();
+  /** Each owner holds up to the next one's first hash. */
+  private final NavigableMap<Long, Owner> byFirstHash =
+      new TreeMap<>(Map.of(Long.MIN_VALUE, new Owner(null, 0)));
+
   private final Map<DiskId, Routes.BrokerRoute> brokers = new LinkedHashMap<>();
 
   @Nullable VnodeId ownerOf(long hash) {
-    Map.Entry<Long, KnownArc> nearest = byFirstHash.floorEntry(hash);
-    return nearest != null && hash <= nearest.getValue().arc().last()
-        ? nearest.getValue().arc().vnode()
-        : null;
+    return ownerAt(hash).vnode();
   }
 
   Optional<Routes.BrokerRoute> broker(DiskId disk) {
     return Optional.ofNullable(brokers.get(disk));
   }
 
-  Set<Long> firstHashes() {
-    return byFirstHash.keySet();
+  List<Long> firstHashes() {
+    return byFirstHash.keySet().stream().filter(hash -> ownerOf(hash) != null).toList();
   }
 
   Set<DiskId> brokers() {
@@ -44,12 +50,22 @@ final class RoutingTable {
     routes.brokers().forEach(broker -> brokers.put(broker.disk(), broker));
     List<Routes.Arc> taken = new ArrayList<>();
     for (Routes.Arc arc : routes.arcs()) {
-      KnownArc known = byFirstHash.get(arc.first());
-      if (known == null || known.epoch() <= routes.epoch()) {
-        byFirstHash.put(arc.first(), new KnownArc(arc, routes.epoch()));
+      byFirstHash.put(arc.first(), ownerAt(arc.first()));
+      if (arc.last() < Long.MAX_VALUE) {
+        byFirstHash.put(arc.last() + 1, ownerAt(arc.last() + 1));
+      }
+      Owner offered = new Owner(arc.vnode(), routes.epoch());
+      byFirstHash
+          .subMap(arc.first(), true, arc.last(), true)
+          .replaceAll((first, known) -> known.epoch() <= offered.epoch() ? offered : known);
+      if (ownerAt(arc.first()).equals(offered)) {
         taken.add(arc);
       }
     }
     return taken;
+  }
+
+  private Owner ownerAt(long hash) {
+    return requireNonNull(byFirstHash.floorEntry(hash)).getValue();
   }
 }

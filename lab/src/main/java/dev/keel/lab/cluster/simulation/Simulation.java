@@ -6,6 +6,7 @@ import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.simulation.faults.ClientHosts;
+import dev.keel.lab.cluster.simulation.faults.RandomVnodeSplits;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.simulation.faults.SimNemesis;
 import dev.keel.lab.cluster.traffic.HostClients;
@@ -91,12 +92,21 @@ public final class Simulation {
 
     traffic.begin();
     scenario.sites().forEach(clientHosts::open);
+    var vnodeSplits = new RandomVnodeSplits(cluster, scenario.mix(), runLog);
     SimNemesis nemesis =
-        new SimNemesis(cluster, clientHosts, recorder.faults(), runLog, scenario.nemesisProfile());
+        new SimNemesis(
+            cluster,
+            clientHosts,
+            recorder.faults(),
+            runLog,
+            scenario.nemesisProfile(),
+            vnodeSplits);
     nemesis.begin();
+    vnodeSplits.begin();
     world.runFor(scenario.faultPhase());
 
     BooleanSupplier faultsHavePassed = nemesis.endFaults();
+    await("the vnode splits are answered", vnodeSplits.end());
     await("the operator is done", traffic.calm());
     await("the faults have passed", faultsHavePassed);
     await(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.checker.CoverageCase;
 import dev.keel.lab.cluster.simulation.faults.FaultTrigger;
+import dev.keel.lab.cluster.simulation.faults.RandomVnodeSplits;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.simulation.faults.SimFaults;
 import dev.keel.lab.fault.FaultKind;
@@ -28,6 +29,7 @@ class SimulationTest {
     assertThat(report.counts())
         .containsKeys(names("faults", SimFaults.KINDS.toArray(FaultKind[]::new)))
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
+        .containsKeys(names("vnode_splits", RandomVnodeSplits.Moved.values()))
         .containsKeys(names("ambushes", FaultTrigger.values()))
         .containsKeys(
             names(

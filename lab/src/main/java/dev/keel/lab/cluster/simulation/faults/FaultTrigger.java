@@ -35,14 +35,31 @@ public enum FaultTrigger {
   VOTING(
       seen ->
           seen.subject() instanceof RaftRpc.RequestVote || seen.subject() instanceof RaftRpc.Vote),
+  VNODE_SPLIT_ORDERED(VnodeSplitStep.ORDERED),
+  VNODE_SPLIT_PROPOSED(VnodeSplitStep.PROPOSED),
+  VNODE_CHILD_ELECTING(VnodeSplitStep.CHILD_ELECTING),
+  VNODE_CHILD_LEADING(VnodeSplitStep.CHILD_LEADING),
+  VNODE_SPLIT_COMPLETED(VnodeSplitStep.COMPLETED),
   /** Any kind of message that is new to the run. So nothing that is rare goes untried. */
   NOVELTY(seen -> seen.timesBefore() < 2);
 
   @SuppressWarnings("ImmutableEnumChecker") // These lambdas hold no state.
   private final Predicate<ObservedMessage> matcher;
 
+  private final boolean needsVnodeSplit;
+
   FaultTrigger(Predicate<ObservedMessage> matcher) {
     this.matcher = matcher;
+    this.needsVnodeSplit = false;
+  }
+
+  FaultTrigger(VnodeSplitStep step) {
+    this.matcher = seen -> step.equals(seen.subject());
+    this.needsVnodeSplit = true;
+  }
+
+  boolean needsVnodeSplit() {
+    return needsVnodeSplit;
   }
 
   boolean isAt(ObservedMessage seen) {

@@ -21,6 +21,7 @@ final class MessageObserver {
   private record Asked(Transmission sent, Request<?> request) {}
 
   private final List<Consumer<ObservedMessage>> listeners = new CopyOnWriteArrayList<>();
+  private final VnodeSplitStep.Detector splitSteps = new VnodeSplitStep.Detector();
   private final Map<CallId, Asked> unanswered = new HashMap<>();
   private final Map<Class<?>, Integer> counts = new HashMap<>();
 
@@ -52,7 +53,9 @@ final class MessageObserver {
     if (listeners.isEmpty()) {
       return;
     }
-    switch (Frame.CODEC.decode(sent.frame())) {
+    Frame frame = Frame.CODEC.decode(sent.frame());
+    splitSteps.stepOf(frame).ifPresent(step -> report(sent, step, null));
+    switch (frame) {
       case Frame.Call(long id, Request<?> request) -> {
         unanswered.put(new CallId(sent.connection(), id), new Asked(sent, request));
         report(sent, request, null);

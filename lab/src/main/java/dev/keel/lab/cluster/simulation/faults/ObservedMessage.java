@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A decoded message on the simulated network.
  *
- * @param subject a request, a notice or a Raft message
+ * @param subject a request, a notice, a Raft message, or the {@link VnodeSplitStep} that one of
+ *     those shows
  * @param call if this is an ok answer, the frame that asked for it
  * @param timesBefore how many of its kind have been sighted
  */

@@ -24,6 +24,7 @@ public final class SimNemesis {
   private final QuietPeriod quietPeriod;
   private final DiskDamageLimit diskDamageLimit;
   private final FaultDispatcher faultDispatcher;
+  private final RandomVnodeSplits vnodeSplits;
   private SimBroker lastVictim;
 
   public SimNemesis(
@@ -31,7 +32,8 @@ public final class SimNemesis {
       ClientHosts clientHosts,
       FaultLog log,
       RunLog runLog,
-      NemesisProfile nemesisProfile) {
+      NemesisProfile nemesisProfile,
+      RandomVnodeSplits vnodeSplits) {
     World world = cluster.world();
     this.random = new RandomChoices(world.random());
     this.context =
@@ -46,6 +48,7 @@ public final class SimNemesis {
             log,
             runLog);
     this.nemesisProfile = nemesisProfile;
+    this.vnodeSplits = vnodeSplits;
     this.quietPeriod = new QuietPeriod(context);
     this.diskDamageLimit = new DiskDamageLimit(context);
     this.faultDispatcher = new FaultDispatcher(context, quietPeriod, diskDamageLimit);
@@ -118,6 +121,9 @@ public final class SimNemesis {
   private void awaitTrigger() {
     FaultTrigger trigger = random.any(nemesisProfile.triggers());
     context.onMessage(trigger::isAt, LONGEST_WAIT, seen -> injectAtTrigger(trigger, seen.sent()));
+    if (trigger.needsVnodeSplit()) {
+      vnodeSplits.splitOne();
+    }
     if (random.oneIn(2)) {
       context.clientHosts().burst();
     }

@@ -80,7 +80,8 @@ class FrameLimitTest {
 
   @Test
   void anAnswer() {
-    Failure failure = failureOf(new ListTopics(new VnodeId(Network.MAX_FRAME_BYTES)));
+    Failure failure =
+        failureOf(new ListTopics(new VnodeId(Network.MAX_FRAME_BYTES), Long.MIN_VALUE));
 
     assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(failure.outcome()).isEqualTo(Outcome.UNKNOWN);
@@ -94,7 +95,9 @@ class FrameLimitTest {
         () -> {
           connections.call(ADDRESS, request, Callback.of(answer -> {}, failures::add));
           connections.call(
-              ADDRESS, new ListTopics(new VnodeId(1)), Callback.of(answers::add, failures::add));
+              ADDRESS,
+              new ListTopics(new VnodeId(1), Long.MIN_VALUE),
+              Callback.of(answers::add, failures::add));
         });
     world.runUntil(() -> failures.size() + answers.size() == 2);
     assertThat(answers).hasSize(1);

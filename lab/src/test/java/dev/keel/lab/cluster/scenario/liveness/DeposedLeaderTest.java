@@ -20,13 +20,14 @@ class DeposedLeaderTest {
     var sleeper = cluster.leaderFor("arrivals");
     var vnode = cluster.await(cluster.admin().view()).map().ring().ownerOf("arrivals");
     var probe = new RawClient(cluster);
-    assertThat(cluster.await(probe.send(sleeper, new ListTopics(vnode))).names()).isEmpty();
+    assertThat(cluster.await(probe.send(sleeper, new ListTopics(vnode, Long.MIN_VALUE))).names())
+        .isEmpty();
 
     sleeper.machine().pause();
     cluster.isolate(sleeper);
     cluster.createTopic("arrivals");
     var description = probe.send(sleeper, new DescribeTopic(new TopicName("arrivals")));
-    var listing = probe.send(sleeper, new ListTopics(vnode));
+    var listing = probe.send(sleeper, new ListTopics(vnode, Long.MIN_VALUE));
     cluster.runFor(Duration.ofMillis(50));
     sleeper.machine().resume();
 

@@ -42,8 +42,8 @@ import org.junit.jupiter.api.Test;
 /** What a server and its connections do when there is more work than time. */
 class BusyServerTest {
   private static final Address ADDRESS = new Address("server", 7400);
-  private static final Request<Listing> WORK = new ListTopics(new VnodeId(1));
-  private static final Request<Listing> URGENT = new ListGroups(new VnodeId(1));
+  private static final Request<Listing> WORK = new ListTopics(new VnodeId(1), Long.MIN_VALUE);
+  private static final Request<Listing> URGENT = new ListGroups(new VnodeId(1), Long.MIN_VALUE);
   private static final Request<Produce.Appended> ENDLESS =
       new Produce(
           new SegmentId(new TopicId(1), 1),

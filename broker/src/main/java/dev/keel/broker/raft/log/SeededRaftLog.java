@@ -1,0 +1,36 @@
+package dev.keel.broker.raft.log;
+
+import dev.keel.common.Bytes;
+import dev.keel.protocol.cluster.ReplicaIncarnation;
+import dev.keel.protocol.cluster.ReplicaSet;
+import dev.keel.protocol.cluster.Term;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.log.SnapshotEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The Raft log of a group that begins with a state, and not empty: one snapshot, at index 1. */
+public final class SeededRaftLog {
+  private static final long INDEX = 1;
+
+  private SeededRaftLog() {}
+
+  public static List<Bytes> of(
+      ReplicaIncarnation owner, ReplicaSet replicaSet, Term term, List<Bytes> chunks) {
+    int raftTerm = Math.toIntExact(term.value());
+    RaftConfiguration voters = RaftConfiguration.initial(replicaSet.initialVoters());
+    List<RaftLogRecord> records = new ArrayList<>();
+    records.add(new RaftLogRecord.Opened(owner));
+    records.add(new RaftLogRecord.TermAndVote(raftTerm, null));
+    for (int i = 0; i < chunks.size(); i++) {
+      records.add(
+          new RaftLogRecord.Chunk(INDEX, raftTerm, i, chunks.size(), voters, chunks.get(i)));
+    }
+    return records.stream().map(RaftLogRecord.CODEC::encode).toList();
+  }
+
+  /** Whether a log that ends with this entry holds its seed and nothing more. */
+  public static boolean endsAtSeed(BaseLogEntry last) {
+    return last instanceof SnapshotEntry && last.getIndex() == INDEX;
+  }
+}
