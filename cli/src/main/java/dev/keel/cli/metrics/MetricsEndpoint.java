@@ -62,7 +62,7 @@ public final class MetricsEndpoint {
         });
   }
 
-  PrometheusRegistry registry() {
+  public PrometheusRegistry registry() {
     return registry;
   }
 
