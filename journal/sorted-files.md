@@ -1,7 +1,7 @@
 # Sorted files, found by span and merged in tiers
 
 Sorting, checkpoints and the width of a merge have since changed: see [batches-as-bytes.md](batches-as-bytes.md) and
-[writing-once.md](writing-once.md).
+[writing-once.md](writing-once.md), and so have the merge policy and the catalog: see [storage-after-a-year.md](storage-after-a-year.md).
 
 ## The problem
 

@@ -1,0 +1,50 @@
+# Storage after a year
+
+## The problem
+
+A Tidewater broker takes 250 GB a day, in about 5,800 segment copies, and deletes nothing by default. A test that made as many files as that, but tiny, showed four costs that grew with age:
+
+- Sorted files with long runs were never merged, so there were 58,000 for each terabyte.
+- A read of a quiet segment stepped through every file of the segment's life.
+- A deletion copied the list of files for each dead copy, and wrote a checkpoint for each dead file.
+- Every copy was a set of objects in both catalogs, and was written in every checkpoint.
+
+## What was built (2493efc7)
+
+- **Files merge by age.** The newest 1,024 merge in tiers of 16, unless they retain a journal file. Older ones merge by size alone, up to 2 GiB, so their number follows from the bytes stored.
+  Only neighbours merge, so retention still drops whole files. A Tidewater record is written to the journal, a sorted file and two merged files.
+- **A copy remembers its gaps** (`AppendGaps`): where the broker took 1 GiB between two of its appends. A read searches only the files between two gaps.
+- **Dead bytes are kept beside the file set**, with a queue of the files that a deletion has touched. Retired files wait for one checkpoint, a second later at most.
+- **Complete and deleted copies move to catalog files**: sorted, immutable, merged by size, and held in memory as bytes that both catalogs share.
+
+These were set aside without being built:
+
+| Option | Why not |
+|---|---|
+| Merging without a largest size | The free space needed to rewrite a file, and the cost of deleting a little of it, would grow with age. |
+| A Bloom filter for each file | Memory for each segment in each file, and a search that is still linear. |
+| Index files over runs of sorted files | Logarithmic, but a third kind of file to merge, scrub and repair, for segments that are rare. |
+| Catalog rows read from disk on demand | Fences and ends are answered within a turn. Every caller would have become asynchronous. |
+
+## Numbers
+
+`keel-lab age --days 1,40,120,240,365` at 6b6d0d9d, one run, on a 32-core machine whose load average was over 20, so times are only indicative ([raw](results/age.jsonl), [plot](../docs/aging.svg)).
+
+| Days | Sorted files | Copies | Heap, MiB | Longest turn, ms | Restart, s | Slowest cold read, ms | Open files | Deleting half: s, checkpoints, refusals |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 1,149 | 5,760 | 7 | 34 | 1.1 | 47 | 36 | 14, 9, 0 |
+| 40 | 6,024 | 230,400 | 20 | 47 | 2.4 | 108 | 36 | 18, 13, 0 |
+| 365 | 46,649 | 2,102,400 | 113 | 22 | 2.3 | 63 | 38 | 107, 129, 0 |
+
+## Limits
+
+- **Memory and the restart are still linear in age**, at about 50 bytes a copy, and so is the checkpoint's list of files. The journal's scrub lists the directory once a minute.
+- The tool measures the storage engine alone, and the turns of its data loop. The compaction thread blocks on the disk by design.
+- The tool's number of files is worked out from the policy, which `AgingTest` checks at a small scale. Its files have small indexes, so real ones take longer to count and to delete.
+  Their blocks were not in the page cache, but the directory, the checkpoint and the catalog files were.
+- A segment that is never rolled, and has over 256 gaps, may have a few hundred files searched for one read after a year.
+- A merge of retained journal files reads each once for every dense segment in it. It may not keep up with a firehose that never pauses and deletes nothing.
+
+## A wrong guess
+
+Deleting ten files a second, whatever their size, had seemed harmless. Once more files were merged, a test's space came back late. The pause now follows the file's size.
