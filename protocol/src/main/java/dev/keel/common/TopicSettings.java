@@ -1,7 +1,5 @@
 package dev.keel.common;
 
-import java.time.Duration;
-
 /**
  * What an operator may choose about a topic.
  *
@@ -10,7 +8,8 @@ import java.time.Duration;
  * @param retentionBytes how much history is kept at least, once there is that much, or {@link
  *     #UNLIMITED}
  * @param segmentBytes the size at which a segment is rolled
- * @param segmentMillis the age at which a segment that is still being written is rolled
+ * @param segmentMillis the age at which a segment that is still being written is rolled, or {@link
+ *     #UNLIMITED}
  */
 public record TopicSettings(
     int minRanges,
@@ -21,9 +20,12 @@ public record TopicSettings(
   public static final long UNLIMITED = 0;
   public static final int MAX_RANGES = 1024;
 
-  /** Nothing is deleted unless someone asks for that. */
+  /**
+   * Nothing is deleted unless someone asks for that, and a segment is rolled for its age only as
+   * often as the retention needs.
+   */
   public static final TopicSettings DEFAULT =
-      new TopicSettings(1, UNLIMITED, UNLIMITED, 128 << 20, Duration.ofHours(1).toMillis());
+      new TopicSettings(1, UNLIMITED, UNLIMITED, 128 << 20, UNLIMITED);
 
   public TopicSettings {
     require(minRanges >= 1 && minRanges <= MAX_RANGES, "minRanges must be from 1 to " + MAX_RANGES);
@@ -36,7 +38,9 @@ public record TopicSettings(
     require(
         segmentBytes >= 1024 && segmentBytes <= 1L << 30,
         "A segment's size must be from 1 KiB to 1 GiB");
-    require(segmentMillis >= 1000, "A segment's age must be at least a second");
+    require(
+        segmentMillis == UNLIMITED || segmentMillis >= 1000,
+        "A segment's age must be at least a second, or 0 for no limit");
   }
 
   public TopicSettings withMinRanges(int count) {
@@ -58,9 +62,8 @@ public record TopicSettings(
 
   /** The age at which to roll, which retention may lower likewise. */
   public long rollAtMillis() {
-    return retentionMillis == UNLIMITED
-        ? segmentMillis
-        : Math.min(segmentMillis, retentionMillis / 2);
+    long asked = segmentMillis == UNLIMITED ? Long.MAX_VALUE : segmentMillis;
+    return retentionMillis == UNLIMITED ? asked : Math.min(asked, retentionMillis / 2);
   }
 
   private static void require(boolean holds, String rule) {

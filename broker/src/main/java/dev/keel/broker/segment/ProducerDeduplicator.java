@@ -33,6 +33,9 @@ final class ProducerDeduplicator {
   /** Keeps the segment's copy summary small enough to be sealed, however long the roll takes. */
   private static final int MAX_PRODUCERS = 2 * ROLL_AT_PRODUCERS;
 
+  /** A range may remember so many producers that have gone, without being rolled to expire them. */
+  private static final int MAX_TRANSIENT_PRODUCERS = 64;
+
   private static final Failure PRODUCER_STATE_EVICTED =
       Failure.unknown(
           ErrorCode.CONFLICT,
@@ -52,6 +55,9 @@ final class ProducerDeduplicator {
 
   private int namedProducers;
 
+  /** How many producers are both inherited and accepted. */
+  private int continuingProducers;
+
   ProducerDeduplicator(
       KeyRange keys, ProducerTable inherited, int maxRecordBytes, long openedMillis) {
     this.openedMillis = openedMillis;
@@ -63,11 +69,13 @@ final class ProducerDeduplicator {
 
   /**
    * Whether the segment should be rolled: before new producers have to be refused, or so that idle
-   * named producers expire, which they do only at a seal.
+   * producers expire, which they do only at a seal.
    */
   boolean needsRoll(long nowMillis) {
+    int transientProducers = inherited.entries().size() + accepted.size() - 2 * continuingProducers;
     return accepted.size() >= ROLL_AT_PRODUCERS
-        || (namedProducers >= ProducerTable.MAX_PRODUCERS
+        || ((transientProducers > MAX_TRANSIENT_PRODUCERS
+                || namedProducers >= ProducerTable.MAX_PRODUCERS)
             && nowMillis - openedMillis >= ProducerTable.MAX_AGING_PER_SEGMENT.toMillis());
   }
 
@@ -95,6 +103,8 @@ final class ProducerDeduplicator {
       NewRecords newRecords = dropDuplicates(request, hashes, last);
       accepted.put(request.producer(), Math.max(last, request.sequences()[hashes.length - 1]));
       namedProducers += newName ? 1 : 0;
+      continuingProducers +=
+          last == 0 && inherited.entries().containsKey(request.producer()) ? 1 : 0;
       meter.add(hashes, request.records().length());
       return Result.ok(newRecords);
     } catch (KeelException e) {

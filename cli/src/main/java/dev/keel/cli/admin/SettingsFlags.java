@@ -37,7 +37,7 @@ final class SettingsFlags {
   @Option(
       names = "--segment-age",
       paramLabel = "DURATION",
-      description = "The age at which a segment is rolled.")
+      description = "The age at which a segment is rolled; 0 for half the retention, if any.")
   @Nullable Duration segmentAge;
 
   boolean isEmpty() {

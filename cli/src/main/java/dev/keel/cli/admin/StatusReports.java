@@ -86,7 +86,7 @@ final class StatusReports {
             .row("Retention", limit(HumanUnit.MILLIS, settings.retentionMillis()))
             .row("Retention size", limit(HumanUnit.BYTES, settings.retentionBytes()))
             .row("Segment size", HumanUnit.BYTES.format(settings.segmentBytes()))
-            .row("Segment age", HumanUnit.MILLIS.format(settings.segmentMillis()))
+            .row("Segment age", limit(HumanUnit.MILLIS, settings.segmentMillis()))
             .row("Sealed segments", topic.sealedSegments())
             .row("Sealed size", HumanUnit.BYTES.format(topic.sealedBytes()));
     TextTable ranges = new TextTable().row("RANGE", "KEYS", "WRITER", "FOLLOWERS");
