@@ -106,6 +106,7 @@ public final class BrokerNode {
                   watermarkTracker.controlWatermarks(),
                   membership,
                   storage.raftLogs(),
+                  settings.metadata(),
                   settings.lostAfter(),
                   metrics);
             });

@@ -1,5 +1,6 @@
 package dev.keel.broker;
 
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.Zone;
@@ -24,4 +25,5 @@ public record BrokerSettings(
     Address http,
     List<Address> seeds,
     Duration lostAfter,
-    StorageSettings storage) {}
+    StorageSettings storage,
+    MetadataSettings metadata) {}

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.group.CommitLinger;
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.limits.RequestWaits;
 import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
@@ -82,6 +83,7 @@ final class ControlPlane implements RpcHandler {
       WatermarkExchange watermarks,
       Membership membership,
       RaftLogStore raftLogs,
+      MetadataSettings metadata,
       Duration lostAfter,
       BrokerMetrics metrics) {
     ConnectionPool peers = membership.connections();
@@ -101,7 +103,8 @@ final class ControlPlane implements RpcHandler {
             raftLogs,
             (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)),
             disk -> view().isFit(disk),
-            disk -> view().isSlow(disk));
+            disk -> view().isSlow(disk),
+            metadata.minBytesBetweenSnapshots());
     this.router = new VnodeRouter(loop, peers, retries);
     this.watcher = new PeerWatcher(self, peers);
     this.root = new RootReplica(loop, membership, raft, router, lostAfter);
@@ -116,6 +119,7 @@ final class ControlPlane implements RpcHandler {
                 retries,
                 new CommitLinger(loop),
                 new VnodeEventLog(self, peerLog, metrics.events()),
+                metadata,
                 this::view),
             raft,
             membership,

@@ -3,21 +3,20 @@ package dev.keel.storage;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.common.Bytes;
-import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.journal.ChangeEncoder;
 import dev.keel.storage.journal.ChangeFormat;
 import dev.keel.storage.journal.JournalEntry;
 import dev.keel.storage.journal.JournalReplay;
 import dev.keel.storage.journal.JournalUnit;
+import dev.keel.storage.journal.RaftLogKey;
 import dev.keel.storage.journal.RaftLogWrite;
 import dev.keel.storage.journal.SegmentChange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Rebuilds the segment copies and the Raft logs from replayed journal units at startup. It copies
@@ -28,8 +27,7 @@ final class JournalRecovery {
   private final LocalSegments localSegments;
   private final ChangeEncoder encoder;
   private final JournalTrimmer trimmer;
-  private final Map<VnodeId, List<Bytes>> raftLogs =
-      new TreeMap<>(Comparator.comparingInt(VnodeId::value));
+  private final Map<RaftLogKey, List<Bytes>> raftLogs = new LinkedHashMap<>();
 
   JournalRecovery(
       long sortedUnits,
@@ -42,7 +40,7 @@ final class JournalRecovery {
     this.trimmer = trimmer;
   }
 
-  Map<VnodeId, List<Bytes>> raftLogs() {
+  Map<RaftLogKey, List<Bytes>> raftLogs() {
     return raftLogs;
   }
 
@@ -62,10 +60,10 @@ final class JournalRecovery {
 
   private RaftLogWrite replay(RaftLogWrite write) {
     if (write.replaces()) {
-      raftLogs.remove(write.group());
+      raftLogs.remove(write.key());
     }
     if (!write.records().isEmpty()) {
-      raftLogs.computeIfAbsent(write.group(), absent -> new ArrayList<>()).addAll(write.records());
+      raftLogs.computeIfAbsent(write.key(), absent -> new ArrayList<>()).addAll(write.records());
     }
     return write;
   }

@@ -1,6 +1,5 @@
 package dev.keel.storage;
 
-import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Disk;
 import dev.keel.storage.journal.ChangeBatch;
 import dev.keel.storage.journal.Journal;
@@ -9,6 +8,7 @@ import dev.keel.storage.journal.JournalFileMap;
 import dev.keel.storage.journal.JournalFileStart;
 import dev.keel.storage.journal.JournalScrub;
 import dev.keel.storage.journal.JournalUnit;
+import dev.keel.storage.journal.RaftLogKey;
 import dev.keel.storage.journal.RaftLogWrite;
 import dev.keel.storage.space.MetadataHeadroom;
 import java.util.ArrayList;
@@ -40,7 +40,7 @@ final class JournalTrimmer implements Journal.Observer {
   private final StorageSettings settings;
   private final WriteBufferSorter sorter;
   private final Scrubber scrubber;
-  private final Consumer<VnodeId> requestRewrite;
+  private final Consumer<RaftLogKey> requestRewrite;
   private final MetadataHeadroom metadata;
   private final RaftLogIndex raftLogs = new RaftLogIndex();
 
@@ -73,7 +73,7 @@ final class JournalTrimmer implements Journal.Observer {
       WriteBufferSorter sorter,
       Scrubber scrubber,
       MetadataHeadroom metadata,
-      Consumer<VnodeId> requestRewrite) {
+      Consumer<RaftLogKey> requestRewrite) {
     this.settings = settings;
     this.disk = disk;
     this.sorter = sorter;

@@ -2,8 +2,11 @@ package dev.keel.storage;
 
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.storage.journal.JournalFileStart;
+import dev.keel.storage.journal.RaftLogKey;
 import dev.keel.storage.journal.RaftLogWrite;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,25 +27,30 @@ final class RaftLogIndex {
   }
 
   /** Oldest first, since a Raft log that is replaced goes to the end. */
-  private final SequencedMap<VnodeId, LogExtent> logs = new LinkedHashMap<>();
+  private final SequencedMap<RaftLogKey, LogExtent> logs = new LinkedHashMap<>();
+
+  /** Each group's log and chunks together. */
+  private final Map<VnodeId, Long> groupBytes = new HashMap<>();
 
   private long bytes;
   private long baseBytes;
   private long largestBytes;
 
   void track(RaftLogWrite write, JournalFileStart file) {
-    LogExtent replaced = write.replaces() ? logs.remove(write.group()) : null;
+    LogExtent replaced = write.replaces() ? logs.remove(write.key()) : null;
     if (replaced != null) {
       bytes -= replaced.bytes;
       baseBytes -= replaced.baseBytes;
-      largestBytes = logs.values().stream().mapToLong(each -> each.bytes).max().orElse(0);
+      groupBytes.merge(write.key().group(), -replaced.bytes, Long::sum);
+      largestBytes = Collections.max(groupBytes.values());
     }
     if (!write.records().isEmpty()) {
       int size = write.sizeBytes();
       long base = write.replaces() ? size : 0;
-      LogExtent log = logs.computeIfAbsent(write.group(), absent -> new LogExtent(file, base));
+      LogExtent log = logs.computeIfAbsent(write.key(), absent -> new LogExtent(file, base));
       log.bytes += size;
-      largestBytes = Math.max(largestBytes, log.bytes);
+      largestBytes =
+          Math.max(largestBytes, groupBytes.merge(write.key().group(), (long) size, Long::sum));
       bytes += size;
       baseBytes += base;
     }
@@ -67,10 +75,10 @@ final class RaftLogIndex {
   }
 
   /** The oldest of the Raft logs that begin below a file, until they make up {@code stepBytes}. */
-  List<VnodeId> nextToRewrite(long belowFile, long stepBytes) {
-    List<VnodeId> next = new ArrayList<>();
+  List<RaftLogKey> nextToRewrite(long belowFile, long stepBytes) {
+    List<RaftLogKey> next = new ArrayList<>();
     long chosenBytes = 0;
-    for (Map.Entry<VnodeId, LogExtent> entry : logs.entrySet()) {
+    for (Map.Entry<RaftLogKey, LogExtent> entry : logs.entrySet()) {
       LogExtent log = entry.getValue();
       if (log.start.number() >= belowFile || chosenBytes >= stepBytes) {
         break;

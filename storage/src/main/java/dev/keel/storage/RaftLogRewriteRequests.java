@@ -1,7 +1,7 @@
 package dev.keel.storage;
 
-import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Loop;
+import dev.keel.storage.journal.RaftLogKey;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -13,33 +13,33 @@ import java.util.function.Consumer;
 final class RaftLogRewriteRequests {
   private final Loop control;
 
-  /** Groups whose rewrite or deletion is not flushed yet, so that requests for them are stale. */
-  private final Set<VnodeId> inProgress = new HashSet<>();
+  /** Logs whose rewrite or deletion is not flushed yet, so that requests for them are stale. */
+  private final Set<RaftLogKey> inProgress = new HashSet<>();
 
-  private Consumer<VnodeId> owner = group -> {};
+  private Consumer<RaftLogKey> owner = key -> {};
 
   RaftLogRewriteRequests(Loop control) {
     this.control = control;
   }
 
-  void setOwner(Consumer<VnodeId> newOwner) {
+  void setOwner(Consumer<RaftLogKey> newOwner) {
     owner = newOwner;
   }
 
-  void onReplacing(VnodeId group) {
-    inProgress.add(group);
+  void onReplacing(RaftLogKey key) {
+    inProgress.add(key);
   }
 
-  void onReplaced(VnodeId group) {
-    inProgress.remove(group);
+  void onReplaced(RaftLogKey key) {
+    inProgress.remove(key);
   }
 
   /** Any loop may call this. */
-  void request(VnodeId group) {
+  void request(RaftLogKey key) {
     control.execute(
         () -> {
-          if (!inProgress.contains(group)) {
-            owner.accept(group);
+          if (!inProgress.contains(key)) {
+            owner.accept(key);
           }
         });
   }

@@ -20,9 +20,20 @@ public interface RaftLogStore {
 
   /**
    * Replaces a group's whole log, which lets the journal trim the old records. An empty list
-   * deletes the log.
+   * deletes the log and its chunks.
    */
   void replace(VnodeId group, List<Bytes> records);
+
+  /** The snapshot chunks that are stored beside a group's log, by their numbers. */
+  Map<Long, Bytes> chunksOf(VnodeId group);
+
+  /**
+   * Stores a chunk under a positive number. It outlives any replacement of the log, so successive
+   * snapshots can share it. The store keeps the bytes, and rewrites them by itself.
+   */
+  void putChunk(VnodeId group, long number, Bytes chunk);
+
+  void deleteChunk(VnodeId group, long number);
 
   /** Runs {@code task} once all that was written so far is flushed. Tasks keep their order. */
   void afterFlush(Runnable task);

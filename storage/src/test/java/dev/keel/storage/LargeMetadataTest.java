@@ -11,6 +11,7 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.format.FileKind;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +130,27 @@ class LargeMetadataTest {
     commit(100);
 
     assertThat(asked).isZero();
+  }
+
+  @Test
+  void chunksOutliveTheJournalFilesThatTheyWereWrittenTo() {
+    answerRequests();
+    VnodeId vnode = new VnodeId(0);
+    Bytes kept = fixture.randomBytes(2_000);
+    fixture.raftLogs().putChunk(vnode, 1, kept);
+    fixture.raftLogs().putChunk(vnode, 2, fixture.randomBytes(2_000));
+    fixture.raftLogs().deleteChunk(vnode, 2);
+
+    fixture.fill(List.of(BULK), 5_000, 100);
+    fixture.idle();
+    fixture.cutPowerAndRestart();
+
+    assertThat(FileKind.JOURNAL.numbers(fixture.machine.disk()).getFirst()).isGreaterThan(10);
+    assertThat(fixture.raftLogs().chunksOf(vnode)).isEqualTo(Map.of(1L, kept));
+    fixture.raftLogs().replace(vnode, List.of());
+    fixture.flush();
+    fixture.cutPowerAndRestart();
+    assertThat(fixture.raftLogs().chunksOf(vnode)).isEmpty();
   }
 
   @Test

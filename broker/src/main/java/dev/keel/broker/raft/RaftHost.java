@@ -62,10 +62,17 @@ public final class RaftHost {
       RaftLogStore raftLogs,
       RaftTransport transport,
       Predicate<DiskId> isFit,
-      Predicate<DiskId> isSlow) {
+      Predicate<DiskId> isSlow,
+      long minBytesBetweenSnapshots) {
     this.context =
         new RaftContext(
-            control, new PauseExcludingClock(control), raftLogs, transport, isFit, isSlow);
+            control,
+            new PauseExcludingClock(control),
+            raftLogs,
+            transport,
+            isFit,
+            isSlow,
+            minBytesBetweenSnapshots);
     this.self = self;
     this.unclaimedLogs = new HashMap<>(raftLogs.takeRecovered());
     raftLogs.onRewriteRequested(this::rewriteLog);
@@ -117,7 +124,8 @@ public final class RaftHost {
       records = List.of(opening);
       context.raftLogs().replace(group, records);
     }
-    RaftLogRecovery recovery = new RaftLogRecovery(replicaSetView, records);
+    RaftLogRecovery recovery =
+        new RaftLogRecovery(replicaSetView, records, context.raftLogs().chunksOf(group));
     replicas.put(group, new RaftReplica<>(context, recovery, commands, machine, listener));
   }
 
@@ -134,6 +142,8 @@ public final class RaftHost {
     check(!hosts(group) && !hasLog(group), "only a new replica is seeded");
     List<Bytes> records =
         SeededRaftLog.of(
+            context.raftLogs(),
+            group,
             replicaSet.incarnationOf(self).orElseThrow(),
             replicaSet,
             term,

@@ -56,7 +56,11 @@ final class RaftReplica<C, R> {
     this.endOfTurn = new Deferred(context.loop(), this::onEndOfTurn);
     this.node =
         new MicroRaftNode(
-            context, recovery, unflushed, new EntryApplier<>(codec, machine), endOfTurn);
+            context,
+            recovery,
+            unflushed,
+            new EntryApplier<>(codec, machine, context.minBytesBetweenSnapshots()),
+            endOfTurn);
     this.flushBarrier = new FlushBarrier(context, replicaSetView, unflushed, node);
     this.electionPriority = new ElectionPriority(replicaSetView, context.clock(), node);
     this.emptyAppendFilter = new EmptyAppendFilter(context.clock());

@@ -1,6 +1,7 @@
 package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.CommitLinger;
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.monitoring.VnodeEventLog;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterView;
@@ -26,4 +27,5 @@ public record ControlContext(
     RetryBudget retries,
     CommitLinger commitLinger,
     VnodeEventLog events,
+    MetadataSettings metadata,
     Supplier<ClusterView> view) {}

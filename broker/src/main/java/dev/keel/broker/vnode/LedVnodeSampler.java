@@ -5,6 +5,7 @@ import dev.keel.broker.monitoring.GroupLagSampler;
 import dev.keel.broker.monitoring.StateMetrics;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.protocol.wire.VnodeStatus;
@@ -58,9 +59,18 @@ final class LedVnodeSampler implements GroupLagSampler.CoordinatedGroups {
       return;
     }
     VnodeLeader leader = led.get(left.remove());
-    if (leader != null) {
-      statuses.add(leader.status(false));
+    Runnable next = () -> context.loop().execute(() -> sample(left, statuses, done));
+    if (leader == null) {
+      next.run();
+      return;
     }
-    context.loop().execute(() -> sample(left, statuses, done));
+    leader.status(
+        false,
+        Callback.of(
+            status -> {
+              statuses.add(status);
+              next.run();
+            },
+            resigned -> next.run()));
   }
 }

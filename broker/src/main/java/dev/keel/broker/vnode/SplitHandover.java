@@ -15,4 +15,8 @@ import java.util.List;
  * @param term of the split's entry. The child's terms come after it
  * @param snapshot the child's first state
  */
-record SplitHandover(VnodeId child, ClusterMap map, Term term, List<Bytes> snapshot) {}
+record SplitHandover(VnodeId child, ClusterMap map, Term term, List<Bytes> snapshot) {
+  SplitHandover withSnapshot(List<Bytes> chunks) {
+    return new SplitHandover(child, map, term, chunks);
+  }
+}

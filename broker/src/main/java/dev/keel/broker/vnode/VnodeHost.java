@@ -279,7 +279,7 @@ public final class VnodeHost {
 
   private final class VnodeRoleListener implements RoleListener<VnodeCommand, Done> {
     final VnodeId vnode;
-    final VnodeState state = new VnodeState(takingHandovers::request);
+    final VnodeState state = new VnodeState(context.metadata(), takingHandovers::request);
     @Nullable DiskId predecessor;
     @Nullable VnodeSplitter splitter;
 

@@ -165,7 +165,7 @@ final class VnodeLeader {
               () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
       case Inspect inspect ->
           raft.checkVoters(
-              self.vnode(), done.delegateFailure(whole -> inspect.replyTo(done).ok(status(whole))));
+              self.vnode(), done.delegateFailure(whole -> status(whole, inspect.replyTo(done))));
       case RevokePermits revoke -> topicLeader.revoke(revoke, revoke.replyTo(done));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
@@ -187,8 +187,12 @@ final class VnodeLeader {
     };
   }
 
-  VnodeStatus status(boolean whole) {
-    ReplicationStatus replicationStatus = topicLeader.replicationStatus();
+  void status(boolean whole, Callback<VnodeStatus> done) {
+    topicLeader.replicationStatus(
+        done.delegateFailure(replication -> done.ok(status(whole, replication))));
+  }
+
+  private VnodeStatus status(boolean whole, ReplicationStatus replicationStatus) {
     return new VnodeStatus(
         self,
         topics.all().size(),

@@ -2,6 +2,7 @@ package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.state.GroupSnapshotItem;
 import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.raft.api.StateMachine;
 import dev.keel.broker.topic.state.TopicSnapshotItem;
 import dev.keel.broker.topic.state.TopicStateMachine;
@@ -15,10 +16,13 @@ import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.topic.TopicName;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +39,20 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
     @Tag(2)
     record OfGroups(GroupSnapshotItem item) implements Item {}
 
+    /** The handover is without its snapshot, whose chunks come before the pages. */
     @Tag(10)
-    record OfArc(long lastHash, int version, @Nullable SplitHandover handover) implements Item {}
+    record OfArc(long lastHash, int version, @Nullable SplitHandover handover, int handoverChunks)
+        implements Item {}
+
+    /** Stands for the next of the pages of sealed segments, which are chunks of their own. */
+    @Tag(9)
+    record NextPage(TopicName topic) implements Item {}
   }
 
   record Snapshot(List<Item> items) {}
+
+  /** The first chunk. So many chunks of items follow it, and then the pages. */
+  record Layout(int itemChunks) {}
 
   private static final Codec<Snapshot> CODEC = Codec.of(Snapshot.class);
 
@@ -47,7 +60,8 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
   private static final Result<Done> OLD_ARC = Result.failed(Failure.notLeader(null));
 
   private final Runnable onHandover;
-  private TopicStateMachine topics = new TopicStateMachine();
+  private final MetadataSettings settings;
+  private TopicStateMachine topics;
   private GroupStateMachine groups = new GroupStateMachine();
 
   /** Where the latest split has ended the arc. Before any split, every ring agrees on the arc. */
@@ -57,7 +71,9 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
   private @Nullable SplitHandover handover;
 
   /** {@code onHandover} runs inside Raft, whenever this replica comes by a {@link #handover}. */
-  VnodeState(Runnable onHandover) {
+  VnodeState(MetadataSettings settings, Runnable onHandover) {
+    this.settings = settings;
+    this.topics = new TopicStateMachine(settings);
     this.onHandover = onHandover;
   }
 
@@ -105,25 +121,24 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
   private Result<Done> split(ClusterMap map, Vnode child, Term term) {
     if (child.start() <= lastHash) {
       Predicate<String> moves = name -> Ring.hashOf(name) >= child.start();
-      VnodeState upper = new VnodeState(() -> {});
+      VnodeState upper = new VnodeState(settings, () -> {});
       upper.topics = topics.select(topic -> moves.test(topic.value()), false);
       upper.groups = groups.select(group -> moves.test(group.value()));
       upper.lastHash = lastHash;
       topics = topics.select(topic -> !moves.test(topic.value()), true);
       groups = groups.select(group -> !moves.test(group.value()));
       setArc(
-          new Item.OfArc(
-              child.start() - 1,
-              arcVersion + 1,
-              new SplitHandover(child.id(), map, term, upper.snapshot())));
+          child.start() - 1,
+          arcVersion + 1,
+          new SplitHandover(child.id(), map, term, upper.snapshot()));
     }
     return APPLIED;
   }
 
-  private void setArc(Item.OfArc arc) {
-    lastHash = arc.lastHash();
-    arcVersion = arc.version();
-    handover = arc.handover();
+  private void setArc(long end, int version, @Nullable SplitHandover pending) {
+    lastHash = end;
+    arcVersion = version;
+    handover = pending;
     if (handover != null) {
       onHandover.run();
     }
@@ -133,28 +148,56 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
   @Override
   public List<Bytes> snapshot() {
     List<Item> items = new ArrayList<>();
-    items.add(new Item.OfArc(lastHash, arcVersion, handover));
-    topics.save(item -> items.add(new Item.OfTopics(item)));
+    List<Bytes> pages = new ArrayList<>(handover == null ? List.of() : handover.snapshot());
+    items.add(
+        new Item.OfArc(
+            lastHash,
+            arcVersion,
+            handover == null ? null : handover.withSnapshot(List.of()),
+            pages.size()));
+    topics.save(
+        item -> {
+          if (item instanceof TopicSnapshotItem.SealedPage(TopicName topic, Bytes page)) {
+            items.add(new Item.NextPage(topic));
+            pages.add(page);
+          } else {
+            items.add(new Item.OfTopics(item));
+          }
+        });
     groups.save(item -> items.add(new Item.OfGroups(item)));
     Bytes whole = CODEC.encode(new Snapshot(items));
     List<Bytes> chunks = new ArrayList<>();
     for (int from = 0; from < whole.length(); from += CHUNK_BYTES) {
       chunks.add(whole.slice(from, Math.min(CHUNK_BYTES, whole.length() - from)));
     }
+    chunks.addFirst(Codec.of(Layout.class).encode(new Layout(chunks.size())));
+    chunks.addAll(pages);
     return chunks;
   }
 
   @Override
   public void restore(List<Bytes> snapshot) {
-    ByteBuffer whole = ByteBuffer.allocate(snapshot.stream().mapToInt(Bytes::length).sum());
-    snapshot.forEach(chunk -> whole.put(chunk.buffer()));
-    topics = new TopicStateMachine();
+    int firstPage = 1 + Codec.of(Layout.class).decode(snapshot.getFirst()).itemChunks();
+    List<Bytes> itemChunks = snapshot.subList(1, firstPage);
+    Iterator<Bytes> pages = snapshot.listIterator(firstPage);
+    ByteBuffer whole = ByteBuffer.allocate(itemChunks.stream().mapToInt(Bytes::length).sum());
+    itemChunks.forEach(chunk -> whole.put(chunk.buffer()));
+
+    topics = new TopicStateMachine(settings);
     groups = new GroupStateMachine();
     for (Item saved : CODEC.decode(Bytes.wrap(whole.array())).items()) {
       switch (saved) {
         case Item.OfTopics(var item) -> topics.restore(item);
+        case Item.NextPage(var topic) ->
+            topics.restore(new TopicSnapshotItem.SealedPage(topic, pages.next()));
         case Item.OfGroups(var item) -> groups.restore(item);
-        case Item.OfArc arc -> setArc(arc);
+        case Item.OfArc(long end, int version, SplitHandover pending, int chunks) ->
+            setArc(
+                end,
+                version,
+                pending == null
+                    ? null
+                    : pending.withSnapshot(Stream.generate(pages::next).limit(chunks).toList()));
       }
     }
   }

@@ -4,9 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.runtime.Disk;
 import dev.keel.simulator.World;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CatchUpTest {
@@ -32,6 +34,29 @@ class CatchUpTest {
     cluster.start(laggard);
     world.runFor(ofMillis(10));
     assertThat(laggard.replica(BUSY).stateMachine().ids()).hasSizeGreaterThan(1_990);
+  }
+
+  @Test
+  void aChunkIsStoredOnceHoweverManySnapshotsAndRestartsFollow() {
+    cluster.kill(laggard);
+    cluster.commit(BUSY, 2_100, 0);
+    cluster.start(laggard);
+    cluster.converge(BUSY);
+    Map<Long, Bytes> installed = laggard.raftLogs().chunksOf(BUSY);
+    world.runFor(ofMillis(200));
+    cluster.kill(laggard);
+    cluster.start(laggard);
+    cluster.converge(BUSY);
+
+    cluster.commit(BUSY, 2_100, 0);
+    cluster.converge(BUSY);
+
+    // The header and the last page have changed, and 2,000 more commands fill four more pages.
+    Map<Long, Bytes> taken = laggard.raftLogs().chunksOf(BUSY);
+    assertThat(taken).hasSize(installed.size() + 4);
+    assertThat(installed.entrySet())
+        .filteredOn(taken.entrySet()::contains)
+        .hasSize(installed.size() - 2);
   }
 
   @Test

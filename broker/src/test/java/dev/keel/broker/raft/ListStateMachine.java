@@ -24,6 +24,7 @@ final class ListStateMachine implements StateMachine<ListCommand, Integer> {
 
   private final RaftHistory history;
   private final List<Long> ids = new ArrayList<>();
+  private final List<Bytes> fullPages = new ArrayList<>();
   private int restores;
 
   ListStateMachine(RaftHistory history) {
@@ -48,11 +49,12 @@ final class ListStateMachine implements StateMachine<ListCommand, Integer> {
 
   @Override
   public List<Bytes> snapshot() {
-    List<Bytes> pages = new ArrayList<>();
-    for (int from = 0; from <= ids.size(); from += IDS_PER_PAGE) {
+    List<Bytes> pages = new ArrayList<>(fullPages);
+    for (int from = pages.size() * IDS_PER_PAGE; from <= ids.size(); from += IDS_PER_PAGE) {
       int to = Math.min(ids.size(), from + IDS_PER_PAGE);
       pages.add(Codec.of(Page.class).encode(new Page(ids.subList(from, to))));
     }
+    keepFullPages(pages);
     return pages;
   }
 
@@ -60,7 +62,14 @@ final class ListStateMachine implements StateMachine<ListCommand, Integer> {
   public void restore(List<Bytes> snapshot) {
     restores++;
     ids.clear();
+    keepFullPages(snapshot);
     snapshot.forEach(page -> Codec.of(Page.class).decode(page).ids().forEach(this::write));
+  }
+
+  /** Later snapshots share them, as a vnode's share its pages of sealed segments. */
+  private void keepFullPages(List<Bytes> pages) {
+    fullPages.clear();
+    fullPages.addAll(pages.subList(0, pages.size() - 1));
   }
 
   private void write(long id) {

@@ -2,6 +2,7 @@ package dev.keel.broker.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
@@ -51,7 +52,8 @@ final class RaftMachine {
             raftLogs,
             (to, group, bytes) -> transport.send(disk, to, group, bytes),
             transport::isFit,
-            transport::isSlow);
+            transport::isSlow,
+            MetadataSettings.DEFAULT.minBytesBetweenSnapshots());
     process = new Running(loop, raftLogs, raft, new HashMap<>());
   }
 

@@ -90,6 +90,21 @@ final class StallingRaftLogStore implements RaftLogStore {
   }
 
   @Override
+  public Map<Long, Bytes> chunksOf(VnodeId group) {
+    return real.chunksOf(group);
+  }
+
+  @Override
+  public void putChunk(VnodeId group, long number, Bytes chunk) {
+    write(() -> real.putChunk(group, number, chunk));
+  }
+
+  @Override
+  public void deleteChunk(VnodeId group, long number) {
+    write(() -> real.deleteChunk(group, number));
+  }
+
+  @Override
   public void onRewriteRequested(Consumer<VnodeId> owner) {
     real.onRewriteRequested(owner);
   }

@@ -1,6 +1,7 @@
 package dev.keel.cli.broker;
 
 import dev.keel.broker.BrokerSettings;
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.cli.logging.LogConfigurator;
 import dev.keel.cli.metrics.MetricsEndpoint;
 import dev.keel.cli.terminal.ArgumentConverters;
@@ -146,7 +147,8 @@ public final class BrokerCommand implements Runnable {
                 at.advertisedHttp(),
                 seeds,
                 lostAfter,
-                StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20)),
+                StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20),
+                MetadataSettings.DEFAULT),
             metrics,
             stop);
     broker.start();

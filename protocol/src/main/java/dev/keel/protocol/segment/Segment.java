@@ -1,6 +1,8 @@
 package dev.keel.protocol.segment;
 
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.keys.StepFunction;
 
 /**
  * A segment's metadata. Only its followers can change, and only until a seal begins.
@@ -13,6 +15,19 @@ public record Segment(SegmentId id, KeyRange keys, long start, Placement placeme
   /** No copy of this segment ever ends beyond this position. */
   public long positionLimit() {
     return start + MAX_RECORDS;
+  }
+
+  /**
+   * Estimates its records up to {@code end} that are ahead of a cursor, assuming they are spread
+   * evenly over its keys.
+   */
+  public double recordsAhead(StepFunction cursor, long end) {
+    double records = 0;
+    for (StepFunction.Step step : KeySet.of(keys).select(cursor).present()) {
+      double share = (double) (step.to() - step.from()) / keys.width();
+      records += share * Math.max(0, end - Math.max(step.value(), start));
+    }
+    return records;
   }
 
   public Segment placedOn(Placement other) {

@@ -11,10 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A journal entry that appends records to a group's Raft log, or replaces the log. */
-public record RaftLogWrite(VnodeId group, boolean replaces, List<Bytes> records)
+public record RaftLogWrite(RaftLogKey key, boolean replaces, List<Bytes> records)
     implements JournalEntry {
   /** Every other tag is a {@link SegmentChange}'s. */
   private static final int TAG = 1;
+
+  private static final int REPLACES = 1;
+  private static final int HAS_CHUNK = 2;
 
   public static boolean isNextIn(ByteBuffer in) {
     return in.get(in.position()) == TAG;
@@ -24,17 +27,18 @@ public record RaftLogWrite(VnodeId group, boolean replaces, List<Bytes> records)
   public static RaftLogWrite get(ByteBuffer in) {
     check(in.get() == TAG, "a Raft log's write begins with its tag");
     VnodeId group = new VnodeId(in.getInt());
-    boolean replaces = in.get() == 1;
+    int flags = in.get();
+    long chunk = (flags & HAS_CHUNK) != 0 ? in.getLong() : 0;
     List<Bytes> records = new ArrayList<>();
     for (int left = in.getInt(); left > 0; left--) {
       records.add(Bytes.wrap(ChunkReader.getBytes(in, in.getInt()).toArray()));
     }
-    return new RaftLogWrite(group, replaces, records);
+    return new RaftLogWrite(new RaftLogKey(group, chunk), (flags & REPLACES) != 0, records);
   }
 
   @Override
   public int sizeBytes() {
-    int size = 2 * Byte.BYTES + 2 * Integer.BYTES;
+    int size = 2 * Byte.BYTES + 2 * Integer.BYTES + (key.isChunk() ? Long.BYTES : 0);
     for (Bytes record : records) {
       size += Integer.BYTES + record.length();
     }
@@ -44,8 +48,11 @@ public record RaftLogWrite(VnodeId group, boolean replaces, List<Bytes> records)
   @Override
   public void put(ChunkWriter out) {
     out.putByte(TAG);
-    out.putInt(group.value());
-    out.putByte(replaces ? 1 : 0);
+    out.putInt(key.group().value());
+    out.putByte((replaces ? REPLACES : 0) | (key.isChunk() ? HAS_CHUNK : 0));
+    if (key.isChunk()) {
+      out.putLong(key.chunk());
+    }
     out.putInt(records.size());
     records.forEach(out::putBytes);
   }

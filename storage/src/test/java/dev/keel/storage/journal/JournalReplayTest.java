@@ -37,7 +37,8 @@ class JournalReplayTest {
 
   private void writeOneUnit(String draft, long number, String record) {
     JournalFile file = JournalFile.create(disk, draft, number, 100 + number);
-    JournalEntry entry = new RaftLogWrite(VnodeId.ROOT, false, List.of(Bytes.utf8(record)));
+    JournalEntry entry =
+        new RaftLogWrite(RaftLogKey.logOf(VnodeId.ROOT), false, List.of(Bytes.utf8(record)));
     file.write(
         List.of(new JournalUnit(new JournalFileStart(number, 0), 0, List.of(entry))),
         ByteBuffer.allocate(1_000));

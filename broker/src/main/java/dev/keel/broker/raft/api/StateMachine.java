@@ -16,7 +16,10 @@ public interface StateMachine<C, R> {
   /** Applies a committed command, which the leader of {@code term} proposed in that term. */
   Result<R> apply(C command, Term term);
 
-  /** The whole state, in at least one chunk, each of a megabyte or so at most. */
+  /**
+   * The whole state, in at least one chunk, each of a megabyte or so at most. A chunk is not stored
+   * again if it is the same object as in the last snapshot, taken or restored.
+   */
   List<Bytes> snapshot();
 
   /** Replaces the whole state. */

@@ -18,4 +18,5 @@ public record RaftContext(
     RaftLogStore raftLogs,
     RaftTransport transport,
     Predicate<DiskId> isFit,
-    Predicate<DiskId> isSlow) {}
+    Predicate<DiskId> isSlow,
+    long minBytesBetweenSnapshots) {}

@@ -1,11 +1,11 @@
 package dev.keel.broker.raft.log;
 
 import dev.keel.broker.raft.context.ReplicaSetView;
-import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
 import dev.keel.broker.raft.log.RaftLogRecord.Opened;
 import dev.keel.broker.raft.log.RaftLogRecord.TermAndVote;
 import dev.keel.broker.raft.log.RaftLogRecord.Truncated;
+import dev.keel.common.Bytes;
 import dev.keel.storage.RaftLogStore;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.log.RaftLog;
@@ -13,6 +13,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.log.SnapshotEntry;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
@@ -27,13 +28,14 @@ import org.jspecify.annotations.Nullable;
  * that every write is durable at once, and the flush barrier holds back the messages that depend on
  * it.
  *
- * <p>A snapshot is stored whole or not at all, by rewriting the Raft log after the task that took
- * or installed it. So single chunks need not be written or deleted.
+ * <p>A snapshot counts whole or not at all: its chunks are written one by one, and the Raft log is
+ * rewritten to name them after the task that took or installed it.
  */
 public final class MicroRaftStore implements RaftStore {
   private final RaftLogStore raftLogs;
   private final ReplicaSetView replicaSetView;
   private final UnflushedWrites unflushed;
+  private final SnapshotChunkStore chunks;
   private final Queue<Runnable> writes = new ArrayDeque<>();
   private boolean hasNewSnapshot;
 
@@ -42,6 +44,7 @@ public final class MicroRaftStore implements RaftStore {
     this.raftLogs = raftLogs;
     this.replicaSetView = replicaSetView;
     this.unflushed = unflushed;
+    this.chunks = new SnapshotChunkStore(raftLogs, replicaSetView.group());
   }
 
   /**
@@ -65,11 +68,22 @@ public final class MicroRaftStore implements RaftStore {
     List<RaftLogRecord> records = new ArrayList<>();
     records.add(new Opened(replicaSetView.self()));
     records.add(termAndVote(state.term(), state.votedEndpoint()));
-    if (log.snapshotIndex() > 0) {
-      for (Object chunk : (List<?>) log.snapshotEntry().getOperation()) {
-        records.add(Chunk.of((SnapshotChunk) chunk));
-      }
+    List<Bytes> stateChunks =
+        log.snapshotIndex() == 0
+            ? List.of()
+            : ((List<?>) log.snapshotEntry().getOperation())
+                .stream().map(chunk -> (Bytes) ((SnapshotChunk) chunk).getOperation()).toList();
+    List<Long> numbers = chunks.replace(log.snapshotIndex(), stateChunks);
+    if (!numbers.isEmpty()) {
+      SnapshotEntry snapshot = log.snapshotEntry();
+      records.add(
+          new RaftLogRecord.Snapshot(
+              snapshot.getIndex(),
+              snapshot.getTerm(),
+              RaftConfiguration.of(snapshot.getGroupMembersView()),
+              numbers));
     }
+
     for (long index = log.snapshotIndex() + 1; index <= log.lastLogOrSnapshotIndex(); index++) {
       records.add(Entry.of(log.getLogEntry(index)));
     }
@@ -106,10 +120,14 @@ public final class MicroRaftStore implements RaftStore {
   public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
 
   @Override
-  public void persistSnapshotChunk(SnapshotChunk chunk) {}
+  public void persistSnapshotChunk(SnapshotChunk chunk) {
+    writes.add(() -> chunks.receive(chunk.getIndex(), (Bytes) chunk.getOperation()));
+  }
 
   @Override
-  public void deleteSnapshotChunks(long index, int count) {}
+  public void deleteSnapshotChunks(long index, int count) {
+    writes.add(() -> chunks.abandon(index));
+  }
 
   @Override
   public void flush() {}

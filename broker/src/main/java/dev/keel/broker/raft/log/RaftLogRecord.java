@@ -3,18 +3,14 @@ package dev.keel.broker.raft.log;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.raft.log.RaftEntryPayload.Commands;
-import dev.keel.common.Bytes;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.codec.Codec;
 import io.microraft.model.log.LogEntry;
-import io.microraft.model.log.SnapshotChunk;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One stored record of a replica's Raft log. Entries and snapshot chunks travel between brokers in
- * this form too.
- */
+/** One stored record of a replica's Raft log. Entries travel between brokers in this form too. */
 public sealed interface RaftLogRecord {
   Codec<RaftLogRecord> CODEC = Codec.of(RaftLogRecord.class);
 
@@ -25,33 +21,10 @@ public sealed interface RaftLogRecord {
   @Tag(2)
   record TermAndVote(int term, @Nullable ReplicaIncarnation votedFor) implements RaftLogRecord {}
 
-  /** One chunk of the snapshot that was taken at {@code index}. */
-  @Tag(3)
-  record Chunk(
-      long index, int term, int number, int count, RaftConfiguration configuration, Bytes state)
-      implements RaftLogRecord {
-    public static Chunk of(SnapshotChunk chunk) {
-      return new Chunk(
-          chunk.getIndex(),
-          chunk.getTerm(),
-          chunk.getSnapshotChunkIndex(),
-          chunk.getSnapshotChunkCount(),
-          RaftConfiguration.of(chunk.getGroupMembersView()),
-          (Bytes) chunk.getOperation());
-    }
-
-    public SnapshotChunk toChunk() {
-      return MicroRaftModels.FACTORY
-          .createSnapshotChunkBuilder()
-          .setIndex(index)
-          .setTerm(term)
-          .setSnapshotChunkIndex(number)
-          .setSnapshotChunkCount(count)
-          .setOperation(Bytes.wrap(state.toArray()))
-          .setGroupMembersView(configuration.view())
-          .build();
-    }
-  }
+  /** The snapshot that was taken at {@code index}, by the numbers of its chunks in the store. */
+  @Tag(6)
+  record Snapshot(long index, int term, RaftConfiguration configuration, List<Long> chunks)
+      implements RaftLogRecord {}
 
   @Tag(4)
   record Entry(long index, int term, RaftEntryPayload payload) implements RaftLogRecord {

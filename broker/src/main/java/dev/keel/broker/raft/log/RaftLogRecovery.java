@@ -1,35 +1,42 @@
 package dev.keel.broker.raft.log;
 
 import static dev.keel.protocol.Invariant.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.keel.broker.raft.context.ReplicaSetView;
-import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
 import dev.keel.broker.raft.log.RaftLogRecord.Opened;
+import dev.keel.broker.raft.log.RaftLogRecord.Snapshot;
 import dev.keel.broker.raft.log.RaftLogRecord.TermAndVote;
 import dev.keel.broker.raft.log.RaftLogRecord.Truncated;
 import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
+import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a Raft log back into the state that MicroRaft starts from. */
 public final class RaftLogRecovery {
-  private final List<Chunk> chunks = new ArrayList<>();
+  private final Map<Long, Bytes> chunks;
   private final List<Entry> entries = new ArrayList<>();
   private final ReplicaSetView replicaSetView;
   private TermAndVote termAndVote = new TermAndVote(0, null);
+  private @Nullable Snapshot snapshot;
 
-  public RaftLogRecovery(ReplicaSetView replicaSetView, List<Bytes> records) {
+  public RaftLogRecovery(
+      ReplicaSetView replicaSetView, List<Bytes> records, Map<Long, Bytes> chunks) {
+    this.chunks = chunks;
     this.replicaSetView = replicaSetView;
     for (Bytes bytes : records) {
       switch (RaftLogRecord.CODEC.decode(bytes)) {
         case Opened(ReplicaIncarnation owner) ->
             check(owner.equals(replicaSetView.self()), "a Raft log has one owner");
         case TermAndVote latest -> termAndVote = latest;
-        case Chunk chunk -> chunks.add(chunk);
+        case Snapshot stored -> snapshot = stored;
         case Entry entry -> append(entry);
         case Truncated(long firstIndex) -> entries.removeIf(entry -> entry.index() >= firstIndex);
       }
@@ -37,7 +44,7 @@ public final class RaftLogRecovery {
   }
 
   private void append(Entry entry) {
-    long snapshotIndex = chunks.isEmpty() ? 0 : chunks.getFirst().index();
+    long snapshotIndex = snapshot == null ? 0 : snapshot.index();
     check(entry.index() == snapshotIndex + entries.size() + 1, "a Raft log has no gaps");
     entries.add(entry);
   }
@@ -50,7 +57,7 @@ public final class RaftLogRecovery {
     ReplicaIncarnation votedFor = termAndVote.votedFor();
     RaftConfiguration initial =
         RaftConfiguration.initial(replicaSetView.replicaSet().initialVoters());
-    RaftConfiguration beforeLog = chunks.isEmpty() ? initial : chunks.getFirst().configuration();
+    RaftConfiguration beforeLog = snapshot == null ? initial : snapshot.configuration();
     return new RestoredRaftState(
         MicroRaftModels.FACTORY
             .createRaftEndpointPersistentStateBuilder()
@@ -63,19 +70,31 @@ public final class RaftLogRecovery {
             .setTerm(termAndVote.term())
             .setVotedFor(votedFor == null ? null : new ReplicaEndpoint(votedFor))
             .build(),
-        chunks.isEmpty() ? null : snapshot(),
+        snapshot == null ? null : load(snapshot),
         entries.stream().map(Entry::toLogEntry).toList());
   }
 
-  private SnapshotEntry snapshot() {
-    Chunk first = chunks.getFirst();
-    check(chunks.size() == first.count(), "a Raft log's snapshot is whole");
+  private SnapshotEntry load(Snapshot stored) {
+    List<SnapshotChunk> loaded = new ArrayList<>();
+    for (long number : stored.chunks()) {
+      Bytes state = requireNonNull(chunks.get(number), "a Raft log's snapshot is whole");
+      loaded.add(
+          new NumberedChunk(
+                  stored.index(),
+                  stored.term(),
+                  loaded.size(),
+                  stored.chunks().size(),
+                  stored.configuration(),
+                  state)
+              .toChunk());
+    }
+
     return MicroRaftModels.FACTORY
         .createSnapshotEntryBuilder()
-        .setIndex(first.index())
-        .setTerm(first.term())
-        .setSnapshotChunks(chunks.stream().map(Chunk::toChunk).toList())
-        .setGroupMembersView(first.configuration().view())
+        .setIndex(stored.index())
+        .setTerm(stored.term())
+        .setSnapshotChunks(loaded)
+        .setGroupMembersView(stored.configuration().view())
         .build();
   }
 }

@@ -4,6 +4,8 @@ import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.storage.RaftLogStore;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.log.SnapshotEntry;
 import java.util.ArrayList;
@@ -15,17 +17,25 @@ public final class SeededRaftLog {
 
   private SeededRaftLog() {}
 
+  /** Stores the chunks, and gives the records, which the caller must write in the same turn. */
   public static List<Bytes> of(
-      ReplicaIncarnation owner, ReplicaSet replicaSet, Term term, List<Bytes> chunks) {
+      RaftLogStore raftLogs,
+      VnodeId group,
+      ReplicaIncarnation owner,
+      ReplicaSet replicaSet,
+      Term term,
+      List<Bytes> chunks) {
     int raftTerm = Math.toIntExact(term.value());
     RaftConfiguration voters = RaftConfiguration.initial(replicaSet.initialVoters());
     List<RaftLogRecord> records = new ArrayList<>();
     records.add(new RaftLogRecord.Opened(owner));
     records.add(new RaftLogRecord.TermAndVote(raftTerm, null));
-    for (int i = 0; i < chunks.size(); i++) {
-      records.add(
-          new RaftLogRecord.Chunk(INDEX, raftTerm, i, chunks.size(), voters, chunks.get(i)));
-    }
+    records.add(
+        new RaftLogRecord.Snapshot(
+            INDEX,
+            raftTerm,
+            voters,
+            new SnapshotChunkStore(raftLogs, group).replace(INDEX, chunks)));
     return records.stream().map(RaftLogRecord.CODEC::encode).toList();
   }
 

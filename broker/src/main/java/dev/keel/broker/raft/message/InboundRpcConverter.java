@@ -2,7 +2,7 @@ package dev.keel.broker.raft.message;
 
 import static dev.keel.broker.raft.log.MicroRaftModels.FACTORY;
 
-import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
+import dev.keel.broker.raft.log.NumberedChunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
 import dev.keel.broker.raft.log.ReplicaEndpoint;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
@@ -111,7 +111,7 @@ public final class InboundRpcConverter {
 
   private static RaftMessage snapshot(
       VnodeId group, ReplicaEndpoint leader, RaftRpc.InstallSnapshot m) {
-    Chunk chunk = m.chunk();
+    NumberedChunk chunk = m.chunk();
     return FACTORY
         .createInstallSnapshotRequestBuilder()
         .setGroupId(group)
@@ -123,7 +123,7 @@ public final class InboundRpcConverter {
         .setSnapshotIndex(m.lastIndex())
         .setSnapshotTerm(m.lastTerm())
         .setTotalSnapshotChunkCount(m.chunkCount())
-        .setSnapshotChunk(chunk == null ? null : chunk.toChunk())
+        .setSnapshotChunk(chunk == null ? null : chunk.copy().toChunk())
         .setSnapshottedMembers(List.of(leader))
         .setGroupMembersView(m.configuration().view())
         .build();

@@ -3,8 +3,8 @@ package dev.keel.broker.raft.message;
 import static dev.keel.protocol.Invariant.check;
 
 import dev.keel.broker.limits.MessageSizes;
+import dev.keel.broker.raft.log.NumberedChunk;
 import dev.keel.broker.raft.log.RaftConfiguration;
-import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
@@ -82,7 +82,7 @@ public final class OutboundRpcConverter {
         request.getSnapshotTerm(),
         request.getTotalSnapshotChunkCount(),
         RaftConfiguration.of(request.getGroupMembersView()),
-        chunk == null ? null : Chunk.of(chunk));
+        chunk == null ? null : NumberedChunk.of(chunk));
   }
 
   private static List<Entry> prefixThatFits(List<LogEntry> entries) {

@@ -1,7 +1,7 @@
 package dev.keel.broker.raft.message;
 
+import dev.keel.broker.raft.log.NumberedChunk;
 import dev.keel.broker.raft.log.RaftConfiguration;
-import dev.keel.broker.raft.log.RaftLogRecord.Chunk;
 import dev.keel.broker.raft.log.RaftLogRecord.Entry;
 import dev.keel.protocol.Tag;
 import java.util.List;
@@ -42,7 +42,7 @@ public sealed interface RaftRpc {
       int lastTerm,
       int chunkCount,
       RaftConfiguration configuration,
-      @Nullable Chunk chunk)
+      @Nullable NumberedChunk chunk)
       implements RaftRpc {}
 
   @Tag(5)

@@ -11,7 +11,10 @@ import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Network;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * installs snapshots.
  */
 public final class EntryApplier<C, R> implements io.microraft.statemachine.StateMachine {
-  private static final long MIN_BYTES_BETWEEN_SNAPSHOTS = 1 << 20;
+
   private static final long MIN_BYTES_WORTH_COMPACTING = 64 << 10;
 
   /** The first chunk of a snapshot. The state machine's own chunks follow it. */
@@ -29,12 +32,18 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
 
   private final Codec<C> codec;
   private final StateMachine<C, R> machine;
+  private final long minBytesBetweenSnapshots;
+  private final Set<Bytes> lastChunks = Collections.newSetFromMap(new IdentityHashMap<>());
   private @Nullable ReplicaMove committedMove;
+
+  /** The size of the last snapshot's new chunks, which is what the next is expected to cost. */
   private long snapshotBytes;
+
   private long bytesSinceSnapshot;
   private @Nullable Throwable failure;
 
-  public EntryApplier(Codec<C> codec, StateMachine<C, R> machine) {
+  public EntryApplier(Codec<C> codec, StateMachine<C, R> machine, long minBytesBetweenSnapshots) {
+    this.minBytesBetweenSnapshots = minBytesBetweenSnapshots;
     this.codec = codec;
     this.machine = machine;
   }
@@ -59,7 +68,7 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
 
   /** Waiting for the log to outgrow the state keeps a large state from being copied too often. */
   boolean wantsSnapshot() {
-    return bytesSinceSnapshot > Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, snapshotBytes);
+    return bytesSinceSnapshot > Math.max(minBytesBetweenSnapshots, snapshotBytes);
   }
 
   /** Whether a Raft log that must be rewritten anyway would be much smaller as a snapshot. */
@@ -116,7 +125,13 @@ public final class EntryApplier<C, R> implements io.microraft.statemachine.State
     check(
         stateChunks.stream().allMatch(chunk -> chunk.length() <= Network.MAX_FRAME_BYTES / 2),
         "each chunk of a snapshot fits in a frame");
-    snapshotBytes = stateChunks.stream().mapToLong(Bytes::length).sum();
+    snapshotBytes =
+        stateChunks.stream()
+            .filter(chunk -> !lastChunks.contains(chunk))
+            .mapToLong(Bytes::length)
+            .sum();
+    lastChunks.clear();
+    lastChunks.addAll(stateChunks);
     bytesSinceSnapshot = 0;
   }
 }

@@ -11,6 +11,7 @@ import dev.keel.broker.topic.repair.DamagedCopyRepair;
 import dev.keel.broker.topic.repair.FollowerReplacement;
 import dev.keel.broker.topic.repair.OrphanAudit;
 import dev.keel.broker.topic.repair.RemovedDiskCleanup;
+import dev.keel.broker.topic.repair.ReplicaCensus;
 import dev.keel.broker.topic.repair.ReplicaTaskRunner;
 import dev.keel.broker.topic.repair.ReplicationStatus;
 import dev.keel.broker.topic.repair.SegmentRereplicator;
@@ -91,6 +92,7 @@ public final class TopicLeader {
   private final PermitRevoker revoker;
   private final OfflineRangeRevival revival;
   private final WriterBalancer writerBalancer;
+  private final ReplicaCensus census;
   private final SegmentRereplicator rereplicator;
   private final RemovedDiskCleanup removedDiskCleanup;
   private final DamagedCopyRepair damageRepair;
@@ -103,7 +105,8 @@ public final class TopicLeader {
     this.context = context;
     this.placer = new SegmentPlacer(context);
     this.taskRunner = new ReplicaTaskRunner(context, this::onReplicaTaskDone);
-    this.rereplicator = new SegmentRereplicator(context, taskRunner);
+    this.census = new ReplicaCensus(context.loop(), context.topics());
+    this.rereplicator = new SegmentRereplicator(context, taskRunner, census);
     this.sealer =
         new SegmentSealer(
             context,
@@ -123,7 +126,7 @@ public final class TopicLeader {
     this.revival = new OfflineRangeRevival(context, sealer);
     this.followerReplacement = new FollowerReplacement(context, placer, sealer);
     this.writerBalancer = new WriterBalancer(context, placer, sealer, followerReplacement);
-    this.removedDiskCleanup = new RemovedDiskCleanup(context);
+    this.removedDiskCleanup = new RemovedDiskCleanup(context, census);
     this.damageRepair =
         new DamagedCopyRepair(
             context,
@@ -139,6 +142,7 @@ public final class TopicLeader {
 
   public void resign() {
     rounds.cancel();
+    census.resign();
     writerBalancer.resign();
     sealer.resign();
     taskRunner.resign();
@@ -192,8 +196,14 @@ public final class TopicLeader {
     return orphans.suspects();
   }
 
-  public ReplicationStatus replicationStatus() {
-    return ReplicationStatus.measure(context.topics(), new ClusterFitness(context));
+  /** A new leader of a long history answers only once it has counted the segments. */
+  public void replicationStatus(Callback<ReplicationStatus> done) {
+    census.whenCurrent(
+        done.delegateFailure(
+            current ->
+                done.ok(
+                    ReplicationStatus.measure(
+                        context.topics(), census, new ClusterFitness(context)))));
   }
 
   private void serve(TopicRequest<?> request, Callback<?> done) {
@@ -391,10 +401,15 @@ public final class TopicLeader {
     if (!context.view().get().inMinority()) {
       ClusterFitness clusterFitness = new ClusterFitness(context);
       writerBalancer.runRound(clusterFitness);
-      rereplicator.runRound(clusterFitness);
-      removedDiskCleanup.runRound(clusterFitness);
+      census.whenCurrent(Callback.of(current -> runRepairRound(), resigned -> {}));
       orphans.runRound();
     }
+  }
+
+  private void runRepairRound() {
+    ClusterFitness clusterFitness = new ClusterFitness(context);
+    rereplicator.runRound(clusterFitness);
+    removedDiskCleanup.runRound(clusterFitness);
   }
 
   private void onReplicaTaskDone() {

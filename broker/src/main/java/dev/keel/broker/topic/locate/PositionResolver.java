@@ -2,21 +2,18 @@ package dev.keel.broker.topic.locate;
 
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ActiveRange;
-import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.cursor.StartPosition;
-import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.SegmentLocation;
@@ -93,12 +90,10 @@ public final class PositionResolver {
         done.delegateFailure(
             tail -> {
               StepFunction from = cursor.raisedTo(topic.floor());
-              double records = 0;
-              for (SealedSegment sealed : topic.sealedSegments().all()) {
-                records += recordsAhead(from, sealed.segment(), sealed.end());
-              }
+              double records = topic.sealedSegments().recordsAhead(from);
+
               for (ActiveRange range : topic.ranges()) {
-                records += recordsAhead(from, range.segment(), tail.at(range.keys().from()));
+                records += range.segment().recordsAhead(from, tail.at(range.keys().from()));
               }
               long count = (long) Math.ceil(records);
               long now = context.loop().wallMillis();
@@ -150,26 +145,14 @@ public final class PositionResolver {
         done.delegateFailure(parts -> done.ok(join(parts))));
   }
 
-  /**
-   * Passes over whole segments for as long as their last timestamps, capped by their dates, lie
-   * before the time, and searches the next. A key stops at its first segment that does not: a later
-   * one may have lower timestamps, from a wrong clock.
-   */
+  /** Skips the sealed segments that lie before the time, and searches the next. */
   private void positionsAtTimestamp(Topic topic, long time, Callback<StepFunction> done) {
     acknowledgedEnds(
         topic,
         done.delegateFailure(
             tail -> {
-              StepFunction from = topic.floor();
-              KeySet passing = KeySet.ALL;
-              for (SealedSegment sealed : topic.sealedSegments().all()) {
-                KeyRange keys = sealed.segment().keys();
-                if (sealed.lastTimestampMillis() < time) {
-                  from = from.max(passing.select(StepFunction.over(keys, sealed.end())));
-                } else {
-                  passing = passing.minus(KeySet.of(keys));
-                }
-              }
+              StepFunction from = topic.floor().max(topic.sealedSegments().endsBefore(time));
+
               forEachLocation(
                   topic,
                   from,
@@ -221,18 +204,6 @@ public final class PositionResolver {
         locator.withPreferredSourcesFirst(location).sources(),
         (replica, answered) -> context.replicas().call(replica, request, answered),
         done);
-  }
-
-  /**
-   * Estimates a segment's records ahead of a cursor, assuming they are spread evenly over its keys.
-   */
-  private static double recordsAhead(StepFunction from, Segment segment, long end) {
-    double records = 0;
-    for (StepFunction.Step step : KeySet.of(segment.keys()).select(from).present()) {
-      double share = (double) (step.to() - step.from()) / segment.keys().width();
-      records += share * Math.max(0, end - Math.max(step.value(), segment.start()));
-    }
-    return records;
   }
 
   private static StepFunction join(List<StepFunction> parts) {

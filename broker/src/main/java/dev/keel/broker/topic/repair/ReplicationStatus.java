@@ -4,14 +4,15 @@ import dev.keel.broker.topic.placement.BrokerFitness;
 import dev.keel.broker.topic.placement.ClusterFitness;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.ReplicaTaskQueues;
-import dev.keel.broker.topic.state.ReplicatedSegment;
-import dev.keel.broker.topic.state.SealedSegment;
-import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ZoneRule;
-import java.util.ArrayList;
+import dev.keel.protocol.segment.SegmentId;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -22,20 +23,41 @@ import java.util.stream.Stream;
  * @param lostDisks the lost disks among those segments' replicas
  */
 public record ReplicationStatus(int underReplicated, List<DiskId> lostDisks) {
-  public static ReplicationStatus measure(TopicStateMachine topics, ClusterFitness clusterFitness) {
-    List<ReplicatedSegment> underReplicated = new ArrayList<>();
-    for (Topic topic : topics.all()) {
-      topic.ranges().stream()
-          .filter(range -> !isFullyReplicated(range, clusterFitness))
-          .forEach(underReplicated::add);
-      topic.sealedSegments().all().stream()
-          .filter(segment -> !isFullyReplicated(segment, topics.replicaTasks(), clusterFitness))
-          .forEach(underReplicated::add);
-    }
+  /** The census must be current. */
+  public static ReplicationStatus measure(
+      TopicStateMachine topics, ReplicaCensus census, ClusterFitness clusterFitness) {
+    Map<List<DiskId>, Integer> lacking = new LinkedHashMap<>();
+    topics
+        .ranges()
+        .filter(range -> !isFullyReplicated(range, clusterFitness))
+        .forEach(range -> lacking.merge(range.replicas(), 1, Integer::sum));
+    census
+        .segmentsByReplicas()
+        .forEach(
+            (replicas, segments) -> {
+              if (!areEnoughReachable(replicas.stream(), clusterFitness)) {
+                lacking.merge(replicas, segments, Integer::sum);
+              }
+            });
+    // The census takes every copy for complete.
+    ReplicaTaskQueues tasks = topics.replicaTasks();
+    Set<SegmentId> seen = new HashSet<>();
+    tasks.replicasWithTasks().stream()
+        .filter(disk -> clusterFitness.of(disk).isReachable())
+        .flatMap(tasks::incompleteCopiesOf)
+        .filter(
+            copy ->
+                seen.add(copy.id()) && areEnoughReachable(copy.replicas().stream(), clusterFitness))
+        .filter(
+            copy ->
+                !areEnoughReachable(
+                    copy.replicas().stream().filter(disk -> !tasks.hasPendingTask(disk, copy.id())),
+                    clusterFitness))
+        .forEach(copy -> lacking.merge(copy.replicas(), 1, Integer::sum));
     return new ReplicationStatus(
-        underReplicated.size(),
-        underReplicated.stream()
-            .flatMap(segment -> segment.replicas().stream())
+        lacking.values().stream().mapToInt(Integer::intValue).sum(),
+        lacking.keySet().stream()
+            .flatMap(List::stream)
             .filter(disk -> clusterFitness.of(disk) == BrokerFitness.LOST)
             .distinct()
             .toList());
@@ -50,15 +72,8 @@ public record ReplicationStatus(int underReplicated, List<DiskId> lostDisks) {
             clusterFitness);
   }
 
-  private static boolean isFullyReplicated(
-      SealedSegment segment, ReplicaTaskQueues replicaTasks, ClusterFitness clusterFitness) {
-    return areEnough(
-        segment.replicas().stream()
-            .filter(
-                disk ->
-                    clusterFitness.of(disk).isReachable()
-                        && !replicaTasks.hasPendingTask(disk, segment.id())),
-        clusterFitness);
+  private static boolean areEnoughReachable(Stream<DiskId> copies, ClusterFitness clusterFitness) {
+    return areEnough(copies.filter(disk -> clusterFitness.of(disk).isReachable()), clusterFitness);
   }
 
   private static boolean areEnough(Stream<DiskId> copies, ClusterFitness clusterFitness) {

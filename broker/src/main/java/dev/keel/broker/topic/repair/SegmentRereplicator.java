@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.placement.BrokerFitness;
 import dev.keel.broker.topic.placement.ClusterFitness;
+import dev.keel.broker.topic.state.ReplicaTaskQueues;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.TopicCommand;
-import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.cluster.ZoneRule;
@@ -17,16 +17,20 @@ import dev.keel.runtime.Deferred;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a replica to each sealed segment that has a lost disk, or a full disk with an incomplete
@@ -40,7 +44,6 @@ import java.util.stream.Stream;
  */
 public final class SegmentRereplicator {
   private static final int MAX_TASKS_PER_REPLICA = 32;
-  private static final int MAX_SEGMENTS_PER_PASS = 2_000;
 
   private record Target(DiskId disk, BrokerFitness fitness, int backlog, int tiebreak) {}
 
@@ -52,50 +55,73 @@ public final class SegmentRereplicator {
   private final TopicContext context;
   private final ReplicaTaskRunner taskRunner;
   private final RepairProgress progress;
+  private final ReplicaCensus census;
   private final Deferred proceeding;
 
-  /** Segments that may need a replica, those with the fewest copies first. */
+  /** Segments that may need a replica. The scan adds more as these are dealt with. */
   private final SequencedSet<SegmentId> candidates = new LinkedHashSet<>();
 
-  /** For each disk that was not lost at the last scan, whether it had free space. */
-  private Map<DiskId, Boolean> freeSpaceAtLastScan = Map.of();
+  private @Nullable SealedSegmentScan scan;
 
-  private List<Broker> rosterAtLastScan = List.of();
+  /** How many copies the segments have that the scan looks for. */
+  private long scannedCopies;
+
+  private boolean pausing;
 
   private boolean proposing;
 
-  public SegmentRereplicator(TopicContext context, ReplicaTaskRunner taskRunner) {
+  public SegmentRereplicator(
+      TopicContext context, ReplicaTaskRunner taskRunner, ReplicaCensus census) {
+    this.census = census;
     this.context = context;
     this.taskRunner = taskRunner;
     this.progress = new RepairProgress(context);
     this.proceeding = new Deferred(context.loop(), this::proceed);
   }
 
+  /** The census must be current. */
   public void runRound(ClusterFitness clusterFitness) {
-    progress.review(!candidates.isEmpty());
-    scanIfChanged(clusterFitness);
+
+    ReplicaTaskQueues tasks = context.topics().replicaTasks();
+    tasks.replicasWithTasks().stream()
+        .filter(disk -> clusterFitness.of(disk) == BrokerFitness.FULL)
+        .flatMap(tasks::incompleteCopiesOf)
+        .filter(
+            copy ->
+                countSpread(
+                        expectedHolders(copy.id(), copy.replicas(), clusterFitness), clusterFitness)
+                    < ZoneRule.REPLICAS)
+        .forEach(copy -> candidates.add(copy.id()));
+    scanIfNeeded(clusterFitness);
+    progress.review(!candidates.isEmpty() || scan != null);
     wake();
   }
 
-  /**
-   * Rebuilds the candidates from all segments, but only if the roster, or a disk's loss or free
-   * space, has changed.
-   */
-  private void scanIfChanged(ClusterFitness clusterFitness) {
-    Map<DiskId, Boolean> hasFreeSpace = new HashMap<>();
-    clusterFitness.disks().stream()
-        .filter(disk -> clusterFitness.of(disk) != BrokerFitness.LOST)
-        .forEach(disk -> hasFreeSpace.put(disk, mayAcceptAppends(clusterFitness.of(disk))));
-    List<Broker> roster = clusterFitness.map().roster();
-    if (!hasFreeSpace.equals(freeSpaceAtLastScan) || !roster.equals(rosterAtLastScan)) {
-      rosterAtLastScan = roster;
-      freeSpaceAtLastScan = hasFreeSpace;
+  /** Scans for the segments with the fewest copies, among those that some broker could take. */
+  private void scanIfNeeded(ClusterFitness clusterFitness) {
+    NavigableMap<Long, Set<List<DiskId>>> byCopies = new TreeMap<>();
+    ZoneRule zoneRule = clusterFitness.map().zoneRule();
+    List<DiskId> targets =
+        clusterFitness.disks().stream()
+            .filter(disk -> clusterFitness.forNewWork(disk).acceptsAppends())
+            .toList();
+    for (List<DiskId> replicas : census.segmentsByReplicas().keySet()) {
+      List<DiskId> holders =
+          replicas.stream().filter(disk -> clusterFitness.of(disk) != BrokerFitness.LOST).toList();
+      long copies = countSpread(holders.stream(), clusterFitness);
+      if (copies < ZoneRule.REPLICAS
+          && targets.stream()
+              .anyMatch(disk -> !replicas.contains(disk) && zoneRule.admits(holders, disk))) {
+        byCopies.computeIfAbsent(copies, absent -> new HashSet<>()).add(replicas);
+      }
+    }
+    if (byCopies.isEmpty()) {
+      scan = null;
+    } else if ((scan == null && candidates.size() < TopicCommand.MAX_SEGMENTS)
+        || byCopies.firstKey() < scannedCopies) {
       candidates.clear();
-      context.topics().all().stream()
-          .flatMap(topic -> topic.sealedSegments().all().stream())
-          .filter(segment -> expectedCopies(segment, clusterFitness) < ZoneRule.REPLICAS)
-          .sorted(Comparator.comparingLong(segment -> expectedCopies(segment, clusterFitness)))
-          .forEach(segment -> candidates.add(segment.id()));
+      scannedCopies = byCopies.firstKey();
+      scan = census.scan(byCopies.firstEntry().getValue());
     }
   }
 
@@ -104,19 +130,33 @@ public final class SegmentRereplicator {
   }
 
   public void wake() {
-    if (!candidates.isEmpty()) {
+    if (!candidates.isEmpty() || scan != null) {
       proceeding.request();
     }
   }
 
   private void proceed() {
-    if (proposing || context.view().get().inMinority()) {
+    if (proposing || pausing || context.view().get().inMinority()) {
       return;
     }
-    ClusterFitness clusterFitness = new ClusterFitness(context);
-    // Otherwise a change that reverts before the next round could drop a candidate for good.
-    scanIfChanged(clusterFitness);
-    List<TopicCommand.AddReplicas.Addition> additions = choose(clusterFitness);
+    if (scan != null && candidates.size() < TopicCommand.MAX_SEGMENTS) {
+      scan.next().forEach(segment -> candidates.add(segment.id()));
+      scan = scan.isFinished() ? null : scan;
+    }
+    int before = candidates.size();
+    List<TopicCommand.AddReplicas.Addition> additions = choose(new ClusterFitness(context));
+    if (additions.isEmpty()
+        && (candidates.size() < before || (scan != null && before < TopicCommand.MAX_SEGMENTS))) {
+      pausing = true;
+      context
+          .loop()
+          .schedule(
+              ReplicaCensus.BETWEEN_TURNS,
+              () -> {
+                pausing = false;
+                wake();
+              });
+    }
     if (!additions.isEmpty()) {
       proposing = true;
       context
@@ -138,13 +178,13 @@ public final class SegmentRereplicator {
     ZoneRule zoneRule = clusterFitness.map().zoneRule();
     Map<Optional<Zone>, NavigableSet<Target>> targets = targetsByZone(clusterFitness);
     List<TopicCommand.AddReplicas.Addition> additions = new ArrayList<>();
-    for (SegmentId id : candidates.stream().limit(MAX_SEGMENTS_PER_PASS).toList()) {
+    for (SegmentId id : candidates.stream().limit(TopicCommand.MAX_SEGMENTS).toList()) {
       SealedSegment segment = context.topics().sealed(id);
       if (segment == null || expectedCopies(segment, clusterFitness) >= ZoneRule.REPLICAS) {
         candidates.remove(id);
         continue;
       }
-      List<DiskId> holders = expectedHolders(segment, clusterFitness).toList();
+      List<DiskId> holders = expectedHolders(id, segment.replicas(), clusterFitness).toList();
       Target best =
           targets.values().stream()
               .flatMap(
@@ -157,7 +197,7 @@ public final class SegmentRereplicator {
               .orElse(null);
 
       if (best == null) {
-        candidates.addLast(id); // It must not block the candidates behind it.
+        candidates.remove(id); // A later round finds it again, once some broker could take it.
       } else if (best.backlog() < MAX_TASKS_PER_REPLICA) {
         additions.add(new TopicCommand.AddReplicas.Addition(id, best.disk()));
         NavigableSet<Target> zone = requireNonNull(targets.get(zoneRule.zoneOf(best.disk())));
@@ -187,15 +227,21 @@ public final class SegmentRereplicator {
   }
 
   private long expectedCopies(SealedSegment segment, ClusterFitness clusterFitness) {
-    return clusterFitness.map().zoneRule().countSpread(expectedHolders(segment, clusterFitness));
+    return countSpread(
+        expectedHolders(segment.id(), segment.replicas(), clusterFitness), clusterFitness);
+  }
+
+  private static long countSpread(Stream<DiskId> holders, ClusterFitness clusterFitness) {
+    return clusterFitness.map().zoneRule().countSpread(holders);
   }
 
   /** The disks that have a complete copy, or will have once the brokers that are down return. */
-  private Stream<DiskId> expectedHolders(SealedSegment segment, ClusterFitness clusterFitness) {
-    return segment.replicas().stream()
+  private Stream<DiskId> expectedHolders(
+      SegmentId segment, List<DiskId> replicas, ClusterFitness clusterFitness) {
+    return replicas.stream()
         .filter(
             disk ->
-                context.topics().replicaTasks().hasPendingTask(disk, segment.id())
+                context.topics().replicaTasks().hasPendingTask(disk, segment)
                     ? mayAcceptAppends(clusterFitness.of(disk))
                     : clusterFitness.of(disk) != BrokerFitness.LOST);
   }

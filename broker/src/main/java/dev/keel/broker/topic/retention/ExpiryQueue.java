@@ -20,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Queues expired segments for deletion. It finds each topic's new floor and proposes the expiry,
@@ -29,11 +30,15 @@ final class ExpiryQueue {
   /** How long unreadable segments hold up a topic's retention, before the floor is assumed. */
   private static final long SEARCH_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private record Expiry(Topic topic, TopicSettings settings, List<SealedSegment> segments) {}
+  private record Expiry(
+      Topic topic,
+      TopicSettings settings,
+      List<SealedSegment> segments,
+      Supplier<List<SealedSegment>> rest) {}
 
   private final TopicContext context;
   private final Deferred starting;
-  private final SequencedMap<TopicId, Expiry> waiting = new LinkedHashMap<>();
+  private final SequencedMap<TopicId, Supplier<Expiry>> waiting = new LinkedHashMap<>();
   private final Map<TopicId, Long> failingSinceNanos = new HashMap<>();
   private boolean searching;
 
@@ -42,9 +47,12 @@ final class ExpiryQueue {
     this.starting = new Deferred(context.loop(), this::startNext);
   }
 
-  /** Replaces any expiry that is queued for the same topic. */
-  void add(Topic topic, List<SealedSegment> segments) {
-    waiting.put(topic.id(), new Expiry(topic, topic.settings(), segments));
+  /**
+   * Replaces any expiry that is queued for the same topic. The segments are listed only when its
+   * turn comes.
+   */
+  void add(Topic topic, Supplier<List<SealedSegment>> segments) {
+    waiting.put(topic.id(), () -> new Expiry(topic, topic.settings(), segments.get(), segments));
     starting.request();
   }
 
@@ -53,7 +61,7 @@ final class ExpiryQueue {
       return;
     }
     searching = true;
-    Expiry expiry = waiting.pollFirstEntry().getValue();
+    Expiry expiry = waiting.pollFirstEntry().getValue().get();
     TopicId topic = expiry.topic().id();
     NavigableSet<Long> boundaries = new TreeSet<>(expiry.topic().boundaries());
     Callback<StepFunction> searched =
@@ -90,6 +98,9 @@ final class ExpiryQueue {
   }
 
   private void drop(Expiry expiry, StepFunction floor, Set<Long> boundaries) {
+    if (expiry.segments().isEmpty()) {
+      return;
+    }
     TopicId topic = expiry.topic().id();
     // What was queued during the search names these segments again.
     waiting.remove(topic);
@@ -98,6 +109,10 @@ final class ExpiryQueue {
         .leadership()
         .propose(
             new TopicCommand.Expire(topic, expiry.settings(), segments, floor, boundaries.size()),
-            Callback.ignore());
+            result -> {
+              if (result instanceof Result.Ok && segments.size() == TopicCommand.MAX_SEGMENTS) {
+                add(expiry.topic(), expiry.rest());
+              }
+            });
   }
 }

@@ -8,10 +8,12 @@ import dev.keel.broker.topic.locate.SegmentOpener;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.SealedSegmentIndex;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +26,7 @@ import java.util.List;
  * a majority is past that date by the retention. Records' timestamps play no part.
  */
 public final class RetentionEnforcer {
-  private static final int MAX_SEGMENTS_PER_COMMAND = 10_000;
+
   private static final long UNKNOWN_TIME = 0;
 
   private final TopicContext context;
@@ -47,8 +49,9 @@ public final class RetentionEnforcer {
     }
     List<SegmentId> undated =
         context.topics().all().stream()
-            .flatMap(topic -> topic.sealedSegments().undated().stream())
-            .limit(MAX_SEGMENTS_PER_COMMAND)
+            .flatMap(topic -> topic.sealedSegments().undated(TopicCommand.MAX_SEGMENTS).stream())
+            .map(SealedSegment::id)
+            .limit(TopicCommand.MAX_SEGMENTS)
             .toList();
     if (undated.isEmpty()
         && context.topics().all().stream().noneMatch(RetentionEnforcer::limitsAge)) {
@@ -74,7 +77,13 @@ public final class RetentionEnforcer {
     if (!undated.isEmpty()) {
       context
           .leadership()
-          .propose(new TopicCommand.DateSegments(undated, time.latestMillis()), Callback.ignore());
+          .propose(
+              new TopicCommand.DateSegments(undated, time.latestMillis()),
+              result -> {
+                if (result instanceof Result.Ok && undated.size() == TopicCommand.MAX_SEGMENTS) {
+                  runRound();
+                }
+              });
     }
     long now = time.earliestMillis();
     expire(now);
@@ -88,29 +97,33 @@ public final class RetentionEnforcer {
 
   private void expire(long now) {
     for (Topic topic : context.topics().all()) {
-      List<SealedSegment> expired = expired(topic, now);
-      if (!expired.isEmpty()) {
-        expiries.add(topic, expired);
+      SealedSegmentIndex sealed = topic.sealedSegments();
+      boolean hasRetention =
+          limitsAge(topic) || topic.settings().retentionBytes() != TopicSettings.UNLIMITED;
+      if (hasRetention && !expired(topic, sealed.oldest().stream().toList(), now).isEmpty()) {
+        expiries.add(topic, () -> expired(topic, sealed.oldest(TopicCommand.MAX_SEGMENTS), now));
       }
     }
   }
 
-  /** Oldest first, so a segment never goes before one that it follows. */
-  private static List<SealedSegment> expired(Topic topic, long now) {
+  /**
+   * A prefix of the topic's oldest segments, so a segment never goes before one that it follows.
+   */
+  private static List<SealedSegment> expired(Topic topic, List<SealedSegment> oldest, long now) {
     TopicSettings settings = topic.settings();
     List<SealedSegment> expired = new ArrayList<>();
     long bytesAfter = topic.sealedSegments().bytes();
-    for (SealedSegment oldest : topic.sealedSegments().all()) {
-      bytesAfter -= oldest.bytes();
+    for (SealedSegment segment : oldest) {
+      bytesAfter -= segment.bytes();
       boolean tooOld =
-          limitsAge(topic) && now - oldest.sealedByMillis() > settings.retentionMillis();
+          limitsAge(topic) && now - segment.sealedByMillis() > settings.retentionMillis();
       boolean overSizeLimit =
           settings.retentionBytes() != TopicSettings.UNLIMITED
               && bytesAfter >= settings.retentionBytes();
-      if (!(tooOld || overSizeLimit) || expired.size() == MAX_SEGMENTS_PER_COMMAND) {
+      if (!(tooOld || overSizeLimit)) {
         break;
       }
-      expired.add(oldest);
+      expired.add(segment);
     }
     return expired;
   }

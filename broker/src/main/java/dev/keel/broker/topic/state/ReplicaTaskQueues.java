@@ -7,6 +7,7 @@ import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,19 @@ public final class ReplicaTaskQueues {
 
   public Collection<DataRequest.ReplicaTask> tasksOf(DiskId replica) {
     return Collections.unmodifiableCollection(pending.getOrDefault(replica, Map.of()).values());
+  }
+
+  /**
+   * The tasks that complete a replica's copies of sealed segments. Each names all the segment's
+   * replicas.
+   */
+  public Stream<DataRequest.CompleteCopy> incompleteCopiesOf(DiskId replica) {
+    return tasksOf(replica).stream()
+        .flatMap(
+            task ->
+                task instanceof DataRequest.CompleteCopy copy && copy.end() > copy.start()
+                    ? Stream.of(copy)
+                    : Stream.empty());
   }
 
   /** Whether a replica may not yet hold the whole of a sealed segment. */
@@ -60,7 +74,7 @@ public final class ReplicaTaskQueues {
   }
 
   /** Replaces all tasks for a topic by one for each replica concerned: to delete all its copies. */
-  void deleteTopic(TopicId topic, Stream<ReplicatedSegment> segments) {
+  void deleteTopic(TopicId topic, Stream<DiskId> disks) {
     DeleteCopy everything = new DeleteCopy(new SegmentId(topic, Long.MAX_VALUE), Long.MAX_VALUE);
     pending
         .values()
@@ -70,7 +84,8 @@ public final class ReplicaTaskQueues {
                 tasks.put(everything.id(), everything);
               }
             });
-    segments.forEach(segment -> addForReplicas(segment, everything));
+    // Sorted, since the order of a page's dictionary may differ between replicas.
+    disks.sorted(Comparator.comparingLong(DiskId::value)).forEach(disk -> add(disk, everything));
   }
 
   void save(Consumer<TopicSnapshotItem> out) {

@@ -41,6 +41,10 @@ public record SealedSegment(
     return new CompleteCopy(id(), segment.start(), end, replicas, revived);
   }
 
+  boolean isDated() {
+    return sealedByMillis != UNDATED;
+  }
+
   SealedSegment datedAt(long millis) {
     long credible = Math.min(lastTimestampMillis, millis + TimestampClock.MAX_LEAD_MILLIS);
     return new SealedSegment(segment, end, bytes, credible, millis, replicas, revived);

@@ -1,132 +1,214 @@
 package dev.keel.broker.topic.state;
 
-import dev.keel.protocol.keys.KeyRange;
+import dev.keel.broker.limits.MetadataSettings;
+import dev.keel.common.Bytes;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.topic.TopicName;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index of a topic's sealed segments, by key range and position. A key's positions rise for
- * life, so the segments that cover it are in order of their ends, and no record of which range came
- * from which is needed. They are kept in a binary tree of key ranges, so finding what comes next
- * costs the same however long the history is.
+ * A topic's sealed segments, in the order of their sealing, so each comes after all those that it
+ * follows. They are packed into blocks, and blocks into {@link SegmentPage pages}. Each block and
+ * page has a summary, so a query unpacks only the few blocks that decide its answer.
  */
 public final class SealedSegmentIndex {
-  /** Receives, from left to right, the next sealed segment for each interval of keys, if any. */
-  interface Visitor {
-    void visit(long from, long to, @Nullable SealedSegment next);
+  private final TopicId topic;
+  private final MetadataSettings settings;
+
+  /** None is empty. */
+  private final List<SegmentPage> pages = new ArrayList<>();
+
+  /**
+   * The newest segments, until they fill a block. So a seal repacks one block, and leaves the pages
+   * alone.
+   */
+  private SegmentPage recent;
+
+  /** A cache, since retention asks every second. */
+  private @Nullable SealedSegment oldest;
+
+  SealedSegmentIndex(TopicId topic, MetadataSettings settings) {
+    this.topic = topic;
+    this.settings = settings;
+    this.recent = SegmentPage.empty(topic);
   }
 
-  private static final class Node {
-    final NavigableMap<Long, SealedSegment> byEnd = new TreeMap<>();
-    final @Nullable Node[] halves = new Node[2];
-
-    /** No segment here or further down ends later. */
-    long highestEnd;
+  /** All the segments, for a caller that works through them over several turns. */
+  public Stream<SegmentPage> pages() {
+    return Stream.concat(pages.stream(), Stream.of(recent));
   }
 
-  private final Map<SegmentId, SealedSegment> inOrder = new LinkedHashMap<>();
-  private final Set<SegmentId> undated = new LinkedHashSet<>();
-  private @Nullable Node root;
-  private long bytes;
-
-  /** In the order of their sealing, so each comes after all those that it follows. */
-  public Collection<SealedSegment> all() {
-    return Collections.unmodifiableCollection(inOrder.values());
-  }
-
-  /** Those that have no date yet, oldest first. */
-  public Collection<SegmentId> undated() {
-    return Collections.unmodifiableCollection(undated);
+  public int count() {
+    return pages().mapToInt(SegmentPage::size).sum();
   }
 
   public long bytes() {
-    return bytes;
+    return pages().mapToLong(page -> page.summary().bytes()).sum();
   }
 
-  @Nullable SealedSegment find(SegmentId id) {
-    return inOrder.get(id);
+  public Optional<SealedSegment> oldest() {
+    if (oldest == null && (!pages.isEmpty() || recent.size() > 0)) {
+      oldest = oldest(1).getFirst();
+    }
+    return Optional.ofNullable(oldest);
   }
 
-  /** Adds a segment, or replaces its earlier entry. */
-  void put(SealedSegment sealed) {
-    if (inOrder.put(sealed.id(), sealed) == null) {
-      bytes += sealed.bytes();
-    }
-    if (sealed.sealedByMillis() == SealedSegment.UNDATED) {
-      undated.add(sealed.id());
-    } else {
-      undated.remove(sealed.id());
-    }
-    root = change(root, KeyRange.ALL, sealed, byEnd -> byEnd.put(sealed.end(), sealed));
+  public List<SealedSegment> oldest(int limit) {
+    return first(limit, summary -> true, segment -> true);
   }
 
-  @Nullable SealedSegment remove(SegmentId id) {
-    SealedSegment sealed = inOrder.remove(id);
-    if (sealed != null) {
-      bytes -= sealed.bytes();
-      undated.remove(id);
-      root = change(root, KeyRange.ALL, sealed, byEnd -> byEnd.remove(sealed.end()));
-    }
-    return sealed;
-  }
-
-  /** Finds, for each of the step's keys, the first segment that ends beyond the step's position. */
-  void next(StepFunction.Step step, Visitor visitor) {
-    next(root, KeyRange.ALL, step, null, visitor);
-  }
-
-  private static void next(
-      @Nullable Node node,
-      KeyRange keys,
-      StepFunction.Step step,
-      @Nullable SealedSegment above,
-      Visitor visitor) {
-    long from = Math.max(keys.from(), step.from());
-    long to = Math.min(keys.to(), step.to());
-    if (from >= to) {
-      return;
-    }
-    if (node == null || node.highestEnd <= step.value()) {
-      visitor.visit(from, to, above);
-      return;
-    }
-    Map.Entry<Long, SealedSegment> here = node.byEnd.higherEntry(step.value());
-    SealedSegment first =
-        here != null && (above == null || here.getKey() < above.end()) ? here.getValue() : above;
-    if (keys.width() == 1) {
-      visitor.visit(from, to, first);
-      return;
-    }
-    next(node.halves[0], keys.halves().get(0), step, first, visitor);
-    next(node.halves[1], keys.halves().get(1), step, first, visitor);
+  /** Those that have no date yet, oldest first. */
+  public List<SealedSegment> undated(int limit) {
+    return first(limit, summary -> summary.undated() > 0, segment -> !segment.isDated());
   }
 
   /**
-   * Edits the node of a segment's range, making nodes on the way down and pruning on the way up.
+   * Estimates the records ahead of a cursor, assuming that each segment's are spread evenly over
+   * its keys.
    */
-  private static @Nullable Node change(
-      @Nullable Node found,
-      KeyRange keys,
-      SealedSegment sealed,
-      Consumer<Map<Long, SealedSegment>> edit) {
-    Node node = found != null ? found : new Node();
-    node.highestEnd = Math.max(node.highestEnd, sealed.end());
-    if (keys.equals(sealed.segment().keys())) {
-      edit.accept(node.byEnd);
-    } else {
-      int half = keys.halves().getFirst().contains(sealed.segment().keys()) ? 0 : 1;
-      node.halves[half] = change(node.halves[half], keys.halves().get(half), sealed, edit);
+  public double recordsAhead(StepFunction cursor) {
+    NextSegmentSearch next = new NextSegmentSearch(cursor);
+    double[] records = {0};
+    search(
+        summary -> {
+          boolean holdsCursor = next.needs(summary);
+          records[0] += holdsCursor ? 0 : summary.recordsOf(next.foundKeys());
+          return holdsCursor;
+        },
+        each -> {
+          next.offer(each);
+          records[0] += each.segment().recordsAhead(cursor, each.end());
+        });
+    return records[0];
+  }
+
+  /**
+   * For each key, the end of its leading segments whose last timestamps lie before a time. A key
+   * stops at its first segment that does not: a later one may have lower timestamps, from a wrong
+   * clock.
+   */
+  public StepFunction endsBefore(long timestampMillis) {
+    var skipping =
+        new Object() {
+          StepFunction ends = StepFunction.NONE;
+          KeySet keys = KeySet.ALL;
+
+          // Returns whether some key stops among these segments.
+          boolean stopsIn(SegmentSummary summary) {
+            StepFunction reached = keys.select(summary.ends());
+            if (summary.lastTimestampMillis() < timestampMillis) {
+              ends = ends.max(reached);
+              return false;
+            }
+            return !reached.isEmpty();
+          }
+        };
+    search(
+        skipping::stopsIn,
+        each -> {
+          if (skipping.stopsIn(SegmentSummary.of(each))) {
+            skipping.keys = skipping.keys.minus(KeySet.of(each.segment().keys()));
+          }
+        });
+    return skipping.ends;
+  }
+
+  List<NextSegmentSearch.Found> next(StepFunction cursor) {
+    NextSegmentSearch next = new NextSegmentSearch(cursor);
+    search(next::needs, next::offer);
+    return next.results();
+  }
+
+  @Nullable SealedSegment find(SegmentId id) {
+    long number = id.number();
+    List<SealedSegment> found =
+        first(
+            1,
+            summary -> summary.lowestNumber() <= number && number <= summary.highestNumber(),
+            segment -> segment.id().equals(id));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** {@link Long#MAX_VALUE} if there is no segment. */
+  long lowestNumber() {
+    return pages().mapToLong(page -> page.summary().lowestNumber()).min().orElseThrow();
+  }
+
+  Stream<DiskId> disks() {
+    return pages().flatMap(SegmentPage::disks);
+  }
+
+  void add(SealedSegment sealed) {
+    List<SealedSegment> block = recent.segments();
+    // A full block waits for the next seal, so that its last segment is dated before it is in a
+    // page.
+    if (block.size() >= settings.segmentsPerBlock()) {
+      boolean lastHasRoom = !pages.isEmpty() && pages.getLast().size() < settings.segmentsPerPage();
+      pages.add((lastHasRoom ? pages.removeLast() : SegmentPage.empty(topic)).withBlock(block));
+      block.clear();
     }
-    return node.byEnd.isEmpty() && node.halves[0] == null && node.halves[1] == null ? null : node;
+    block.add(sealed);
+    recent = SegmentPage.empty(topic).withBlock(block);
+  }
+
+  /**
+   * Replaces each of these segments that exists, oldest first, by what {@code edit} gives, which
+   * may be nothing.
+   */
+  void edit(Collection<SegmentId> segments, Function<SealedSegment, Optional<SealedSegment>> edit) {
+    NavigableSet<Long> numbers = new TreeSet<>();
+    segments.forEach(id -> numbers.add(id.number()));
+    pages.replaceAll(page -> page.edited(numbers, edit));
+    pages.removeIf(page -> page.size() == 0);
+    recent = recent.edited(numbers, edit);
+    oldest = null;
+  }
+
+  void save(TopicName name, Consumer<TopicSnapshotItem> out) {
+    pages.forEach(page -> out.accept(new TopicSnapshotItem.SealedPage(name, page.encoded())));
+    if (recent.size() > 0) {
+      out.accept(new TopicSnapshotItem.RecentlySealed(name, recent.encoded()));
+    }
+  }
+
+  void restorePage(Bytes page) {
+    pages.add(new SegmentPage(topic, page));
+  }
+
+  /** The bytes are copied, since they are a slice of the whole snapshot. */
+  void restoreRecent(Bytes page) {
+    recent = new SegmentPage(topic, Bytes.wrap(page.toArray()));
+  }
+
+  private List<SealedSegment> first(
+      int limit, Predicate<SegmentSummary> mayMatch, Predicate<SealedSegment> matches) {
+    List<SealedSegment> found = new ArrayList<>();
+    search(
+        summary -> found.size() < limit && mayMatch.test(summary),
+        segment -> {
+          if (found.size() < limit && matches.test(segment)) {
+            found.add(segment);
+          }
+        });
+    return found;
+  }
+
+  private void search(Predicate<SegmentSummary> enter, Consumer<SealedSegment> visit) {
+    pages.forEach(page -> page.search(enter, visit));
+    recent.search(enter, visit);
   }
 }

@@ -2,6 +2,7 @@ package dev.keel.broker.topic.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,7 +46,7 @@ public final class Topic {
   private final TopicName name;
   private final TopicId id;
   private final NavigableMap<Long, ActiveRange> ranges = new TreeMap<>();
-  private final SealedSegmentIndex sealedSegments = new SealedSegmentIndex();
+  private final SealedSegmentIndex sealedSegments;
   private final NavigableSet<Long> boundaries;
   private TopicSettings settings;
   private long settingsVersion;
@@ -55,9 +55,10 @@ public final class Topic {
   private StepFunction floor;
   private long splits;
 
-  Topic(TopicSnapshotItem.TopicHeader topicHeader) {
+  Topic(TopicSnapshotItem.TopicHeader topicHeader, MetadataSettings packing) {
     this.name = topicHeader.name();
     this.id = topicHeader.id();
+    this.sealedSegments = new SealedSegmentIndex(id, packing);
     this.settings = topicHeader.settings();
     this.settingsVersion = topicHeader.settingsVersion();
     this.layoutVersion = topicHeader.layoutVersion();
@@ -140,7 +141,7 @@ public final class Topic {
         settingsVersion,
         layoutVersion,
         active,
-        sealedSegments.all().size(),
+        sealedSegments.count(),
         sealedSegments.bytes(),
         splits,
         offline);
@@ -162,21 +163,21 @@ public final class Topic {
     Map<Next, StepFunction.Builder> keys = new LinkedHashMap<>();
     Function<Next, StepFunction.Builder> keysOf =
         next -> keys.computeIfAbsent(next, unused -> new StepFunction.Builder());
-    for (StepFunction.Step step : from.present()) {
-      sealedSegments.next(
-          step,
-          (low, high, next) -> {
-            if (next != null) {
-              keysOf.apply(new Next(next.segment(), next.end(), next.replicas())).add(low, high, 0);
-              return;
-            }
-            for (ActiveRange range : rangesOver(low, high)) {
-              keysOf
-                  .apply(new Next(range.segment(), SegmentLocation.OPEN, List.of(range.writer())))
-                  .add(Math.max(low, range.keys().from()), Math.min(high, range.keys().to()), 0);
-            }
-          });
+    for (NextSegmentSearch.Found found : sealedSegments.next(from)) {
+      long low = found.from();
+      long high = found.to();
+      SealedSegment next = found.next();
+      if (next != null) {
+        keysOf.apply(new Next(next.segment(), next.end(), next.replicas())).add(low, high, 0);
+        continue;
+      }
+      for (ActiveRange range : rangesOver(low, high)) {
+        keysOf
+            .apply(new Next(range.segment(), SegmentLocation.OPEN, List.of(range.writer())))
+            .add(Math.max(low, range.keys().from()), Math.min(high, range.keys().to()), 0);
+      }
     }
+
     List<SegmentLocation> locations = new ArrayList<>();
     keys.forEach(
         (next, steps) ->
@@ -233,12 +234,29 @@ public final class Topic {
   /** Returns the segments that were still there. */
   List<SealedSegment> expire(List<SegmentId> segments, StepFunction raised) {
     floor = floor.max(raised);
-    return segments.stream().map(sealedSegments::remove).filter(Objects::nonNull).toList();
+    List<SealedSegment> gone = new ArrayList<>();
+    sealedSegments.edit(
+        segments,
+        old -> {
+          gone.add(old);
+          return Optional.empty();
+        });
+    return gone;
   }
 
-  /** Every segment that the topic still has. */
-  public Stream<ReplicatedSegment> segments() {
-    return Stream.concat(sealedSegments.all().stream(), ranges.values().stream());
+  /** The lowest number among the segments that the topic still has. */
+  long lowestNumber() {
+    return ranges.values().stream()
+        .mapToLong(range -> range.id().number())
+        .reduce(sealedSegments.lowestNumber(), Math::min);
+  }
+
+  /** Every disk that keeps one of its segments. */
+  Stream<DiskId> disks() {
+    return Stream.concat(
+            sealedSegments.disks(),
+            ranges.values().stream().flatMap(range -> range.replicas().stream()))
+        .distinct();
   }
 
   void save(Consumer<TopicSnapshotItem> out) {
@@ -254,8 +272,6 @@ public final class Topic {
             List.copyOf(boundaries),
             splits));
     ranges.values().forEach(range -> out.accept(new TopicSnapshotItem.Active(name, range)));
-    sealedSegments
-        .all()
-        .forEach(segment -> out.accept(new TopicSnapshotItem.Sealed(name, segment)));
+    sealedSegments.save(name, out);
   }
 }

@@ -18,6 +18,9 @@ import java.util.List;
  * random choice in them, so they apply deterministically.
  */
 public sealed interface TopicCommand {
+  /** The most sealed segments that one command names, so that applying it is a short turn. */
+  int MAX_SEGMENTS = 500;
+
   /** Makes a topic with one range for each placement, unless the count of deletions has risen. */
   @Tag(1)
   record Create(
@@ -78,7 +81,7 @@ public sealed interface TopicCommand {
     public record Addition(SegmentId segment, DiskId disk) {}
   }
 
-  /** Removes a disk from every sealed segment, and drops its replica tasks. */
+  /** Drops a disk's replica tasks and orphaned tails. */
   @Tag(9)
   record ForgetDisk(DiskId disk) implements TopicCommand {}
 
@@ -106,4 +109,8 @@ public sealed interface TopicCommand {
   @Tag(14)
   record CancelMerge(TopicName topic, List<SegmentId> segments, SealPlan plan)
       implements TopicCommand {}
+
+  /** Removes a disk from the replicas of these sealed segments. */
+  @Tag(20)
+  record RemoveReplica(DiskId disk, List<SegmentId> segments) implements TopicCommand {}
 }

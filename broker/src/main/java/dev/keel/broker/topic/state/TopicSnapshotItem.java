@@ -1,5 +1,6 @@
 package dev.keel.broker.topic.state;
 
+import dev.keel.common.Bytes;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
@@ -31,12 +32,17 @@ public sealed interface TopicSnapshotItem {
   @Tag(3)
   record Active(TopicName topic, ActiveRange range) implements TopicSnapshotItem {}
 
-  @Tag(4)
-  record Sealed(TopicName topic, SealedSegment segment) implements TopicSnapshotItem {}
-
   @Tag(5)
   record Orphaned(OrphanedTail tail) implements TopicSnapshotItem {}
 
   @Tag(6)
   record PendingTask(DiskId replica, DataRequest.ReplicaTask task) implements TopicSnapshotItem {}
+
+  /** A {@link SegmentPage}. Its bytes are the same object in every snapshot, until it is edited. */
+  @Tag(7)
+  record SealedPage(TopicName topic, Bytes page) implements TopicSnapshotItem {}
+
+  /** The sealed segments that follow the topic's last page, packed likewise. */
+  @Tag(8)
+  record RecentlySealed(TopicName topic, Bytes page) implements TopicSnapshotItem {}
 }

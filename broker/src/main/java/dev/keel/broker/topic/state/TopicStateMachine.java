@@ -2,6 +2,8 @@ package dev.keel.broker.topic.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.limits.MetadataSettings;
+import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
@@ -36,10 +38,12 @@ public final class TopicStateMachine {
   private static final Result<Done> STALE_COMMAND =
       Result.refused(ErrorCode.MOVED, "The topic has changed meanwhile.");
 
+  private final MetadataSettings packing;
   private final Map<TopicName, Topic> byName = new LinkedHashMap<>();
   private final Map<TopicId, Topic> byId = new HashMap<>();
   private final ReplicaTaskQueues replicaTasks = new ReplicaTaskQueues();
   private final OrphanedTails orphans = new OrphanedTails();
+  private final SealedSegmentEditor editor = new SealedSegmentEditor(this, replicaTasks);
   private long revision;
 
   /**
@@ -49,6 +53,10 @@ public final class TopicStateMachine {
 
   private long deletions;
 
+  public TopicStateMachine(MetadataSettings packing) {
+    this.packing = packing;
+  }
+
   public Collection<Topic> all() {
     return Collections.unmodifiableCollection(byName.values());
   }
@@ -57,14 +65,9 @@ public final class TopicStateMachine {
     return all().stream().flatMap(topic -> topic.ranges().stream());
   }
 
-  /** Every disk that keeps a segment or an orphaned tail, or has a pending replica task. */
-  public Stream<DiskId> disks() {
-    return Stream.concat(
-            all().stream().flatMap(Topic::segments).flatMap(segment -> segment.replicas().stream()),
-            Stream.concat(
-                replicaTasks.replicasWithTasks().stream(),
-                orphans.all().stream().map(OrphanedTail::holder)))
-        .distinct();
+  /** Every sealed segment, for a caller that works through them over several turns. */
+  public List<SegmentPage> sealedPages() {
+    return all().stream().flatMap(topic -> topic.sealedSegments().pages()).toList();
   }
 
   public @Nullable Topic find(TopicId id) {
@@ -126,15 +129,13 @@ public final class TopicStateMachine {
       case TopicCommand.CancelMerge cancel ->
           find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
       case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
-      case TopicCommand.DateSegments date -> date(date);
+      case TopicCommand.DateSegments date -> editor.date(date);
       case TopicCommand.Expire expire -> expire(expire);
-      case TopicCommand.AddReplicas add -> {
-        add.additions().forEach(addition -> addReplica(addition.segment(), addition.disk()));
-        yield APPLIED;
-      }
+      case TopicCommand.AddReplicas add -> editor.addReplicas(add);
+      case TopicCommand.RemoveReplica remove -> editor.removeReplica(remove);
       case TopicCommand.ForgetDisk forgetDisk -> forgetDisk(forgetDisk.disk());
       case TopicCommand.MarkCopyIncomplete markCopyIncomplete ->
-          markCopyIncomplete(markCopyIncomplete.replica(), markCopyIncomplete.segments());
+          editor.markCopyIncomplete(markCopyIncomplete.replica(), markCopyIncomplete.segments());
       case TopicCommand.FinishReplicaTask finish -> finishReplicaTask(finish);
       case TopicCommand.DropOrphans drop -> {
         drop.tails().forEach(this::dropOrphans);
@@ -170,7 +171,8 @@ public final class TopicStateMachine {
                 1,
                 StepFunction.ZERO,
                 List.of(),
-                0));
+                0),
+            packing);
     topic.open(
         new SealPlan(KeyRange.ALL, KeyRange.cut(create.placements().size())),
         create.placements(),
@@ -231,7 +233,7 @@ public final class TopicStateMachine {
       byId.remove(topic.id());
       deletions++;
       orphans.of(topic.id()).forEach(this::dropOrphans);
-      replicaTasks.deleteTopic(topic.id(), topic.segments());
+      replicaTasks.deleteTopic(topic.id(), topic.disks());
       return APPLIED;
     }
     // Successors start at the highest of the ends, so that each key's positions keep rising.
@@ -307,7 +309,7 @@ public final class TopicStateMachine {
               SealedSegment.UNDATED,
               range.replicas(),
               range.reviving());
-      topic.sealedSegments().put(kept);
+      topic.sealedSegments().add(kept);
       replicaTasks.addForReplicas(kept, kept.completeCopy());
     } else {
       long start = range.segment().start();
@@ -357,34 +359,8 @@ public final class TopicStateMachine {
     }
   }
 
-  /** Every replica that is still to be filled may then fetch from the new one too. */
-  private void addReplica(SegmentId id, DiskId disk) {
-    SealedSegment before = sealed(id);
-    if (before != null && !before.replicas().contains(disk)) {
-      SealedSegment after = before.with(disk);
-      requireNonNull(find(id.topic())).sealedSegments().put(after);
-      after.replicas().stream()
-          .filter(replica -> replica.equals(disk) || replicaTasks.hasPendingTask(replica, id))
-          .forEach(replica -> replicaTasks.add(replica, after.completeCopy()));
-    }
-  }
-
-  private Result<Done> markCopyIncomplete(DiskId replica, List<SegmentId> segments) {
-    for (SegmentId id : segments) {
-      SealedSegment segment = sealed(id);
-      if (segment != null && segment.replicas().contains(replica)) {
-        replicaTasks.add(replica, segment.completeCopy());
-      }
-    }
-    return APPLIED;
-  }
-
   private Result<Done> forgetDisk(DiskId disk) {
-    for (Topic topic : all()) {
-      List.copyOf(topic.sealedSegments().all()).stream()
-          .filter(segment -> segment.replicas().contains(disk))
-          .forEach(segment -> topic.sealedSegments().put(segment.without(disk)));
-    }
+
     orphans.all().stream().filter(tail -> tail.holder().equals(disk)).forEach(orphans::remove);
     replicaTasks.forget(disk);
     return APPLIED;
@@ -393,18 +369,6 @@ public final class TopicStateMachine {
   private void add(Topic topic) {
     byName.put(topic.name(), topic);
     byId.put(topic.id(), topic);
-  }
-
-  private Result<Done> date(TopicCommand.DateSegments date) {
-    for (SegmentId id : date.segments()) {
-      SealedSegment segment = sealed(id);
-      if (segment != null && segment.sealedByMillis() == SealedSegment.UNDATED) {
-        requireNonNull(find(id.topic()))
-            .sealedSegments()
-            .put(segment.datedAt(date.sealedByMillis()));
-      }
-    }
-    return APPLIED;
   }
 
   private Result<Done> expire(TopicCommand.Expire expire) {
@@ -416,12 +380,11 @@ public final class TopicStateMachine {
     }
     List<SealedSegment> gone = topic.expire(expire.segments(), expire.floor());
     long lowestKept =
-        Stream.concat(
-                topic.segments().map(ReplicatedSegment::id),
-                orphans.of(topic.id()).map(OrphanedTail::segment))
-            .mapToLong(SegmentId::number)
-            .min()
-            .orElseThrow();
+        orphans
+            .of(topic.id())
+            .mapToLong(tail -> tail.segment().number())
+            .reduce(topic.lowestNumber(), Math::min);
+
     for (SealedSegment old : gone) {
       old.replicas().stream()
           .filter(replica -> !orphans.isHeldBy(replica, old.id()))
@@ -460,7 +423,7 @@ public final class TopicStateMachine {
    *     name
    */
   public TopicStateMachine select(Predicate<TopicName> chosen, boolean withDeleted) {
-    TopicStateMachine side = new TopicStateMachine();
+    TopicStateMachine side = new TopicStateMachine(packing);
     side.layoutVersion = layoutVersion;
     side.deletions = deletions;
     all().stream().filter(topic -> chosen.test(topic.name())).forEach(side::add);
@@ -491,11 +454,13 @@ public final class TopicStateMachine {
         layoutVersion = counters.layoutVersion();
         deletions = counters.deletions();
       }
-      case TopicSnapshotItem.TopicHeader topicHeader -> add(new Topic(topicHeader));
+      case TopicSnapshotItem.TopicHeader topicHeader -> add(new Topic(topicHeader, packing));
       case TopicSnapshotItem.Active active ->
           requireNonNull(byName.get(active.topic())).put(active.range());
-      case TopicSnapshotItem.Sealed sealed ->
-          requireNonNull(byName.get(sealed.topic())).sealedSegments().put(sealed.segment());
+      case TopicSnapshotItem.SealedPage(TopicName topic, Bytes page) ->
+          requireNonNull(byName.get(topic)).sealedSegments().restorePage(page);
+      case TopicSnapshotItem.RecentlySealed(TopicName topic, Bytes page) ->
+          requireNonNull(byName.get(topic)).sealedSegments().restoreRecent(page);
       case TopicSnapshotItem.Orphaned orphaned -> orphans.add(orphaned.tail());
       case TopicSnapshotItem.PendingTask pendingTask ->
           replicaTasks.add(pendingTask.replica(), pendingTask.task());

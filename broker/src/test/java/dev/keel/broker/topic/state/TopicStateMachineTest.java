@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.DiskId;
@@ -29,7 +30,7 @@ class TopicStateMachineTest {
       new Placement(new DiskId(1), new Boot(1), List.of(new DiskId(2), new DiskId(3)));
   private static final SealPlan ROLL = SealPlan.roll(KeyRange.ALL);
 
-  private final TopicStateMachine topics = new TopicStateMachine();
+  private final TopicStateMachine topics = new TopicStateMachine(MetadataSettings.TINY);
   private final Topic topic = create();
   private final List<SegmentId> first = List.of(active().id());
 
@@ -58,7 +59,9 @@ class TopicStateMachineTest {
 
     assertStale(finishFirstAt(7));
 
-    assertThat(topic.sealedSegments().all()).extracting(SealedSegment::end).containsExactly(5L);
+    assertThat(topic.sealedSegments().oldest(10))
+        .extracting(SealedSegment::end)
+        .containsExactly(5L);
     assertThat(active().segment().start()).isEqualTo(5);
   }
 
@@ -69,7 +72,7 @@ class TopicStateMachineTest {
 
     assertStale(new TopicCommand.Expire(ID, BRIEF, first, StepFunction.flat(5), 1));
 
-    assertThat(topic.sealedSegments().all()).hasSize(1);
+    assertThat(topic.sealedSegments().oldest(10)).hasSize(1);
   }
 
   @Test
@@ -78,7 +81,7 @@ class TopicStateMachineTest {
     apply(
         new TopicCommand.FinishReplicaTask(
             PLACEMENT.writer(), requireNonNull(topics.sealed(first.getFirst())).completeCopy(), 7));
-    TopicStateMachine restored = new TopicStateMachine();
+    TopicStateMachine restored = new TopicStateMachine(MetadataSettings.TINY);
 
     topics.save(restored::restore);
 

@@ -10,10 +10,12 @@ import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
+import dev.keel.storage.RaftLogStore;
 import dev.keel.storage.Storage;
 import dev.keel.storage.StorageSettings;
 import dev.keel.storage.format.DamageException;
 import java.util.List;
+import java.util.Set;
 
 /** Runs the startup checks on a copy of a broker's disk, and changes nothing. */
 final class DiskInspector {
@@ -47,6 +49,23 @@ final class DiskInspector {
             .watermarks().stream()
                 .filter(watermark -> watermark.disk().equals(identity.disk()))
                 .anyMatch(identity::isBehind);
+  }
+
+  /** For each Raft group, the numbers of the snapshot chunks on the disk; none if it is damaged. */
+  static List<Set<Long>> snapshotChunksOf(SimBroker broker, StorageSettings storage) {
+    Machine table = new World(0).addMachine("table");
+    table.drive().restore(broker.machine().drive().copy());
+    Host host = table.start();
+    Loop loop = host.newLoop("inspection");
+    try {
+      RaftLogStore raftLogs =
+          Storage.open(host, table.disk(), loop, loop, storage, units -> {}).raftLogs();
+      return raftLogs.takeRecovered().keySet().stream()
+          .map(group -> raftLogs.chunksOf(group).keySet())
+          .toList();
+    } catch (DamageException damaged) {
+      return List.of();
+    }
   }
 
   static List<BrokerId> rosterOf(SimBroker broker) {

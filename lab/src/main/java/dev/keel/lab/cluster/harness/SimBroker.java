@@ -6,6 +6,7 @@ import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
 import dev.keel.broker.ProcessSupervisor;
 import dev.keel.broker.identity.DiskQuarantinedException;
+import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
@@ -19,6 +20,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One broker of a {@link SimCluster}, and the machine that it runs on. */
@@ -67,7 +69,10 @@ public final class SimBroker {
             new Address(address.host(), address.port() + 1),
             seeds,
             LOST_AFTER,
-            storage);
+            storage,
+            storage.journal().equals(StorageSettings.TINY.journal())
+                ? MetadataSettings.TINY
+                : MetadataSettings.DEFAULT);
   }
 
   static Address addressOf(String name) {
@@ -127,6 +132,11 @@ public final class SimBroker {
    */
   public boolean wouldBeQuarantinedBy(SimBroker peer) {
     return DiskInspector.wouldBeQuarantined(this, peer, settings.storage());
+  }
+
+  /** For each of its Raft groups, the numbers of the snapshot chunks on its disk. */
+  public List<Set<Long>> snapshotChunks() {
+    return DiskInspector.snapshotChunksOf(this, settings.storage());
   }
 
   /** Whether the map on another broker's disk names this one. */

@@ -120,6 +120,7 @@ public final class Simulation {
         "every reader has read all",
         () -> clientHosts.hostClients().stream().allMatch(HostClients::hasReadAll));
     await("the audit has read all", traffic.audit());
+    SnapshotCase.count(cluster.brokers().getFirst(), runLog);
     runLog.note("comparing the copies");
     scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster)::inspect);
     cluster

@@ -30,6 +30,7 @@ class SimulationTest {
         .containsKeys(names("faults", SimFaults.KINDS.toArray(FaultKind[]::new)))
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
         .containsKeys(names("vnode_splits", RandomVnodeSplits.Moved.values()))
+        .containsKeys(names("snapshot", SnapshotCase.values()))
         .containsKeys(names("ambushes", FaultTrigger.values()))
         .containsKeys(
             names(

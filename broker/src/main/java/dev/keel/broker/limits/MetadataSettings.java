@@ -1,0 +1,18 @@
+package dev.keel.broker.limits;
+
+/**
+ * How a broker packs its vnodes' state, and how often it takes snapshots. No command's result
+ * depends on these, so replicas may differ in them.
+ *
+ * @param segmentsPerBlock how many sealed segments are unpacked together
+ * @param segmentsPerPage how many make up one chunk of a snapshot
+ * @param minBytesBetweenSnapshots how large a Raft log grows before its size alone causes a
+ *     snapshot
+ */
+public record MetadataSettings(
+    int segmentsPerBlock, int segmentsPerPage, long minBytesBetweenSnapshots) {
+  public static final MetadataSettings DEFAULT = new MetadataSettings(64, 4_096, 1 << 20);
+
+  /** For tests: a few seals fill a page, and a few dozen commands cause a snapshot. */
+  public static final MetadataSettings TINY = new MetadataSettings(2, 6, 2 << 10);
+}

@@ -1,0 +1,80 @@
+package dev.keel.broker.topic.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.keel.common.Done;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.SegmentId;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** Applies the commands that change sealed segments' dates and replicas. */
+final class SealedSegmentEditor {
+  private final TopicStateMachine topics;
+  private final ReplicaTaskQueues replicaTasks;
+
+  SealedSegmentEditor(TopicStateMachine topics, ReplicaTaskQueues replicaTasks) {
+    this.topics = topics;
+    this.replicaTasks = replicaTasks;
+  }
+
+  Result<Done> removeReplica(TopicCommand.RemoveReplica remove) {
+    return editSealed(remove.segments(), segment -> segment.without(remove.disk()));
+  }
+
+  Result<Done> addReplicas(TopicCommand.AddReplicas add) {
+    Map<SegmentId, DiskId> added = new LinkedHashMap<>();
+    add.additions().forEach(addition -> added.put(addition.segment(), addition.disk()));
+    return editSealed(
+        added.keySet(), segment -> addReplica(segment, requireNonNull(added.get(segment.id()))));
+  }
+
+  /** Every replica that is still to be filled may then fetch from the new one too. */
+  private SealedSegment addReplica(SealedSegment before, DiskId disk) {
+    if (before.replicas().contains(disk)) {
+      return before;
+    }
+    SealedSegment after = before.with(disk);
+    after.replicas().stream()
+        .filter(replica -> replica.equals(disk) || replicaTasks.hasPendingTask(replica, after.id()))
+        .forEach(replica -> replicaTasks.add(replica, after.completeCopy()));
+    return after;
+  }
+
+  /** Edits those of the segments that still exist, repacking each page once. */
+  private Result<Done> editSealed(
+      Collection<SegmentId> segments, UnaryOperator<SealedSegment> edit) {
+    segments.stream()
+        .filter(id -> topics.find(id.topic()) != null)
+        .collect(groupingBy(SegmentId::topic, LinkedHashMap::new, toList()))
+        .forEach(
+            (topic, ids) ->
+                requireNonNull(topics.find(topic))
+                    .sealedSegments()
+                    .edit(ids, edit.andThen(Optional::of)));
+    return Result.ok(Done.DONE);
+  }
+
+  Result<Done> markCopyIncomplete(DiskId replica, List<SegmentId> segments) {
+    for (SegmentId id : segments) {
+      SealedSegment segment = topics.sealed(id);
+      if (segment != null && segment.replicas().contains(replica)) {
+        replicaTasks.add(replica, segment.completeCopy());
+      }
+    }
+    return Result.ok(Done.DONE);
+  }
+
+  Result<Done> date(TopicCommand.DateSegments date) {
+    return editSealed(
+        date.segments(),
+        segment -> segment.isDated() ? segment : segment.datedAt(date.sealedByMillis()));
+  }
+}
