@@ -175,9 +175,12 @@ final class PeerConnection implements Connection.Handler {
 
   void tick() {
     now++;
+    if (!calls.isEmpty()) {
+      usedAt = now;
+    }
     calls.expire(now, this);
     Action action = detector.tick(interest());
-    if (watches == 0 && calls.isEmpty() && now - usedAt > shared.timeouts().ticksIn(idleLimit())) {
+    if (watches == 0 && now - usedAt > shared.timeouts().ticksIn(idleLimit())) {
       close();
     } else if (state != State.DOWN) {
       act(action);
