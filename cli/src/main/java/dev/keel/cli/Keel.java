@@ -10,6 +10,7 @@ import dev.keel.cli.records.OrphanCommands;
 import dev.keel.cli.records.ProduceCommand;
 import dev.keel.cli.terminal.ArgumentConverters;
 import dev.keel.cli.terminal.ErrorReporter;
+import dev.keel.cli.terminal.KeelVersion;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.SignalHandler;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
     footer = {"  keel dev", "  keel topic create arrivals"},
     footerHeading = "%nExample:%n",
     commandListHeading = "%nCommands:%n",
+    versionProvider = KeelVersion.class,
     abbreviateSynopsis = true,
     sortOptions = false,
     usageHelpWidth = 100,
@@ -37,7 +39,8 @@ import picocli.CommandLine.ScopeType;
       ProduceCommand.class,
       ConsumeCommand.class,
       GroupCommands.class,
-      OrphanCommands.class
+      OrphanCommands.class,
+      CompletionCommand.class
     })
 public final class Keel {
   @Option(names = ServerOption.FLAG, paramLabel = "ADDRS", description = ServerOption.HELP)
@@ -50,6 +53,12 @@ public final class Keel {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean help;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Show the version.")
+  boolean version;
 
   private Keel() {}
 

@@ -68,7 +68,7 @@ public final class ClusterCommands {
   }
 
   @Command(
-      description = "Show the brokers, and whether every vnode has a leader.",
+      description = "Show the brokers, what is wrong, and what to do about it.",
       footer = "  keel cluster status --json")
   void status() {
     show(server.ask(ClusterAdmin::clusterStatus));

@@ -9,6 +9,7 @@ import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.client.internal.admin.GroupStatus;
 import dev.keel.common.TopicSettings;
 import dev.keel.gateway.json.ClusterJson;
+import dev.keel.gateway.json.ClusterProblem;
 import dev.keel.gateway.json.OrphanedTailJson;
 import dev.keel.gateway.json.RevivalJson;
 import dev.keel.protocol.cluster.BrokerId;
@@ -57,12 +58,22 @@ final class StatusReports {
           broker.leads(),
           Objects.toString(broker.zone(), "-"));
     }
-    String offline =
-        status.offlineTopics().isEmpty()
-            ? ""
-            : "\nThese topics have a range that has lost most of its replicas, so see keel topic describe: "
-                + commas(status.offlineTopics().stream());
-    return facts + "\n" + brokers + offline + orphans(ClusterJson.of(status).orphanedTails());
+    ClusterJson json = ClusterJson.of(status);
+    return facts
+        + "\n"
+        + brokers
+        + orphans(json.orphanedTails())
+        + "\n"
+        + problems(json.problems());
+  }
+
+  /** These come last, where a long list of brokers does not scroll them away. */
+  private static String problems(List<ClusterProblem> problems) {
+    return problems.isEmpty()
+        ? "No problems found."
+        : problems.stream()
+            .map(each -> "! " + each.problem() + "\n  " + each.advice())
+            .collect(joining("\n"));
   }
 
   private static String orphans(List<OrphanedTailJson> tails) {
@@ -73,8 +84,7 @@ final class StatusReports {
     tails.forEach(
         tail ->
             table.row(tail.name(), tail.records(), Objects.toString(tail.broker(), "(lost disk)")));
-    return "\nThese records may have been acknowledged, but no reader gets them: see keel orphans --help.\n"
-        + table;
+    return "\n" + table;
   }
 
   static String topic(TopicDescription topic, ClusterView view) {

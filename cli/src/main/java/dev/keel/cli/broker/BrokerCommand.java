@@ -5,6 +5,7 @@ import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.cli.logging.LogConfigurator;
 import dev.keel.cli.metrics.MetricsEndpoint;
 import dev.keel.cli.terminal.ArgumentConverters;
+import dev.keel.cli.terminal.KeelVersion;
 import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Done;
@@ -158,7 +159,12 @@ public final class BrokerCommand implements Runnable {
         () -> broker.node().inMinority(),
         metrics.route(data, done -> broker.node().sampleMetrics(done)));
     LOG.info(
-        "Broker {} {} {}, with HTTP at {}.", name, LISTENING, at.advertised(), at.advertisedHttp());
+        "Broker {} {} {}, with HTTP at {}. It runs Keel {}.",
+        name,
+        LISTENING,
+        at.advertised(),
+        at.advertisedHttp(),
+        KeelVersion.current());
 
     stop.join();
     LOG.info("Asked to stop: handing this broker's work to the others.");

@@ -1,6 +1,7 @@
 package dev.keel.cli.metrics;
 
 import dev.keel.broker.monitoring.MetricFactory;
+import dev.keel.cli.terminal.KeelVersion;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.real.HostObserver;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -42,6 +43,10 @@ public final class HostMetrics implements HostObserver {
             "The time of each fsync, by the loop that made it. Acknowledgements wait for the journal's.",
             "loop");
     freeBytes = metrics.gauge("disk_free_bytes", "Free space on the data directory's file system.");
+    metrics
+        .gauge("build_info", "Always 1. Its label shows how far an upgrade has come.", "version")
+        .labelValues(KeelVersion.current())
+        .set(1);
     sizeBytes = metrics.gauge("disk_size_bytes", "The size of that file system.");
   }
 

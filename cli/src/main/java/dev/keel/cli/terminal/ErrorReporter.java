@@ -4,6 +4,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.result.Failure;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,13 +22,24 @@ public final class ErrorReporter {
   public static int badUsage(ParameterException e) {
     CommandLine command = e.getCommandLine();
     String help = "see " + command.getCommandSpec().qualifiedName() + " --help";
-    return report(command, CommandException.withAside(mistake(e), help), ExitCode.USAGE);
+    Optional<String> meant =
+        e instanceof UnmatchedArgumentException unknown
+            ? Suggestions.forUsage(unknown)
+            : Optional.empty();
+    String aside = meant.map(word -> didYouMean(word) + " If not, " + help).orElse(help);
+    return report(command, CommandException.withAside(mistake(e), aside), ExitCode.USAGE);
   }
 
   public static int failed(Throwable e, CommandLine command) {
     LOG.debug("The command failed.", e);
     int status = is(e, ErrorCode.BAD_REQUEST) ? ExitCode.USAGE : ExitCode.SOFTWARE;
-    return report(command, sentence(unwrap(e)), status);
+    String sentence = sentence(unwrap(e));
+    return report(
+        command,
+        Suggestions.forFailure(e, command.getCommandSpec())
+            .map(meant -> CommandException.withAside(sentence, didYouMean(meant)))
+            .orElse(sentence),
+        status);
   }
 
   public static boolean is(Throwable e, ErrorCode code) {
@@ -37,6 +49,10 @@ public final class ErrorReporter {
   /** What a future failed with, without the wrapping that it gains on the way. */
   public static Throwable unwrap(Throwable e) {
     return e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+  }
+
+  private static String didYouMean(String word) {
+    return "did you mean '" + word + "'?";
   }
 
   /** The parser's own words count positions and indexes, which help nobody. */

@@ -34,7 +34,8 @@ public record ClusterJson(
     long orphanedRecords,
     List<OrphanedTailJson> orphanedTails,
     List<BrokerJson> brokers,
-    List<VnodeJson> vnodes) {
+    List<VnodeJson> vnodes,
+    List<ClusterProblem> problems) {
 
   /**
    * A broker, and how many vnodes it {@code leads}. What a {@code lost} one holds is being rebuilt.
@@ -107,7 +108,8 @@ public record ClusterJson(
         map.roster().stream().map(broker -> BrokerJson.of(broker, status)).toList(),
         map.ring().vnodes().stream()
             .map(vnode -> VnodeJson.of(vnode, answered.get(vnode.id()), status.view()))
-            .toList());
+            .toList(),
+        ClusterDiagnosis.of(status));
   }
 
   static List<String> namesOf(List<DiskId> disks, ClusterView view) {

@@ -217,6 +217,27 @@ class CommandLineIT {
     assertThat(ran.stdout()).isEmpty();
   }
 
+  @Test
+  void aMistypedWordGetsASuggestion() {
+    fill("departures", 1);
+    keel("consume departures --group customs --max 1").lines();
+
+    assertThat(keel("topic lsit").sentence(2)).contains("did you mean 'list'?");
+    assertThat(keel("consume departures --gruop g").sentence(2))
+        .contains("did you mean '--group'?");
+    assertThat(keel("produce depatrures").sentence(1)).contains("did you mean 'departures'?");
+    assertThat(keel("group describe custom").sentence(1)).contains("did you mean 'customs'?");
+  }
+
+  @Test
+  void bashCompletesACommand() {
+    String script =
+        "source <($0 completion); COMP_LINE='keel topic de'; COMP_WORDS=(keel topic de); COMP_CWORD=2; _complete_keel; echo ${COMPREPLY[*]}";
+
+    assertThat(shell(script).stdout().strip().split(" "))
+        .containsExactlyInAnyOrder("delete", "describe");
+  }
+
   private static CommandResult keel(String line) {
     return CLUSTER.keel(line.split(" "));
   }
