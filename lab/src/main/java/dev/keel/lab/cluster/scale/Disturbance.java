@@ -21,7 +21,9 @@ public enum Disturbance {
   /** Every packet costs so much that brokers would need twice the CPU time that they have. */
   OVERLOAD,
   /** A fifth of the packets between brokers are lost, and sent again. */
-  PACKET_LOSS;
+  PACKET_LOSS,
+  /** An operator doubles the vnodes. */
+  VNODE_SPLIT;
 
   /**
    * Begins the disturbance, and returns what ends it.
@@ -47,6 +49,10 @@ public enum Disturbance {
         yield () -> {};
       }
 
+      case VNODE_SPLIT -> {
+        var doubled = cluster.cluster().admin().splitAllVnodes();
+        yield () -> cluster.cluster().await(doubled);
+      }
       case PARTITION -> {
         List<Machine> quarter = every(4, all);
         world.partition(quarter, all.stream().filter(other -> !quarter.contains(other)).toList());
