@@ -68,6 +68,7 @@ public final class BrokerNode {
     dataLoop = host.newLoop("data");
     Loop diskLoop = host.newLoop("metadata-files");
     directory = DataDirectory.claim(disk, settings.id(), controlLoop.random());
+    directory.checkFeatureLevel(settings.featureLevels());
     Storage storage = recover(host, disk, settings, diskLoop.random());
     disk.reserveFor(storage.metadataHeadroom());
     DiskIdentity identity = directory.identity();
@@ -93,6 +94,7 @@ public final class BrokerNode {
                       host.network(),
                       new Membership.LocalDisk(identity, disk, diskLoop, watermarkTracker),
                       addresses,
+                      settings.featureLevels(),
                       proof,
                       wrong -> supervisor.stop(wrong.message()),
                       this::quarantine);

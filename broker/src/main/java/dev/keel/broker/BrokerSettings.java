@@ -3,6 +3,7 @@ package dev.keel.broker;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param http the address at which clients reach its HTTP API
  * @param seeds any brokers of its cluster, perhaps itself among them
  * @param lostAfter how long a peer may be down before its data is re-replicated
+ * @param featureLevels those of its build
  */
 public record BrokerSettings(
     BrokerId id,
@@ -26,4 +28,5 @@ public record BrokerSettings(
     List<Address> seeds,
     Duration lostAfter,
     StorageSettings storage,
-    MetadataSettings metadata) {}
+    MetadataSettings metadata,
+    VersionRange featureLevels) {}

@@ -60,5 +60,11 @@ public enum ErrorCode {
   MINORITY,
   /** The brokers that would store the record have no free space. Libraries keep trying. */
   @Tag(20)
-  DISK_FULL
+  DISK_FULL,
+  /**
+   * The other end is of another version: it does not know the request, or has answered with a code
+   * that this build does not know.
+   */
+  @Tag(value = 30, fallback = true)
+  UNSUPPORTED
 }

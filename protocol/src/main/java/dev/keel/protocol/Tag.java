@@ -16,4 +16,7 @@ import java.lang.annotation.Target;
 @Target({ElementType.TYPE, ElementType.FIELD})
 public @interface Tag {
   int value();
+
+  /** Whether this enum constant is read in place of any that this build does not have. */
+  boolean fallback() default false;
 }

@@ -90,6 +90,15 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
         });
   }
 
+  void raiseFeatureLevel(int level, Callback<ClusterMap> done) {
+    ClusterMap map = mapStore.current();
+    if (map == null) {
+      done.fail(notLeader());
+    } else {
+      propose(map, new RootCommand.RaiseFeatureLevel(level), done);
+    }
+  }
+
   void replaceMap(ClusterMap next, Callback<ClusterMap> done) {
     propose(requireNonNull(mapStore.current()), new RootCommand.ReplaceMap(next), done);
   }

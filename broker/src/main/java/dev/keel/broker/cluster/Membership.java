@@ -1,10 +1,13 @@
 package dev.keel.broker.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.broker.cluster.bootstrap.BrokerRegistration;
 import dev.keel.broker.cluster.bootstrap.ClusterInitializer;
 import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
+import dev.keel.broker.cluster.map.RootState;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.identity.WatermarkTracker;
 import dev.keel.broker.liveness.MajorityProof;
@@ -30,6 +33,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.Routes;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -108,7 +112,7 @@ public final class Membership {
    * Begins to gossip.
    *
    * @param onWrongCluster is called once if the seeds belong to another cluster than the data
-   *     directory
+   *     directory, or if the cluster reaches a feature level that this build cannot speak
    * @param onRollback is called once if a peer has seen a flush watermark that the disk no longer
    *     reaches
    */
@@ -117,12 +121,13 @@ public final class Membership {
       Network network,
       LocalDisk localDisk,
       Addresses addresses,
+      VersionRange featureLevels,
       MajorityProof proof,
       Consumer<Failure> onWrongCluster,
       Consumer<String> onRollback) {
     DiskIdentity identity = localDisk.identity();
     watermarkTracker = localDisk.watermarkTracker();
-    members = new MemberList(firstMemberState(identity, addresses));
+    members = new MemberList(firstMemberState(identity, addresses, featureLevels));
     mapStore = new ClusterMapStore(identity, localDisk.disk(), loop, localDisk.diskLoop());
     connections =
         new ConnectionPool(
@@ -155,6 +160,7 @@ public final class Membership {
     new GossipBroadcaster(loop, members, gossipMessenger).start();
     mapStore.onChange(() -> members.announce(false));
     mapStore.onChange(minorityDetector::rosterChanged);
+    mapStore.onChange(() -> checkFeatureLevel(onWrongCluster));
     minorityDetector.onChange(() -> declare(declared));
     rollbackCheck.whenPassed(watermarkTracker::beginPublishing);
     loop.defer(this::runRound);
@@ -253,6 +259,8 @@ public final class Membership {
                   initializedView()
                       .map(view -> Routes.in(view, routes.hashes(), routes.brokers())));
       case PullMap pull -> pull.replyTo(done).complete(initializedView().map(ClusterView::map));
+      case ClusterRequest.RaiseFeatureLevel raise ->
+          mapWriter.raiseFeatureLevel(raise.level(), raise.replyTo(done));
       case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
       case Ping ping -> ping.replyTo(done).complete(gossipMessenger.answerPing(ping.gossip()));
       case Exchange exchange ->
@@ -260,6 +268,14 @@ public final class Membership {
       case GetWatermarks getWatermarks ->
           answerWatermarks(getWatermarks, getWatermarks.replyTo(done));
       case Probe probe -> prober.probeForAnother(probe.target(), probe.replyTo(done));
+    }
+  }
+
+  private void checkFeatureLevel(Consumer<Failure> onUnsupported) {
+    int level = requireNonNull(mapStore.current()).featureLevel();
+    Broker self = members.self().broker();
+    if (!self.featureLevels().contains(level)) {
+      onUnsupported.accept(RootState.cannotSpeak(self, level));
     }
   }
 
@@ -312,9 +328,15 @@ public final class Membership {
    * The boot number rises with each start, so as a SWIM incarnation it overrides all gossip about
    * earlier boots.
    */
-  private static MemberState firstMemberState(DiskIdentity identity, Addresses addresses) {
+  private static MemberState firstMemberState(
+      DiskIdentity identity, Addresses addresses, VersionRange featureLevels) {
     var broker =
-        new Broker(identity.broker(), identity.disk(), addresses.address(), addresses.zone());
+        new Broker(
+            identity.broker(),
+            identity.disk(),
+            addresses.address(),
+            addresses.zone(),
+            featureLevels);
     Boot boot = identity.boot();
     return new MemberState(
         broker,

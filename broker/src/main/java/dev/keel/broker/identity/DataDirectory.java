@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.runtime.Disk;
 import dev.keel.storage.format.DamageException;
+import dev.keel.storage.format.UnknownFormatException;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -107,5 +110,14 @@ public final class DataDirectory {
 
   private static KeelException refusal(String message) {
     return KeelException.refused(ErrorCode.CONFLICT, message);
+  }
+
+  /** Refuses, before the journal is read, a directory that may hold what this build cannot read. */
+  public void checkFeatureLevel(VersionRange supported) {
+    ClusterMap map = identity().map();
+    if (map != null && !supported.contains(map.featureLevel())) {
+      throw new UnknownFormatException(
+          "The data directory", "feature level", map.featureLevel(), supported);
+    }
   }
 }

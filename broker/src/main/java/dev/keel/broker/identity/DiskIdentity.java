@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record DiskIdentity(
     DiskId disk, BrokerId broker, Boot boot, @Nullable ClusterMap map, List<FlushWatermark> past) {
   static final SingleRecordFile<DiskIdentity> FILE =
-      new SingleRecordFile<>("identity", 2, Codec.of(DiskIdentity.class));
+      new SingleRecordFile<>("identity", 3, Codec.of(DiskIdentity.class));
 
   private static final int MAX_PAST_BOOTS = 256;
 

@@ -64,8 +64,9 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
     if (file.length() < HEADER_BYTES || header.getInt() != checksum(file)) {
       throw new DamageException(name, "is damaged");
     }
-    if (header.getInt() != version) {
-      throw new UnknownFormatException(name);
+    int found = header.getInt();
+    if (found != version) {
+      throw new UnknownFormatException(name, found, version);
     }
     return codec.decode(file.slice(HEADER_BYTES, file.length() - HEADER_BYTES));
   }

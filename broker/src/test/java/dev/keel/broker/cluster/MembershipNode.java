@@ -21,6 +21,7 @@ import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -80,6 +81,7 @@ final class MembershipNode {
             host.network(),
             new Membership.LocalDisk(identity, machine.disk(), diskLoop, watermarkTracker),
             addresses,
+            VersionRange.FEATURE_LEVELS,
             new MajorityProof(),
             complaints::add,
             oldDisks::add);

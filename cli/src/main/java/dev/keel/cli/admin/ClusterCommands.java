@@ -85,6 +85,15 @@ public final class ClusterCommands {
     output.print(Map.of("vnodes", vnodes), "The cluster now has " + vnodes + " vnodes.");
   }
 
+  @Command(
+      description =
+          "Raise the feature level, once every broker runs the new build. It cannot be lowered.",
+      footer = "  keel cluster upgrade")
+  void upgrade() {
+    int level = server.ask(ClusterAdmin::upgradeCluster);
+    output.print(Map.of("featureLevel", level), "The cluster is at feature level " + level + ".");
+  }
+
   private void show(ClusterStatus status) {
     output.print(ClusterJson.of(status), StatusReports.cluster(status));
   }

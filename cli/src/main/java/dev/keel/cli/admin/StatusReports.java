@@ -13,6 +13,7 @@ import dev.keel.gateway.json.ClusterProblem;
 import dev.keel.gateway.json.OrphanedTailJson;
 import dev.keel.gateway.json.RevivalJson;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.group.GroupDescription;
@@ -41,6 +42,7 @@ final class StatusReports {
         new TextTable()
             .row("Cluster", view.map().id())
             .row("Serving", status.isServing() ? "yes" : "no")
+            .row("Feature level", featureLevel(view.map()))
             .row("Vnodes with a leader", status.vnodes().size() + " of " + vnodes)
             .row("Under-replicated", status.underReplicated())
             .row("Topics", status.vnodes().stream().mapToInt(VnodeStatus::topics).sum())
@@ -184,5 +186,12 @@ final class StatusReports {
 
   private static String commas(Stream<?> items) {
     return items.map(String::valueOf).collect(joining(", "));
+  }
+
+  private static String featureLevel(ClusterMap map) {
+    return map.featureLevel()
+        + (map.attainableFeatureLevel() > map.featureLevel()
+            ? ", which keel cluster upgrade would raise"
+            : "");
   }
 }

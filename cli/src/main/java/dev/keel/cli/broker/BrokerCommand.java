@@ -12,6 +12,7 @@ import dev.keel.common.Done;
 import dev.keel.gateway.Gateway;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
@@ -149,7 +150,8 @@ public final class BrokerCommand implements Runnable {
                 seeds,
                 lostAfter,
                 StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20),
-                MetadataSettings.DEFAULT),
+                MetadataSettings.DEFAULT,
+                VersionRange.FEATURE_LEVELS),
             metrics,
             stop);
     broker.start();

@@ -87,6 +87,7 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
           OUT_OF_ORDER,
           MINORITY ->
           HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case UNSUPPORTED -> HttpResponseStatus.NOT_IMPLEMENTED;
       case DISK_FULL -> HttpResponseStatus.INSUFFICIENT_STORAGE;
     };
   }

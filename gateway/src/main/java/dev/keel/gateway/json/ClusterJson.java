@@ -29,6 +29,7 @@ public record ClusterJson(
     String id,
     boolean serving,
     int maxRecordBytes,
+    int featureLevel,
     int underReplicated,
     List<String> offlineTopics,
     long orphanedRecords,
@@ -47,7 +48,8 @@ public record ClusterJson(
       @Nullable String http,
       boolean up,
       boolean lost,
-      long leads) {
+      long leads,
+      int highestFeatureLevel) {
     static BrokerJson of(Broker broker, ClusterStatus status) {
       ClusterView view = status.view();
       DiskId disk = broker.disk();
@@ -61,7 +63,8 @@ public record ClusterJson(
               .orElse(null),
           view.isUp(disk),
           !view.map().isServing(disk),
-          status.vnodes().stream().filter(vnode -> vnode.leader().leader().equals(disk)).count());
+          status.vnodes().stream().filter(vnode -> vnode.leader().leader().equals(disk)).count(),
+          broker.featureLevels().highest());
     }
   }
 
@@ -99,6 +102,7 @@ public record ClusterJson(
         map.id().toString(),
         status.isServing(),
         map.maxRecordBytes(),
+        map.featureLevel(),
         status.underReplicated(),
         status.offlineTopics(),
         status.orphanedTails().stream().mapToLong(OrphanedTail::records).sum(),

@@ -7,8 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param address where it was when it last registered
  * @param zone null if it was given none. It then counts as a zone of its own
+ * @param featureLevels those that its build can speak
  */
-public record Broker(BrokerId id, DiskId disk, Address address, @Nullable Zone zone) {
+public record Broker(
+    BrokerId id, DiskId disk, Address address, @Nullable Zone zone, VersionRange featureLevels) {
+  public Broker(BrokerId id, DiskId disk, Address address, @Nullable Zone zone) {
+    this(id, disk, address, zone, VersionRange.FEATURE_LEVELS);
+  }
+
   public Broker(BrokerId id, DiskId disk, Address address) {
     this(id, disk, address, null);
   }

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
  * @param epoch rises with each change
  * @param maxRecordBytes the most that one record's key, value and headers may hold together
  * @param lost the roster's disks that have been down for too long, until they return
+ * @param featureLevel a broker writes nothing that a build of this level could not read. It only
+ *     rises, when an operator asks
  */
 public record ClusterMap(
     ClusterId id,
@@ -23,7 +25,8 @@ public record ClusterMap(
     List<Broker> roster,
     ReplicaSet root,
     Ring ring,
-    List<DiskId> lost) {
+    List<DiskId> lost,
+    int featureLevel) {
   public static final int DEFAULT_MAX_RECORD_BYTES = 1 << 20;
 
   /**
@@ -126,24 +129,37 @@ public record ClusterMap(
         roster,
         changed.getOrDefault(VnodeId.ROOT, root),
         new Ring(vnodes),
-        lost);
+        lost,
+        featureLevel);
   }
 
   /** A disk that leaves the roster leaves the list of the lost with it. */
   public ClusterMap withRoster(List<Broker> brokers) {
     List<DiskId> stillLost = brokers.stream().map(Broker::disk).filter(this::isLost).toList();
-    return new ClusterMap(id, epoch, maxRecordBytes, brokers, root, ring, stillLost);
+    return new ClusterMap(id, epoch, maxRecordBytes, brokers, root, ring, stillLost, featureLevel);
   }
 
   public ClusterMap withRing(Ring changed) {
-    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, changed, lost);
+    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, changed, lost, featureLevel);
   }
 
   public ClusterMap withLost(List<DiskId> disks) {
-    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, ring, disks);
+    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, ring, disks, featureLevel);
+  }
+
+  public ClusterMap withFeatureLevel(int level) {
+    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, ring, lost, level);
+  }
+
+  /** The highest feature level that every serving broker can speak. */
+  public int attainableFeatureLevel() {
+    return serving().stream()
+        .mapToInt(broker -> broker.featureLevels().highest())
+        .min()
+        .orElse(featureLevel);
   }
 
   public ClusterMap inNextEpoch() {
-    return new ClusterMap(id, epoch + 1, maxRecordBytes, roster, root, ring, lost);
+    return new ClusterMap(id, epoch + 1, maxRecordBytes, roster, root, ring, lost, featureLevel);
   }
 }

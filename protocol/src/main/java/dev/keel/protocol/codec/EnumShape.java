@@ -16,12 +16,17 @@ final class EnumShape implements Shape {
   private final SortedMap<Long, Enum<?>> byTag = new TreeMap<>();
   private final Map<Object, Long> tags = new HashMap<>();
 
+  private @Nullable Enum<?> fallback;
+
   EnumShape(Class<?> type) {
     this.type = type;
     for (Object each : type.getEnumConstants()) {
       Enum<?> constant = (Enum<?>) each;
       long tag = Shapes.tagOf(fieldOf(constant), 0);
       tags.put(constant, tag);
+      if (fieldOf(constant).getAnnotation(Tag.class).fallback()) {
+        fallback = constant;
+      }
       if (byTag.put(tag, constant) != null) {
         throw new IllegalArgumentException(
             "Two constants of %s have tag %d.".formatted(type.getName(), tag));
@@ -37,9 +42,9 @@ final class EnumShape implements Shape {
   @Override
   public Object read(WireInput in) {
     long tag = in.number();
-    Object constant = byTag.get(tag);
+    Object constant = byTag.getOrDefault(tag, fallback);
     if (constant == null) {
-      throw new MalformedException("There is no constant number " + tag + ".");
+      throw new UnknownTagException("There is no constant number " + tag + ".");
     }
     return constant;
   }

@@ -1,7 +1,7 @@
 package dev.keel.protocol.codec;
 
 /** Bytes that are not the encoding of any value of the expected type. */
-public final class MalformedException extends RuntimeException {
+public sealed class MalformedException extends RuntimeException permits UnknownTagException {
   public MalformedException(String message) {
     super(message);
   }

@@ -58,6 +58,7 @@ final class OneOfShape implements MessageShape {
   @Override
   public Object readFields(WireInput in) {
     Object value = null;
+    boolean empty = !in.hasMore();
     while (in.hasMore()) {
       int index = Arrays.binarySearch(fields, in.nextField());
       if (index >= 0) {
@@ -67,7 +68,10 @@ final class OneOfShape implements MessageShape {
       }
     }
     if (value == null) {
-      throw unknown();
+      throw empty
+          ? new MalformedException(
+              "An empty message is no kind of " + sealedType.getSimpleName() + ".")
+          : unknown();
     }
     return value;
   }
@@ -82,7 +86,7 @@ final class OneOfShape implements MessageShape {
   }
 
   private MalformedException unknown() {
-    return new MalformedException("This is no known kind of " + sealedType.getSimpleName() + ".");
+    return new UnknownTagException("This is no known kind of " + sealedType.getSimpleName() + ".");
   }
 
   @Override

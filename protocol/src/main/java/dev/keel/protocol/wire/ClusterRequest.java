@@ -82,4 +82,8 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   /** Asks for the map of a broker whose gossip showed a later epoch. */
   @Tag(510)
   record PullMap() implements ClusterRequest<ClusterMap>, BetweenBrokers {}
+
+  /** Asks the root's leader to raise the feature level to at least {@code level}. */
+  @Tag(530)
+  record RaiseFeatureLevel(int level) implements ClusterRequest<ClusterMap> {}
 }

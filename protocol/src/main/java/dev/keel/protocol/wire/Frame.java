@@ -4,6 +4,7 @@ import dev.keel.common.Bytes;
 import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Failure;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,21 @@ public sealed interface Frame
    * @param to the disk that it wants; any other closes the connection
    */
   @Tag(1)
-  record Hello(@Nullable DiskId from, @Nullable DiskId to) implements Frame {}
+  record Hello(@Nullable DiskId from, @Nullable DiskId to, VersionRange versions) implements Frame {
+    public Hello(@Nullable DiskId from, @Nullable DiskId to) {
+      this(from, to, VersionRange.PROTOCOL);
+    }
+  }
 
+  /**
+   * The answer to a {@link Hello}. If the two ends have no version in common, no call is served.
+   */
   @Tag(2)
-  record Welcome() implements Frame {}
+  record Welcome(VersionRange versions) implements Frame {
+    public Welcome() {
+      this(VersionRange.PROTOCOL);
+    }
+  }
 
   @Tag(3)
   record Call(long id, Request<?> request) implements Frame {}

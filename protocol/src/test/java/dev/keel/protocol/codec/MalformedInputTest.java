@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import dev.keel.common.Bytes;
+import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.codec.Samples.Everything;
@@ -27,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MalformedInputTest {
   record Chain(@Nullable Chain next) {}
+
+  record WithOutcome(Outcome outcome) {}
 
   @Provide
   Arbitrary<Everything> everything() {
@@ -64,12 +67,19 @@ class MalformedInputTest {
         "2201ff", // not UTF-8
         "2affffffff07", // a length of 2 GiB
         "2affffffffffffffffff01", // a length of -1
-        "307f", // no such constant
         "3b" // a group
       })
   void eachKindOfNonsenseIsMalformed(String hex) {
     assertThatThrownBy(() -> Codec.of(Scalars.class).decode(parse(hex)))
         .isInstanceOf(MalformedException.class);
+  }
+
+  @Test
+  void anUnknownConstantIsMalformedUnlessItsEnumHasAFallback() {
+    assertThatThrownBy(() -> Codec.of(WithOutcome.class).decode(parse("087f")))
+        .isInstanceOf(MalformedException.class);
+    assertThat(Codec.of(Scalars.class).decode(parse("307f")))
+        .isEqualTo(Codec.of(Scalars.class).decode(parse("301e")));
   }
 
   @Test

@@ -6,9 +6,12 @@ import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.codec.MalformedException;
+import dev.keel.protocol.codec.UnknownTagException;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.CallHeader;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -66,6 +69,10 @@ final class PeerConnection implements Connection.Handler {
   private final DialBackoff backoff;
   private @Nullable Connection socket;
   private @Nullable FlushWatermark told;
+
+  /** The peer's versions at its last welcome, if this build speaks none of them. */
+  private @Nullable VersionRange foreignVersions;
+
   private State state = State.CONNECTING;
   private int watches;
   private boolean reportedLate;
@@ -245,6 +252,14 @@ final class PeerConnection implements Connection.Handler {
     Frame frame;
     try {
       frame = Frame.CODEC.decode(bytes);
+    } catch (UnknownTagException e) {
+      // A later build's notice is dropped, and its refusal fails one call.
+      detector.heard();
+      calls.frameEnded();
+      CallHeader.of(bytes)
+          .ifPresent(
+              refusal -> calls.fail(new Frame.Refusal(refusal.id(), PendingCalls.UNKNOWN_ANSWER)));
+      return;
     } catch (MalformedException e) {
       fail();
       return;
@@ -252,7 +267,14 @@ final class PeerConnection implements Connection.Handler {
     detector.heard();
     calls.frameEnded();
     switch (frame) {
-      case Frame.Welcome welcome -> welcomed();
+      case Frame.Welcome(VersionRange versions) -> {
+        foreignVersions = versions.overlaps(VersionRange.PROTOCOL) ? null : versions;
+        if (foreignVersions == null) {
+          welcomed();
+        } else {
+          fail();
+        }
+      }
       case Frame.Answer answer -> calls.answer(answer);
       case Frame.Refusal refusal -> calls.fail(refusal);
       case Notice notice -> report((listener, disk) -> listener.hear(disk, notice));
@@ -376,6 +398,13 @@ final class PeerConnection implements Connection.Handler {
   }
 
   private Failure unreachable() {
+    if (foreignVersions != null) {
+      // It is transient, since other brokers may be of another build, and this one may be upgraded.
+      return Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "This build speaks protocol version %s, and %s speaks %s: upgrade the older."
+              .formatted(VersionRange.PROTOCOL, this, foreignVersions));
+    }
     return Failure.refused(ErrorCode.UNAVAILABLE, "No answer comes from " + this + ".");
   }
 

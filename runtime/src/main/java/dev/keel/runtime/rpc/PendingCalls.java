@@ -3,6 +3,7 @@ package dev.keel.runtime.rpc;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.codec.MalformedException;
+import dev.keel.protocol.codec.UnknownTagException;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -24,6 +25,10 @@ final class PendingCalls {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  static final Failure UNKNOWN_ANSWER =
+      Failure.unknown(
+          ErrorCode.UNSUPPORTED, "The broker's answer is of a later version: upgrade this client.");
+
   private record Pending<R>(Request<R> request, Callback<R> done, long tick) {
     void answer(Bytes reply) {
       done.complete(decode(reply));
@@ -32,6 +37,8 @@ final class PendingCalls {
     private Result<R> decode(Bytes reply) {
       try {
         return Result.ok(request.replyCodec().decode(reply));
+      } catch (UnknownTagException e) {
+        return Result.failed(UNKNOWN_ANSWER);
       } catch (MalformedException e) {
         return Result.failed(
             Failure.unknown(ErrorCode.UNAVAILABLE, "The broker's answer could not be read."));

@@ -4,11 +4,14 @@ import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.codec.MalformedException;
+import dev.keel.protocol.codec.UnknownTagException;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.BetweenBrokers;
+import dev.keel.protocol.wire.CallHeader;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request;
@@ -37,6 +40,10 @@ public final class ServerConnection implements Connection.Handler {
 
   private static final Failure ANSWER_TOO_LARGE =
       Failure.unknown(ErrorCode.TOO_LARGE, "The answer is too large to send.");
+
+  private static final Failure UNKNOWN_REQUEST =
+      Failure.refused(
+          ErrorCode.UNSUPPORTED, "The broker does not know that request: upgrade the brokers.");
 
   private final Loop loop;
   private final Connection connection;
@@ -91,6 +98,9 @@ public final class ServerConnection implements Connection.Handler {
     Frame frame;
     try {
       frame = Frame.CODEC.decode(bytes);
+    } catch (UnknownTagException e) {
+      onUnknownFrame(bytes);
+      return;
     } catch (MalformedException e) {
       reject("a malformed frame");
       return;
@@ -152,8 +162,24 @@ public final class ServerConnection implements Connection.Handler {
     receivedSinceSweep = false;
   }
 
+  /**
+   * A later build may send what this one does not know. A call is refused, and a notice is dropped.
+   */
+  private void onUnknownFrame(Bytes bytes) {
+    if (hello == null || connection.backlogBytes() > MAX_BACKLOG_BYTES) {
+      reject("an unknown frame");
+    } else {
+      CallHeader.of(bytes)
+          .ifPresent(
+              call -> send(Frame.CODEC.encode(new Frame.Refusal(call.id(), UNKNOWN_REQUEST))));
+    }
+  }
+
   private void onHello(Frame.Hello first) {
-    if (first.from() == null && connections.areTooMany()) {
+    if (!first.versions().overlaps(VersionRange.PROTOCOL)) {
+      // The caller closes the connection, once it has read why. Any call of its own closes it too.
+      send(Frame.CODEC.encode(new Frame.Welcome()));
+    } else if (first.from() == null && connections.areTooMany()) {
       onClosed();
     } else if (first.to() == null || first.to().equals(self)) {
       hello = first;

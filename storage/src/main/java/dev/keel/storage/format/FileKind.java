@@ -67,8 +67,9 @@ public enum FileKind {
     if (header.getInt() != magic) {
       throw new DamageException(name, "holds the contents of another");
     }
-    if (header.getInt() != version) {
-      throw new UnknownFormatException(name);
+    int found = header.getInt();
+    if (found != version) {
+      throw new UnknownFormatException(name, found, version);
     }
     return header.getLong();
   }

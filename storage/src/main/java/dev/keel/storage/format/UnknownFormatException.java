@@ -1,5 +1,6 @@
 package dev.keel.storage.format;
 
+import dev.keel.protocol.cluster.VersionRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -8,11 +9,18 @@ import java.io.UncheckedIOException;
  * the file is left alone.
  */
 public final class UnknownFormatException extends UncheckedIOException {
-  public UnknownFormatException(String file) {
+  public UnknownFormatException(String file, int found, int expected) {
+    this(
+        "The file " + file + " in the data directory",
+        "format version",
+        found,
+        new VersionRange(expected, expected));
+  }
+
+  public UnknownFormatException(String subject, String kind, int found, VersionRange supported) {
     super(
-        "The file "
-            + file
-            + " in the data directory has a format that this version of Keel cannot read.",
+        "%s has %s %d, which this version of Keel cannot read (it reads %s): run the version that wrote it, or start with an empty directory."
+            .formatted(subject, kind, found, supported),
         new IOException("unknown format"));
   }
 }

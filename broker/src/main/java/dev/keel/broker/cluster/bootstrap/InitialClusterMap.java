@@ -44,7 +44,14 @@ public final class InitialClusterMap {
     List<DiskId> root = new ZoneRule(roster).selectRoot(copysets.circle().reversed());
 
     return new ClusterMap(
-        id, 1, maxRecordBytes, roster, ReplicaSet.initial(root), new Ring(ring), List.of());
+        id,
+        1,
+        maxRecordBytes,
+        roster,
+        ReplicaSet.initial(root),
+        new Ring(ring),
+        List.of(),
+        roster.stream().mapToInt(broker -> broker.featureLevels().highest()).min().orElseThrow());
   }
 
   /**

@@ -29,4 +29,8 @@ public sealed interface RootCommand {
    */
   @Tag(3)
   record ReplaceMap(ClusterMap next) implements RootCommand {}
+
+  /** Raises the feature level to at least {@code level}, if every serving broker can speak that. */
+  @Tag(10)
+  record RaiseFeatureLevel(int level) implements RootCommand {}
 }

@@ -35,6 +35,7 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
       case RootCommand.Initialize(var initial) -> setMap(map == null ? initial : map);
       case RootCommand.RegisterBroker(var broker, var replaces) ->
           register(initializedMap(), broker, replaces);
+      case RootCommand.RaiseFeatureLevel(int level) -> raiseFeatureLevel(initializedMap(), level);
       case RootCommand.ReplaceMap(var next) ->
           next.epoch() == initializedMap().epoch() + 1
               ? setMap(next)
@@ -49,6 +50,9 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   private Result<ClusterMap> register(ClusterMap old, Broker broker, @Nullable DiskId replaces) {
     if (old.roster().contains(broker)) {
       return Result.ok(old);
+    }
+    if (!broker.featureLevels().contains(old.featureLevel())) {
+      return Result.failed(cannotSpeak(broker, old.featureLevel()));
     }
     if (otherDiskWithIdOf(broker, old)
         .filter(rival -> !rival.disk().equals(replaces))
@@ -81,6 +85,24 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
         ErrorCode.CONFLICT,
         "Another broker is running with the id %s: stop it, or choose another id."
             .formatted(broker.id()));
+  }
+
+  public static Failure cannotSpeak(Broker broker, int level) {
+    return Failure.refused(
+        ErrorCode.CONFLICT,
+        "The build of broker %s speaks feature level %s, and not %d: start it with a build that does."
+            .formatted(broker.id(), broker.featureLevels(), level));
+  }
+
+  private Result<ClusterMap> raiseFeatureLevel(ClusterMap old, int level) {
+    if (level <= old.featureLevel()) {
+      return Result.ok(old);
+    }
+    return old.serving().stream()
+        .filter(broker -> !broker.featureLevels().contains(level))
+        .findFirst()
+        .map(behind -> Result.<ClusterMap>failed(cannotSpeak(behind, level)))
+        .orElseGet(() -> setMap(old.withFeatureLevel(level).inNextEpoch()));
   }
 
   private Result<ClusterMap> setMap(ClusterMap next) {

@@ -11,6 +11,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Ring;
@@ -111,6 +112,31 @@ public final class ClusterAdmin {
                       } else {
                         session.freshView(Callback.of(done::ok, failure -> done.ok(cached)));
                       }
+                    })));
+  }
+
+  /**
+   * Raises the feature level to the highest that any serving broker speaks, and gives the level. It
+   * is refused unless they all do.
+   */
+  public CompletableFuture<Integer> upgradeCluster() {
+    return session.submit(
+        done ->
+            session.freshView(
+                done.delegateFailure(
+                    view -> {
+                      int level =
+                          view.map().serving().stream()
+                              .mapToInt(broker -> broker.featureLevels().highest())
+                              .max()
+                              .orElseThrow();
+                      session
+                          .router()
+                          .call(
+                              VnodeId.ROOT,
+                              new ClusterRequest.RaiseFeatureLevel(level),
+                              ClientSession.REQUEST_TIMEOUT,
+                              result -> done.complete(result.map(ClusterMap::featureLevel)));
                     })));
   }
 

@@ -10,6 +10,7 @@ import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.simulator.Machine;
@@ -49,7 +50,7 @@ public final class SimBroker {
 
   private final World world;
   private final Machine machine;
-  private final BrokerSettings settings;
+  private BrokerSettings settings;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final BrokerMetrics metrics = BrokerMetrics.in(registry);
   private @Nullable BrokerNode node;
@@ -72,7 +73,8 @@ public final class SimBroker {
             storage,
             storage.journal().equals(StorageSettings.TINY.journal())
                 ? MetadataSettings.TINY
-                : MetadataSettings.DEFAULT);
+                : MetadataSettings.DEFAULT,
+            VersionRange.FEATURE_LEVELS);
   }
 
   static Address addressOf(String name) {
@@ -94,6 +96,22 @@ public final class SimBroker {
   /** For killing, pausing and the like. */
   public Machine machine() {
     return machine;
+  }
+
+  /** From its next start, it is a build that speaks these feature levels. */
+  public void install(VersionRange featureLevels) {
+    settings =
+        new BrokerSettings(
+            settings.id(),
+            settings.zone(),
+            settings.listen(),
+            settings.advertised(),
+            settings.http(),
+            settings.seeds(),
+            settings.lostAfter(),
+            settings.storage(),
+            settings.metadata(),
+            featureLevels);
   }
 
   /** Starts a process on whatever the disk holds. */
