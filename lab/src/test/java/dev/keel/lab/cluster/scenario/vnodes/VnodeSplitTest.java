@@ -2,11 +2,15 @@ package dev.keel.lab.cluster.scenario.vnodes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
 import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
@@ -42,6 +46,7 @@ import org.junit.jupiter.api.Test;
 class VnodeSplitTest {
   private static final String TOPIC = nameThatMoves("arrivals");
   private static final String GROUP = nameThatMoves("billing");
+  private static final String STAYS = firstName("stays", hash -> hash < 0);
   private static final Duration A_WHILE = Duration.ofMillis(400);
 
   private final SimCluster cluster = new SimCluster(new World(1), 3, 1, StorageSettings.DEFAULT);
@@ -127,16 +132,14 @@ class VnodeSplitTest {
     assertThat(cluster.await(old.listTopics())).containsExactly(TOPIC);
 
     split();
-    cluster.awaitStatus(
-        status ->
-            status.vnodes().stream().map(vnode -> vnode.leader().leader()).distinct().count() == 2);
+    awaitSeparateLeaders();
 
     assertThat(cluster.await(old.describeTopic(TOPIC)).id()).isEqualTo(segment.id().topic());
     assertThat(cluster.await(old.listTopics())).containsExactly(TOPIC);
   }
 
   @Test
-  void aMemberDoesNotFollowTheTermsOfTheVnodeThatItsGroupHasLeft() {
+  void aMemberOutlivesFailoversOfTheVnodeThatItsGroupHasLeft() {
     var billed = new BillingMember.BilledRecords();
     new BillingMember(cluster, GROUP, List.of(TOPIC), billed);
     KeyedLoad feeds = KeyedLoad.trickle(cluster, TOPIC);
@@ -147,6 +150,32 @@ class VnodeSplitTest {
     feeds.stop();
     cluster.runUntil(() -> billed.billed.size() == feeds.total());
     billed.assertBalanced(cluster.read(TOPIC, Start.EARLIEST).records());
+  }
+
+  /** One broker leads both halves, so no redirect tells the client of the split. */
+  @Test
+  void aMemberDoesNotTakeTheParentsLaterTermForItsGroups() {
+    InternalClient old = cluster.newClient().keel();
+    cluster.await(old.admin().createTopic(STAYS, TopicSettings.DEFAULT));
+    split();
+    awaitSeparateLeaders();
+    raiseTermOfParent();
+    awaitSeparateLeaders();
+    SimBroker leaderOfChild = cluster.leaderFor(GROUP);
+    for (int i = 0; i < 10 && !leaderOfParent().equals(leaderOfChild); i++) {
+      SimBroker deposed = leaderOfParent();
+      deposed.machine().kill();
+      cluster.await(old.admin().describeTopic(STAYS));
+      deposed.start();
+      cluster.runFor(Duration.ofMillis(500));
+    }
+    assertThat(leaderOfParent()).isEqualTo(leaderOfChild);
+
+    GroupConsumer member = cluster.await(old.join(GROUP, List.of(STAYS), Start.EARLIEST));
+    cluster.publish(STAYS, "b1");
+
+    Delivery delivery = cluster.await(member.poll(10, Duration.ofSeconds(2)));
+    assertThat(SimCluster.valuesOf(delivery.records())).containsExactly("b1");
   }
 
   @Test
@@ -174,6 +203,12 @@ class VnodeSplitTest {
     assertThat(cluster.await(cluster.admin().splitAllVnodes())).isEqualTo(2);
   }
 
+  private void awaitSeparateLeaders() {
+    cluster.awaitStatus(
+        status ->
+            status.vnodes().stream().map(vnode -> vnode.leader().leader()).distinct().count() == 2);
+  }
+
   private void raiseTermOfParent() {
     for (int i = 0; i < 3; i++) {
       cluster.pause(leaderOfParent(), Duration.ofSeconds(2));
@@ -182,7 +217,7 @@ class VnodeSplitTest {
   }
 
   private SimBroker leaderOfParent() {
-    return cluster.leaderFor(firstName("stays", hash -> hash < 0));
+    return cluster.leaderFor(STAYS);
   }
 
   private Assignment join() {
