@@ -1,7 +1,6 @@
 package dev.keel.gateway.api;
 
 import dev.keel.client.internal.admin.ClusterAdmin;
-import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.gateway.http.PendingResponse;
@@ -27,11 +26,11 @@ record ClusterEndpoints(ClusterAdmin admin) {
   }
 
   PendingResponse ready() {
-    return PendingResponse.reading(admin.clusterStatus().thenApply(ClusterEndpoints::readiness));
+    return PendingResponse.reading(admin.isServing().thenApply(ClusterEndpoints::readiness));
   }
 
-  private static Map<String, Boolean> readiness(ClusterStatus status) {
-    if (!status.isServing()) {
+  private static Map<String, Boolean> readiness(boolean serving) {
+    if (!serving) {
       throw KeelException.refused(
           ErrorCode.UNAVAILABLE,
           "Some vnodes have no leader: check that a majority of brokers is up.");

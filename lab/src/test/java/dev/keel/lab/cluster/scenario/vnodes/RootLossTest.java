@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.client.Start;
+import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -78,6 +79,22 @@ class RootLossTest {
     load.finish();
     assertThat(cluster.await(cluster.newClient().keel().admin().listGroups()))
         .hasSameSizeAs(load.groups());
+  }
+
+  @Test
+  void aReadinessProbeDoesNotWaitForTheRoot() {
+    loseRootMajority();
+    cluster.runFor(Duration.ofSeconds(5));
+    ClusterAdmin admin =
+        cluster
+            .newClient(List.of(cluster.withDisk(vnodeReplicas.getFirst()).address()))
+            .keel()
+            .clusterAdmin();
+
+    var serving = admin.isServing();
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(serving).isCompletedWithValue(true);
   }
 
   @Test
