@@ -79,6 +79,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Client, HTTP and command line
 
 - [Deliveries without futures](following-without-futures.md): `follow` runs a handler on the client's loop.
+- [Subscriptions](subscriptions.md): a handler for each record, with commits that follow what is done.
 - [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
 - [Class data sharing](classes-archived-at-build.md): classes are archived at build time, for a quick start.
 - [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.

@@ -109,6 +109,7 @@
           <forkCount>${process.forks}</forkCount>
           <systemPropertyVariables>
             <keel.home>${maven.multiModuleProjectDirectory}</keel.home>
+            <keel.version>${project.version}</keel.version>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -14,6 +14,9 @@ import java.util.function.Function;
  *
  * <p>A record is covered by the successful commit of exactly one member. One that was delivered and
  * not committed may be delivered again, to this member or another.
+ *
+ * <p>A member with no poll for {@link ClientOptions#maxPollInterval} leaves its group. Its next
+ * poll rejoins, and says {@link Delivery#restarted}.
  */
 public interface GroupConsumer extends AutoCloseable {
   /**

@@ -22,7 +22,12 @@ public interface KeelClient extends AutoCloseable {
    * @param servers any of the cluster's brokers, as {@code HOST:PORT[,HOST:PORT...]}
    */
   static KeelClient connect(String servers) {
-    return InternalClient.connect(servers);
+    return connect(servers, ClientOptions.DEFAULT);
+  }
+
+  /** As {@link #connect(String)}, with options. */
+  static KeelClient connect(String servers, ClientOptions options) {
+    return InternalClient.connect(servers, options);
   }
 
   Producer producer();
@@ -32,8 +37,23 @@ public interface KeelClient extends AutoCloseable {
   /** Begins to read a topic, outside any group. */
   CompletableFuture<Reader> read(String topic, Start start);
 
+  /** Subscribes with {@link SubscribeOptions#DEFAULT}. */
+  default Subscriber subscribe(String group, List<String> topics, RecordHandler handler) {
+    return subscribe(group, topics, SubscribeOptions.DEFAULT, handler);
+  }
+
   /**
-   * Joins a consumer group, creating it if need be.
+   * Joins a consumer group, creating it if need be, and runs {@code handler} on this member's share
+   * of the records. It returns at once.
+   *
+   * @throws KeelException with {@code BAD_REQUEST} if a name is malformed
+   */
+  Subscriber subscribe(
+      String group, List<String> topics, SubscribeOptions options, RecordHandler handler);
+
+  /**
+   * Joins a consumer group, creating it if need be, for an application that polls and commits by
+   * itself. Most should {@link #subscribe}.
    *
    * @param start where the group begins in topics that it has not read before
    */
@@ -41,7 +61,10 @@ public interface KeelClient extends AutoCloseable {
 
   Admin admin();
 
-  /** Gives producers a few seconds to finish and members to leave, then fails whatever remains. */
+  /**
+   * Stops the subscriptions, gives producers a few seconds to finish and members to leave, then
+   * fails whatever remains.
+   */
   CompletableFuture<Done> shutDown();
 
   /** Waits for {@link #shutDown}, so it must not be called on the client's own thread. */

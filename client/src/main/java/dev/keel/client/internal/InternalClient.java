@@ -1,12 +1,18 @@
 package dev.keel.client.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.Admin;
+import dev.keel.client.ClientOptions;
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.KeelClient;
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Reader;
+import dev.keel.client.RecordHandler;
 import dev.keel.client.Start;
+import dev.keel.client.SubscribeOptions;
+import dev.keel.client.Subscriber;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.KeelAdmin;
 import dev.keel.client.internal.group.GroupCalls;
@@ -17,13 +23,24 @@ import dev.keel.client.internal.produce.KeelProducer;
 import dev.keel.client.internal.read.KeelReader;
 import dev.keel.client.internal.read.RecordStreams;
 import dev.keel.client.internal.session.ClientSession;
+import dev.keel.client.internal.subscribe.AsyncHandler;
+import dev.keel.client.internal.subscribe.DeadLetterSender;
+import dev.keel.client.internal.subscribe.KeelSubscriber;
+import dev.keel.client.internal.subscribe.SubscriptionMember;
 import dev.keel.common.Done;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.real.RealHost;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,35 +56,55 @@ public final class InternalClient implements KeelClient {
   private final RecordStreams streams;
   private final Heartbeats heartbeats;
   private final GroupCalls groupCalls;
+  private final Duration maxPollInterval;
+  private final ExecutorService handlerThreads;
+  private final Set<Subscriber> subscriptions = Collections.synchronizedSet(new LinkedHashSet<>());
   private final Runnable release;
 
-  private InternalClient(Loop loop, Network network, List<Address> seeds, Runnable release) {
+  private InternalClient(
+      Loop loop, Network network, List<Address> seeds, ClientOptions options, Runnable release) {
     this.session = new ClientSession(loop, network, seeds);
     this.inFlightWindows = new InFlightWindows(session);
     this.streams = new RecordStreams(session);
     this.heartbeats = new Heartbeats(session);
     this.groupCalls = new GroupCalls(session, streams);
+    this.maxPollInterval = options.maxPollInterval();
+    this.handlerThreads =
+        Executors.newCachedThreadPool(
+            options.handlerThreads() != null
+                ? options.handlerThreads()
+                : Thread.ofPlatform().daemon().name(options.name() + "-handler-", 0).factory());
     this.release = release;
   }
 
   public static InternalClient connect(String servers) {
+    return connect(servers, ClientOptions.DEFAULT);
+  }
+
+  public static InternalClient connect(String servers, ClientOptions options) {
     List<Address> seeds = Address.parseAll(servers);
     CompletableFuture<Throwable> fatal = new CompletableFuture<>();
-    RealHost host = new RealHost("keel-client", fatal::complete);
+    RealHost host = new RealHost(options.name(), fatal::complete);
     InternalClient client =
-        new InternalClient(host.newLoop("loop"), host.network(), seeds, host::close);
+        new InternalClient(host.newLoop("loop"), host.network(), seeds, options, host::close);
     var unused =
         fatal.thenAccept(
             bug -> {
               LOG.error("The Keel client has stopped because of a bug.", bug);
               client.session.abort();
+              var unusedStop = client.stopSubscriptions();
             });
     return client;
   }
 
   /** Makes a client on a loop that the caller owns, and may share among many clients. */
   public static InternalClient on(Loop loop, Network network, List<Address> seeds) {
-    return new InternalClient(loop, network, seeds, () -> {});
+    return on(loop, network, seeds, ClientOptions.DEFAULT);
+  }
+
+  public static InternalClient on(
+      Loop loop, Network network, List<Address> seeds, ClientOptions options) {
+    return new InternalClient(loop, network, seeds, options, () -> {});
   }
 
   @Override
@@ -87,7 +124,46 @@ public final class InternalClient implements KeelClient {
 
   @Override
   public CompletableFuture<GroupConsumer> join(String group, List<String> topics, Start start) {
-    return KeelConsumer.join(session, streams, heartbeats, group, topics, start);
+    return KeelConsumer.join(session, streams, heartbeats, group, topics, start, maxPollInterval);
+  }
+
+  @Override
+  public Subscriber subscribe(
+      String group, List<String> topics, SubscribeOptions options, RecordHandler handler) {
+    return subscribeAsync(
+        group, topics, options, AsyncHandler.of(requireNonNull(handler), handlerThreads));
+  }
+
+  /** Subscribes with a handler that needs no thread, as on the simulator. */
+  public Subscriber subscribeAsync(
+      String group, List<String> topics, SubscribeOptions options, AsyncHandler handler) {
+    List<String> names = List.copyOf(topics);
+    KeelSubscriber.checkArguments(group, names, options);
+    SubscribeOptions.DeadLetter policy = options.deadLetter();
+    CompletableFuture<?> deadLetterTopicFound =
+        policy == null
+            ? CompletableFuture.completedFuture(Done.DONE)
+            : admin().describeTopic(policy.topic());
+    return subscribeAsync(
+        deadLetterTopicFound
+            .thenCompose(found -> join(group, names, options.start()))
+            .thenApply(SubscriptionMember::of),
+        options,
+        handler,
+        policy == null ? null : new DeadLetterSender(producer(), group, policy));
+  }
+
+  /** Subscribes through a member that the caller supplies, so that the lab can record its calls. */
+  public Subscriber subscribeAsync(
+      CompletableFuture<SubscriptionMember> member,
+      SubscribeOptions options,
+      AsyncHandler handler,
+      @Nullable DeadLetterSender deadLetters) {
+    Subscriber subscription = KeelSubscriber.start(session, member, options, handler, deadLetters);
+    subscriptions.add(subscription);
+    var unused =
+        subscription.ended().whenComplete((done, thrown) -> subscriptions.remove(subscription));
+    return subscription;
   }
 
   /** The group protocol step by step, for a caller that keeps a member's token itself. */
@@ -106,12 +182,24 @@ public final class InternalClient implements KeelClient {
 
   @Override
   public CompletableFuture<Done> shutDown() {
-    return session.shutDown();
+    // A subscription's last commit must come before the session has its member leave.
+    return stopSubscriptions().thenCompose(stopped -> session.shutDown());
   }
 
   @Override
   public void close() {
     shutDown().join();
+    // A subscription that raced with the shutdown has no loop any more, and this fails it.
+    var unused = stopSubscriptions();
+    handlerThreads.shutdown();
     release.run();
+  }
+
+  private CompletableFuture<Done> stopSubscriptions() {
+    return CompletableFuture.allOf(
+            List.copyOf(subscriptions).stream()
+                .map(Subscriber::stop)
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((stopped, thrown) -> Done.DONE);
   }
 }

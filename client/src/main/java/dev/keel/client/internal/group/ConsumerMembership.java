@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group consumer's state on the client's loop. It holds one {@link MemberSession} at a time: when
- * that session expires, it drops all uncommitted records and rejoins as a new member.
+ * that session expires, it drops all uncommitted records and rejoins as a new member. It also
+ * leaves when the application stops polling, and then rejoins at the next poll.
  */
 final class ConsumerMembership implements ClientSession.Resource, PollDispatcher.Owner {
   private static final Duration BACKOFF = Duration.ofSeconds(1);
@@ -39,19 +40,27 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
   private final Heartbeats heartbeats;
   private final PollDispatcher dispatcher;
   private final List<Callback<Done>> awaitingLeave = new ArrayList<>();
+  private final long maxPollIntervalNanos;
   private Join join;
   private @Nullable MemberSession memberSession;
+  private long lastPollNanos;
   private boolean restarted;
+  private boolean rejoinAtNextPoll;
   private boolean reportedLag;
   private boolean joiningOrLeaving;
   private boolean closed;
 
   ConsumerMembership(
-      ClientSession session, RecordStreams streams, Heartbeats heartbeats, Join join) {
+      ClientSession session,
+      RecordStreams streams,
+      Heartbeats heartbeats,
+      Join join,
+      Duration maxPollInterval) {
     this.session = session;
     this.heartbeats = heartbeats;
     this.dispatcher = new PollDispatcher(session, streams, this);
     this.join = join;
+    this.maxPollIntervalNanos = maxPollInterval.toNanos();
   }
 
   void join(Callback<Done> done) {
@@ -63,8 +72,15 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
           if (result instanceof Result.Ok<Assignment>(var assignment)) {
             memberSession =
                 new MemberSession(
-                    session, heartbeats, dispatcher, join.group(), assignment, this::onSessionLost);
+                    session,
+                    heartbeats,
+                    dispatcher,
+                    join.group(),
+                    assignment,
+                    this::onSessionLost,
+                    this::checkPollInterval);
             session.add(this);
+            lastPollNanos = session.loop().nanoTime();
             memberSession.begin();
           }
           if (closed) {
@@ -78,13 +94,24 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
     return Optional.ofNullable(memberSession).map(MemberSession::assignment);
   }
 
+  boolean isCurrent(DecodedCursor cursor) {
+    return memberSession != null
+        && cursor.issuer() != null
+        && cursor.issuer().member().equals(memberSession.memberRef().member());
+  }
+
   void poll(int max, Duration wait, CancellableCallback<Delivery> done) {
+    if (rejoinAtNextPoll) {
+      rejoinAtNextPoll = false;
+      rejoin();
+    }
     dispatcher.poll(
         max,
         wait,
         new CancellableCallback<>() {
           @Override
           public void complete(Result<List<ReadRecord>> result) {
+            lastPollNanos = session.loop().nanoTime();
             if (result instanceof Result.Ok<List<ReadRecord>>(var records)) {
               done.ok(deliveryOf(records));
               restarted &= done.isCancelled();
@@ -190,14 +217,30 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
     dispatcher.close();
   }
 
+  /** Runs with the client's heartbeats, so that no member needs a timer of its own. */
+  private void checkPollInterval() {
+    long now = session.loop().nanoTime();
+    if (dispatcher.isPolled()) {
+      lastPollNanos = now;
+    } else if (now - lastPollNanos >= maxPollIntervalNanos) {
+      requireNonNull(memberSession).end();
+      dropSession();
+      rejoinAtNextPoll = true;
+    }
+  }
+
   private void onSessionLost() {
+    dropSession();
+    rejoin();
+  }
+
+  private void dropSession() {
     requireNonNull(memberSession).leave(Callback.ignore());
     memberSession = null;
     restarted = true;
     dispatcher.clear();
     dispatcher.interrupt();
     join = new Join(join.group(), session.loop().random().nextLong(), join.topics(), join.start());
-    rejoin();
   }
 
   private void rejoin() {

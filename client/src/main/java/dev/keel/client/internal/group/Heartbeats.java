@@ -122,6 +122,7 @@ public final class Heartbeats implements ConnectionPool.Listener {
   }
 
   private void beatAll() {
+    List.copyOf(members.values()).forEach(MemberSession::beforeHeartbeat);
     Map<DiskId, List<Heartbeat.Beat>> due = byCoordinator(members.values());
     watch(List.copyOf(due.keySet()));
     due.forEach(this::send);

@@ -39,7 +39,8 @@ public final class KeelConsumer implements GroupConsumer {
       Heartbeats heartbeats,
       String group,
       List<String> topics,
-      Start start) {
+      Start start,
+      Duration maxPollInterval) {
     requireNonNull(group);
     StartPosition position = StartPositions.of(start);
     List<String> names = List.copyOf(topics);
@@ -50,7 +51,8 @@ public final class KeelConsumer implements GroupConsumer {
                   session,
                   streams,
                   heartbeats,
-                  GroupCalls.joinRequest(session, group, names, position));
+                  GroupCalls.joinRequest(session, group, names, position),
+                  maxPollInterval);
           membership.join(
               done.delegateFailure(
                   joined -> {
@@ -94,6 +96,11 @@ public final class KeelConsumer implements GroupConsumer {
   public static CompletableFuture<Optional<Assignment>> assignmentOf(GroupConsumer consumer) {
     KeelConsumer member = (KeelConsumer) consumer;
     return member.session.submit(done -> done.ok(member.membership.assignment()));
+  }
+
+  /** Whether the consumer still has the session that gave this cursor. Call it on the loop. */
+  public static boolean isCurrent(GroupConsumer consumer, Cursor cursor) {
+    return ((KeelConsumer) consumer).membership.isCurrent(DecodedCursor.of(cursor));
   }
 
   @Override

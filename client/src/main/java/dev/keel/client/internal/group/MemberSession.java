@@ -34,6 +34,7 @@ final class MemberSession {
   private final MemberRef memberRef;
   private final long groupHash;
   private final Runnable onExpired;
+  private final Runnable beforeHeartbeat;
   private final AssignmentSync assignmentSync;
   private final MemberCommits commits;
   private Assignment assignment;
@@ -52,7 +53,8 @@ final class MemberSession {
       PollDispatcher dispatcher,
       GroupName group,
       Assignment assignment,
-      Runnable onExpired) {
+      Runnable onExpired,
+      Runnable beforeHeartbeat) {
     this.session = session;
     this.heartbeats = heartbeats;
     this.dispatcher = dispatcher;
@@ -64,6 +66,7 @@ final class MemberSession {
     this.revoking = assignment.isRevoking();
     this.streamTerm = token().term();
     this.onExpired = onExpired;
+    this.beforeHeartbeat = beforeHeartbeat;
     this.assignmentSync =
         new AssignmentSync(
             session,
@@ -83,6 +86,11 @@ final class MemberSession {
   void end() {
     assignmentSync.stop();
     heartbeats.remove(this);
+  }
+
+  /** May end the session. */
+  void beforeHeartbeat() {
+    beforeHeartbeat.run();
   }
 
   MemberRef memberRef() {

@@ -146,6 +146,11 @@ public final class PollDispatcher {
     }
   }
 
+  /** Whether the application is waiting in a poll. */
+  public boolean isPolled() {
+    return poll != null && !poll.isCancelled();
+  }
+
   /** Has the waiting poll, or else the next, return without waiting for records. */
   public void interrupt() {
     interrupted = true;

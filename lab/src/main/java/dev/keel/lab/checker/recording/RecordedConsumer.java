@@ -1,8 +1,11 @@
 package dev.keel.lab.checker.recording;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.Delivery;
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.group.KeelConsumer;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.checker.CallRecord;
@@ -21,9 +24,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A member that leaves its token to the library. It makes one call at a time. Each time that it
+ * A member that leaves its token to the library. It makes one poll at a time. Each time that it
  * loses its place and joins again, the history has a new client.
  */
 public final class RecordedConsumer {
@@ -32,6 +36,7 @@ public final class RecordedConsumer {
   private final GroupConsumer consumer;
   private String name;
   private int received;
+  private @Nullable Delivery lastDelivery;
 
   private RecordedConsumer(
       HistoryRecorder recorder, String group, GroupConsumer consumer, String name) {
@@ -89,7 +94,18 @@ public final class RecordedConsumer {
     return recorder.record(name, consumer::leave, (call, done) -> new Leave(call, group));
   }
 
+  /** Whether the member still has the session that gave this delivery. Call it on the loop. */
+  public boolean isCurrent(PollResult delivery) {
+    return KeelConsumer.isCurrent(consumer, delivery.cursor());
+  }
+
+  /** The delivery behind the last poll's result, as the library gave it. */
+  public Delivery lastDelivery() {
+    return requireNonNull(lastDelivery);
+  }
+
   private PollResult take(Delivery delivery) {
+    lastDelivery = delivery;
     if (delivery.restarted()) {
       name = newName(recorder);
       received = 0;

@@ -90,6 +90,9 @@ record SeedPlan(
             random.oneIn(2) ? new ClientRole.Billing(group) : new ClientRole.BillingByToken(group));
       }
     }
+    if (random.oneIn(2)) {
+      roles.add(new ClientRole.Subscribing(random.from(0, groups - 1)));
+    }
     List<ClientRole> shuffled = random.some(roles.size(), roles);
     int count = random.from(2, 3);
     return IntStream.range(0, count)

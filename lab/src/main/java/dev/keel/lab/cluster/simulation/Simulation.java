@@ -121,6 +121,7 @@ public final class Simulation {
         () -> clientHosts.hostClients().stream().allMatch(HostClients::hasReadAll));
     await("the audit has read all", traffic.audit());
     SnapshotCase.count(cluster.brokers().getFirst(), runLog);
+    traffic.handlerCases().forEach((reached, times) -> runLog.count("handlers", reached, times));
     runLog.note("comparing the copies");
     scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster)::inspect);
     cluster

@@ -15,6 +15,9 @@ public sealed interface ClientRole {
 
   record Billing(int group) implements ClientRole {}
 
+  /** Like {@link Billing}, but the library polls and commits, and runs a handler. */
+  record Subscribing(int group) implements ClientRole {}
+
   record BillingByToken(int group) implements ClientRole {}
 
   /** Like {@link BillingByToken}, but through a broker that may be any. It is owed no progress. */

@@ -63,6 +63,8 @@ public final class HostClients {
       }
       case ClientRole.Billing(int group) ->
           new LibraryMember(context, clientProcess, context.groupContexts.get(group)).join();
+      case ClientRole.Subscribing(int group) ->
+          SubscribedMember.join(context, clientProcess, context.groupContexts.get(group));
       case ClientRole.BillingByToken(int group) ->
           bill(
               context,

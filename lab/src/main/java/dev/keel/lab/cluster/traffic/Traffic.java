@@ -112,6 +112,10 @@ public final class Traffic {
     return last;
   }
 
+  public Map<HandlerCase, Long> handlerCases() {
+    return context.handlerCases;
+  }
+
   public BooleanSupplier audit() {
     context.over = true;
     return new FinalRead(context, adminProcess)::isDone;

@@ -4,7 +4,9 @@ import dev.keel.common.NewRecord;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.cluster.traffic.SavedCursors.Bookmark;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,8 @@ final class TrafficContext {
   /** Members and readers are done too. */
   boolean over;
 
+  final Map<HandlerCase, Long> handlerCases = new EnumMap<>(HandlerCase.class);
+
   private long records;
 
   TrafficContext(TrafficMix mix) {
@@ -45,6 +49,10 @@ final class TrafficContext {
     this.lasting = List.copyOf(mix.topics().keySet());
     this.inUse = new ArrayList<>(lasting);
     this.groupContexts = mix.groups().stream().map(GroupContext::new).toList();
+  }
+
+  void reach(HandlerCase reached) {
+    handlerCases.merge(reached, 1L, Long::sum);
   }
 
   /** A record unlike every other. */

@@ -7,6 +7,7 @@ import dev.keel.lab.cluster.simulation.faults.FaultTrigger;
 import dev.keel.lab.cluster.simulation.faults.RandomVnodeSplits;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.simulation.faults.SimFaults;
+import dev.keel.lab.cluster.traffic.HandlerCase;
 import dev.keel.lab.fault.FaultKind;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -31,6 +32,7 @@ class SimulationTest {
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
         .containsKeys(names("vnode_splits", RandomVnodeSplits.Moved.values()))
         .containsKeys(names("snapshot", SnapshotCase.values()))
+        .containsKeys(names("handlers", HandlerCase.values()))
         .containsKeys(names("ambushes", FaultTrigger.values()))
         .containsKeys(
             names(

@@ -1,0 +1,50 @@
+package dev.keel.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import java.time.Duration;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's configuration.
+ *
+ * @param name begins the names of the client's threads
+ * @param maxPollInterval how long a group's member may go without a poll before it leaves the
+ *     group, so that other members get its keys
+ * @param handlerThreads makes the threads on which {@link RecordHandler}s run; if null, they are
+ *     daemon threads
+ */
+public record ClientOptions(
+    String name, Duration maxPollInterval, @Nullable ThreadFactory handlerThreads) {
+  private static final Duration SHORTEST_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration LONGEST_POLL_INTERVAL = Duration.ofDays(1);
+
+  /** Threads named {@code keel-client}, and five minutes between polls. */
+  public static final ClientOptions DEFAULT =
+      new ClientOptions("keel-client", Duration.ofMinutes(5), null);
+
+  public ClientOptions {
+    requireNonNull(name);
+    if (maxPollInterval.compareTo(SHORTEST_POLL_INTERVAL) < 0
+        || maxPollInterval.compareTo(LONGEST_POLL_INTERVAL) > 0) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST, "Give a maxPollInterval from a second to a day.");
+    }
+  }
+
+  public ClientOptions withName(String threadPrefix) {
+    return new ClientOptions(threadPrefix, maxPollInterval, handlerThreads);
+  }
+
+  public ClientOptions withMaxPollInterval(Duration interval) {
+    return new ClientOptions(name, interval, handlerThreads);
+  }
+
+  /** For virtual threads, pass {@code Thread.ofVirtual().factory()}. */
+  public ClientOptions withHandlerThreads(ThreadFactory factory) {
+    return new ClientOptions(name, maxPollInterval, requireNonNull(factory));
+  }
+}

@@ -1,0 +1,38 @@
+package dev.keel.client.internal.subscribe;
+
+import dev.keel.client.Producer;
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Receipt;
+import dev.keel.client.SubscribeOptions;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.common.NewRecord;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Copies a record that keeps failing to the dead-letter topic, with headers that say why. */
+public record DeadLetterSender(
+    Producer producer, String group, SubscribeOptions.DeadLetter policy) {
+  private static final int MAX_ERROR_CHARS = 500;
+
+  CompletableFuture<Receipt> send(ReadRecord record, Throwable thrown) {
+    String error = thrown.toString();
+    Map<String, String> headers = new LinkedHashMap<>(record.headers());
+    headers.put("keel-topic", record.topic());
+    headers.put("keel-id", record.id().toString());
+    headers.put("keel-group", group);
+    headers.put("keel-error", error.substring(0, Math.min(error.length(), MAX_ERROR_CHARS)));
+    // A record at the size limit has no room for more headers, and must not be stuck for that.
+    return send(record, headers)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof KeelException keel && keel.code() == ErrorCode.TOO_LARGE
+                    ? send(record, record.headers())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Receipt> send(ReadRecord record, Map<String, String> headers) {
+    return producer.send(policy.topic(), new NewRecord(record.key(), record.value(), headers));
+  }
+}

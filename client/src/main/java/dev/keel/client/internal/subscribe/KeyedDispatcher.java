@@ -1,0 +1,169 @@
+package dev.keel.client.internal.subscribe;
+
+import dev.keel.client.ReadRecord;
+import dev.keel.client.Subscriber;
+import dev.keel.common.Bytes;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the handler on each key's records one after another, and on different keys at once. A record
+ * that fails holds back its own key while it waits for its retry, but takes up no handler.
+ */
+final class KeyedDispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
+  private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
+  private static final int MAX_DOUBLINGS = 5;
+
+  /** The subscription, which hears of each record once. */
+  interface Owner {
+    /** Whether a delivery's records may still be handled here. */
+    boolean wants(OpenDelivery delivery);
+
+    /** The record has been handled, stored in the dead-letter topic, or dropped as unwanted. */
+    void finished(ReadRecord record, Duration queued);
+  }
+
+  private record Key(String topic, Bytes key) {}
+
+  private record Task(ReadRecord record, OpenDelivery delivery) {}
+
+  /** One key's records. The first is running, waiting for a retry, or waiting in {@code ready}. */
+  private static final class KeyQueue {
+    final Key key;
+    final Deque<Task> tasks = new ArrayDeque<>(2);
+    long failures;
+    long firstAttemptNanos;
+
+    KeyQueue(Key key) {
+      this.key = key;
+    }
+  }
+
+  private final LoopContinuations continuations;
+  private final AsyncHandler handler;
+  private final @Nullable DeadLetterSender deadLetters;
+  private final Owner owner;
+  private final Map<Key, KeyQueue> queues = new HashMap<>();
+  private final Deque<KeyQueue> ready = new ArrayDeque<>();
+  private int idleHandlers;
+
+  KeyedDispatcher(
+      LoopContinuations continuations,
+      AsyncHandler handler,
+      int concurrency,
+      @Nullable DeadLetterSender deadLetters,
+      Owner owner) {
+    this.continuations = continuations;
+    this.handler = handler;
+    this.idleHandlers = concurrency;
+    this.deadLetters = deadLetters;
+    this.owner = owner;
+  }
+
+  void add(List<ReadRecord> records, OpenDelivery delivery) {
+    for (ReadRecord record : records) {
+      KeyQueue queue = queues.computeIfAbsent(new Key(record.topic(), record.key()), KeyQueue::new);
+      queue.tasks.add(new Task(record, delivery));
+      if (queue.tasks.size() == 1) {
+        ready.add(queue);
+      }
+    }
+    dispatch();
+  }
+
+  private void dispatch() {
+    while (idleHandlers > 0 && !ready.isEmpty()) {
+      KeyQueue queue = ready.removeFirst();
+      if (queue.failures == 0) {
+        queue.firstAttemptNanos = continuations.loop().nanoTime();
+      }
+      if (owner.wants(queue.tasks.getFirst().delivery())) {
+        attempt(queue);
+      } else {
+        removeFirst(queue);
+      }
+    }
+  }
+
+  private void attempt(KeyQueue queue) {
+    idleHandlers--;
+    continuations.after(
+        handler.begin(queue.tasks.getFirst().record()),
+        done -> {
+          idleHandlers++;
+          handled(queue);
+        },
+        thrown -> {
+          idleHandlers++;
+          failed(queue, thrown);
+          dispatch();
+        });
+  }
+
+  private void failed(KeyQueue queue, Throwable thrown) {
+    Task task = queue.tasks.getFirst();
+    ReadRecord record = task.record();
+    queue.failures++;
+    if (Long.bitCount(queue.failures) == 1) {
+      LOG.warn(
+          "Attempt {} at record {} of {} failed.",
+          queue.failures,
+          record.id(),
+          record.topic(),
+          thrown);
+    }
+    if (deadLetters == null
+        || queue.failures < deadLetters.policy().attempts()
+        || !owner.wants(task.delivery())) {
+      retryLater(queue);
+      return;
+    }
+    continuations.after(
+        deadLetters.send(record, thrown),
+        receipt -> handled(queue),
+        unsent -> {
+          LOG.warn(
+              "The dead-letter topic did not take record {}: {}", record.id(), unsent.toString());
+          retryLater(queue);
+        });
+  }
+
+  private void retryLater(KeyQueue queue) {
+    Duration backoff =
+        FIRST_BACKOFF.multipliedBy(1L << Math.min(queue.failures - 1, MAX_DOUBLINGS));
+    continuations
+        .loop()
+        .schedule(
+            backoff,
+            () -> {
+              ready.add(queue);
+              dispatch();
+            });
+  }
+
+  private void handled(KeyQueue queue) {
+    queue.tasks.getFirst().delivery().unhandled--;
+    removeFirst(queue);
+    dispatch();
+  }
+
+  private void removeFirst(KeyQueue queue) {
+    Task task = queue.tasks.removeFirst();
+    queue.failures = 0;
+    if (queue.tasks.isEmpty()) {
+      queues.remove(queue.key);
+    } else {
+      ready.add(queue);
+    }
+    owner.finished(
+        task.record(), Duration.ofNanos(queue.firstAttemptNanos - task.delivery().polledNanos));
+  }
+}
