@@ -23,6 +23,7 @@
     <module>broker</module>
     <module>client</module>
     <module>gateway</module>
+    <module>kafka</module>
     <module>cli</module>
     <module>lab</module>
   </modules>
@@ -31,6 +32,7 @@
     <maven.compiler.release>21</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--enable-native-access=ALL-UNNAMED -Dslf4j.internal.verbosity=ERROR</argLine>
+    <kafka.version>4.4.0</kafka.version>
     <unit.forks>1</unit.forks>
     <process.forks>1</process.forks>
   </properties>
@@ -75,6 +77,11 @@
       <dependency>
         <groupId>dev.keel</groupId>
         <artifactId>keel-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.keel</groupId>
+        <artifactId>keel-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,6 +20,10 @@
       <artifactId>keel-gateway</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.keel</groupId>
+      <artifactId>keel-kafka</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
@@ -112,7 +116,7 @@
                   <archives>
                     <zips>
                       <fileset dir="${out}" includes="keel-cli.jar lib/*.jar"
-                               excludes="lib/hash4j-* lib/netty-codec-compression-* lib/netty-handler-*"/>
+                               excludes="lib/kafka-* lib/snappy-* lib/hash4j-* lib/netty-codec-compression-* lib/netty-handler-*"/>
                     </zips>
                   </archives>
                   <regexpmapper from=":([^-:]+)\.class$" to="\1"/>

@@ -80,6 +80,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [Deliveries without futures](following-without-futures.md): `follow` runs a handler on the client's loop.
 - [Subscriptions](subscriptions.md): a handler for each record, with commits that follow what is done.
+- [The Kafka listener](kafka-listener.md): one partition, led by node 0, so that resends stay in order.
 - [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
 - [Class data sharing](classes-archived-at-build.md): classes are archived at build time, for a quick start.
 - [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.

@@ -10,10 +10,6 @@
   <artifactId>keel-lab</artifactId>
   <description>Whole-cluster tests and tools. Not shipped to users.</description>
 
-  <properties>
-    <kafka.version>4.4.0</kafka.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.keel</groupId>

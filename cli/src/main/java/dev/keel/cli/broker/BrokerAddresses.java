@@ -33,6 +33,12 @@ record BrokerAddresses(Address listen, Address advertised, Address http, Address
         listen, advertised, web, alongside ? new Address(advertised.host(), web.port()) : web);
   }
 
+  /** Where others reach a further listener of this broker. */
+  Address advertisedFor(Address listener) {
+    boolean alongside = isWildcard(listener) || listener.host().equals(listen.host());
+    return alongside ? new Address(advertised.host(), listener.port()) : listener;
+  }
+
   /** How this process reaches its own broker. */
   Address local() {
     return isWildcard(listen)

@@ -10,6 +10,8 @@ import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Done;
 import dev.keel.gateway.Gateway;
+import dev.keel.kafka.KafkaListener;
+import dev.keel.kafka.KafkaListenerSettings;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
@@ -18,12 +20,14 @@ import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code keel broker}. */
@@ -36,7 +40,7 @@ import picocli.CommandLine.Option;
     footer = "  keel broker --data /var/lib/keel --listen alpha:7400 --seeds alpha:7400,beta:7400",
     defaultValueProvider = FlagDefaults.class)
 public final class BrokerCommand implements Runnable {
-  /** A broker logs a line with these words once both of its ports are open. */
+  /** A broker logs a line with these words once all of its ports are open. */
   public static final String LISTENING = "is listening at";
 
   private static final Logger LOG = LoggerFactory.getLogger(BrokerCommand.class);
@@ -88,6 +92,8 @@ public final class BrokerCommand implements Runnable {
       description = "HOST:PORT for HTTP. Default: the port after that of --listen.")
   @Nullable Address http;
 
+  @Mixin KafkaFlags kafka = new KafkaFlags();
+
   @Option(
       names = "--scrub-rate",
       paramLabel = "MIB",
@@ -135,6 +141,7 @@ public final class BrokerCommand implements Runnable {
     // A new directory takes its broker's id for good, and that id may be made of the address.
     PortCheck.requireFree(at.listen(), "choose another with --listen");
     PortCheck.requireFree(at.http(), "choose another with --http");
+    Optional<KafkaListenerSettings> kafkaSettings = kafka.settings(at);
 
     CompletableFuture<Done> stop = SignalHandler.watch();
     var metrics = new MetricsEndpoint();
@@ -155,9 +162,12 @@ public final class BrokerCommand implements Runnable {
             metrics,
             stop);
     broker.start();
+    InternalClient client = InternalClient.connect(at.local().toString());
+    kafkaSettings.ifPresent(
+        settings -> KafkaListener.start(settings, client, () -> broker.node().inMinority()));
     Gateway.start(
         at.http(),
-        InternalClient.connect(at.local().toString()),
+        client,
         () -> broker.node().inMinority(),
         metrics.route(data, done -> broker.node().sampleMetrics(done)));
     LOG.info(

@@ -9,8 +9,10 @@ final class DevClusterBanner {
   private DevClusterBanner() {}
 
   static String to(DevClusterLayout layout, ClusterFile cluster) {
-    TextTable brokers = new TextTable().row("BROKER", "PID", "ADDRESS", "HTTP");
-    cluster.brokers().forEach(b -> brokers.row(b.id(), b.pid(), b.address(), "http://" + b.http()));
+    TextTable brokers = new TextTable().row("BROKER", "PID", "ADDRESS", "HTTP", "KAFKA");
+    cluster
+        .brokers()
+        .forEach(b -> brokers.row(b.id(), b.pid(), b.address(), "http://" + b.http(), b.kafka()));
     String export =
         layout.address(0).port() == ServerOption.DEV_PORT
             ? ""

@@ -5,11 +5,15 @@ import static java.util.stream.Collectors.joining;
 import dev.keel.protocol.cluster.Address;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Where each broker of a dev cluster lives, and how it is started. */
 record DevClusterLayout(Path launcher, Path directory, int firstPort, int brokers) {
+  /** The ports of the brokers' further listeners lie this far above their first two. */
+  static final int NEXT_HUNDRED = 100;
+
   private static final String LOOPBACK = "127.0.0.1";
 
   String id(int broker) {
@@ -24,6 +28,10 @@ record DevClusterLayout(Path launcher, Path directory, int firstPort, int broker
     return new Address(LOOPBACK, firstPort + 2 * broker + 1);
   }
 
+  Address kafka(int broker) {
+    return new Address(LOOPBACK, http(broker).port() + NEXT_HUNDRED);
+  }
+
   Path data(int broker) {
     return directory.resolve(id(broker));
   }
@@ -33,7 +41,13 @@ record DevClusterLayout(Path launcher, Path directory, int firstPort, int broker
   }
 
   String servers() {
-    return IntStream.range(0, brokers).mapToObj(i -> address(i).toString()).collect(joining(","));
+    return all(this::address);
+  }
+
+  private String all(IntFunction<Address> address) {
+    return IntStream.range(0, brokers)
+        .mapToObj(i -> address.apply(i).toString())
+        .collect(joining(","));
   }
 
   /** It gives every flag, so that none can come from the environment. */
@@ -45,6 +59,9 @@ record DevClusterLayout(Path launcher, Path directory, int firstPort, int broker
             List.of("--listen", address(broker)),
             List.of("--advertise", address(broker)),
             List.of("--http", http(broker)),
+            List.of("--kafka", kafka(broker)),
+            List.of("--kafka-advertise", kafka(broker)),
+            List.of("--kafka-seeds", all(this::kafka)),
             List.of("--seeds", servers()))
         .flatMap(List::stream)
         .map(String::valueOf)

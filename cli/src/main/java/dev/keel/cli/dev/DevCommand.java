@@ -48,7 +48,7 @@ public final class DevCommand implements Runnable {
       names = "--port",
       paramLabel = "PORT",
       description =
-          "Broker i, from 0, has PORT+2i, and PORT+2i+1 for HTTP. Default: ${DEFAULT-VALUE}.")
+          "Broker i, from 0, has PORT+2i, PORT+2i+1 for HTTP, and PORT+2i+101 for Kafka. Default: ${DEFAULT-VALUE}.")
   int port = ServerOption.DEV_PORT;
 
   @Override
@@ -56,8 +56,11 @@ public final class DevCommand implements Runnable {
     ArgumentConverters.require(
         count >= InitRetryLoop.MIN_BROKERS, "A cluster needs at least 3 brokers.");
     ArgumentConverters.require(
-        port > 0 && port + 2L * count <= 65_536,
-        "Give a --port that leaves two for each broker, below 65536.");
+        2L * count <= DevClusterLayout.NEXT_HUNDRED,
+        "A dev cluster has ports for at most 50 brokers.");
+    ArgumentConverters.require(
+        port > 0 && port + 2L * count + DevClusterLayout.NEXT_HUNDRED <= 65_536,
+        "Give a --port that leaves a hundred, and two for each broker, below 65536.");
     Path launcher = Path.of(System.getProperty("keel.home"), "bin", "keel");
     DevClusterLayout layout =
         new DevClusterLayout(launcher, directory.toAbsolutePath(), port, count);
@@ -86,6 +89,7 @@ public final class DevCommand implements Runnable {
     for (int i = 0; i < layout.brokers(); i++) {
       PortCheck.requireFree(layout.address(i), advice);
       PortCheck.requireFree(layout.http(i), advice);
+      PortCheck.requireFree(layout.kafka(i), advice);
     }
     try {
       for (int i = 0; i < layout.brokers(); i++) {

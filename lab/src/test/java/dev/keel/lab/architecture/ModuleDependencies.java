@@ -19,7 +19,8 @@ final class ModuleDependencies extends ArchCondition<JavaClass> {
           "broker", Set.of("protocol", "runtime", "storage"),
           "client", Set.of("protocol", "runtime"),
           "gateway", Set.of("protocol", "runtime", "client"),
-          "cli", Set.of("protocol", "runtime", "storage", "broker", "client", "gateway"));
+          "kafka", Set.of("protocol", "runtime", "client", "gateway"),
+          "cli", Set.of("kafka", "protocol", "runtime", "storage", "broker", "client", "gateway"));
 
   ModuleDependencies() {
     super("use only the modules below their own");

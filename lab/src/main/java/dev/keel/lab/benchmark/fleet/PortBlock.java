@@ -10,6 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -25,7 +27,7 @@ public final class PortBlock implements AutoCloseable {
   private static final int PORTS = 65_536;
 
   /** One of so many is drawn, so that a late client of the last cluster seldom finds the next. */
-  private static final int DRAWN_FROM = 50;
+  private static final int DRAWN_FROM = 45;
 
   private final int first;
   private final ServerSocket claim;
@@ -37,13 +39,34 @@ public final class PortBlock implements AutoCloseable {
 
   /** The property {@code keel.lowestPort} says where to look first. */
   public static PortBlock claim() {
+    return claimFirst(PortBlock::tryClaim);
+  }
+
+  /** Two blocks a hundred ports apart, the lower first, as {@code keel dev} needs them. */
+  public static List<PortBlock> claimWithNextHundred() {
+    Set<Integer> allowed = Set.copyOf(candidates(0, EphemeralPorts.ofThisMachine()));
+    return claimFirst(
+        first -> allowed.contains(first + 100) ? tryClaimPair(first) : Optional.empty());
+  }
+
+  private static Optional<List<PortBlock>> tryClaimPair(int first) {
+    Optional<PortBlock> lower = tryClaim(first);
+    Optional<List<PortBlock>> pair =
+        lower.flatMap(block -> tryClaim(first + 100).map(upper -> List.of(block, upper)));
+    if (pair.isEmpty()) {
+      lower.ifPresent(PortBlock::close);
+    }
+    return pair;
+  }
+
+  private static <T> T claimFirst(Function<Integer, Optional<T>> attempt) {
     List<Integer> firsts =
         new ArrayList<>(
             candidates(
                 Integer.getInteger("keel.lowestPort", 23_000), EphemeralPorts.ofThisMachine()));
     Collections.shuffle(firsts.subList(0, Math.min(DRAWN_FROM, firsts.size())));
     return firsts.stream()
-        .map(PortBlock::tryClaim)
+        .map(attempt)
         .flatMap(Optional::stream)
         .findFirst()
         .orElseThrow(() -> new IllegalStateException("No block of ports is free."));

@@ -1,0 +1,42 @@
+package dev.keel.cli.broker;
+
+import dev.keel.kafka.KafkaListenerSettings;
+import dev.keel.protocol.cluster.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of a broker's optional listener for Kafka's producers. */
+final class KafkaFlags {
+  @Option(
+      names = "--kafka",
+      paramLabel = "ADDR",
+      description = "HOST:PORT for Kafka's producers. Default: none.")
+  @Nullable Address listen;
+
+  @Option(
+      names = "--kafka-advertise",
+      paramLabel = "ADDR",
+      description = "Where they reach it. Default: --kafka, on the advertised host.")
+  @Nullable Address advertise;
+
+  @Option(
+      names = "--kafka-seeds",
+      paramLabel = "ADDRS",
+      split = "\\s*,\\s*",
+      hideParamSyntax = true,
+      description = "Kafka listeners to which they turn when this one fails, as HOST:PORT[,...].")
+  List<Address> seeds = new ArrayList<>();
+
+  /** Empty without {@code --kafka}. Throws if the listener's port is in use. */
+  Optional<KafkaListenerSettings> settings(BrokerAddresses broker) {
+    if (listen == null) {
+      return Optional.empty();
+    }
+    PortCheck.requireFree(listen, "choose another with --kafka");
+    Address advertised = advertise != null ? advertise : broker.advertisedFor(listen);
+    return Optional.of(new KafkaListenerSettings(listen, advertised, List.copyOf(seeds)));
+  }
+}

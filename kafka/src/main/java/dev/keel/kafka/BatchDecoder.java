@@ -1,0 +1,143 @@
+package dev.keel.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keel.common.Bytes;
+import dev.keel.common.NewRecord;
+import dev.keel.protocol.record.RecordPacker;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the batches of one produce request into Keel's records, or throws the {@link ApiException}
+ * with which to refuse one. Its limits hold for the request's batches together.
+ */
+final class BatchDecoder {
+  private static final int MAX_DECOMPRESSED_BYTES = 16 << 20;
+  private static final int MAX_RECORDS_AND_HEADERS = 200_000;
+  private static final int HEAP_BYTES_PER_ELEMENT = 300;
+
+  /** More than Kafka's framing of a record adds to Keel's measure of its size. */
+  private static final int FRAMING_BYTES = 1 << 10;
+
+  private final int maxRecordBytes;
+  private int decompressedBytesLeft = MAX_DECOMPRESSED_BYTES;
+  private int elements;
+
+  BatchDecoder(int maxRecordBytes) {
+    this.maxRecordBytes = maxRecordBytes;
+  }
+
+  DecodedBatch decode(@Nullable MemoryRecords records) {
+    if (records == null) {
+      throw new InvalidRecordException("The request has no records.");
+    }
+    try {
+      return decodeOnlyBatch(records);
+    } catch (ApiException refusal) {
+      throw refusal;
+    } catch (IOException | RuntimeException malformed) {
+      throw new InvalidRecordException("The batch is malformed: " + malformed, malformed);
+    }
+  }
+
+  private DecodedBatch decodeOnlyBatch(MemoryRecords records) throws IOException {
+    if (!(records.firstBatch() instanceof DefaultRecordBatch batch)
+        || batch.sizeInBytes() != records.sizeInBytes()) {
+      throw new InvalidRecordException("Send one batch for a partition, in record format 2.");
+    }
+    batch.ensureValid();
+    if (batch.isTransactional() || batch.isControlBatch()) {
+      throw new InvalidRecordException(KafkaRefusals.NO_TRANSACTIONS);
+    }
+    ByteBuffer body =
+        records
+            .buffer()
+            .slice(
+                DefaultRecordBatch.RECORD_BATCH_OVERHEAD,
+                batch.sizeInBytes() - DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    long heapBytes = 0;
+    if (batch.isCompressed()) {
+      int limit = decompressedBytesLeft;
+      // A batch that fails has used up the limit, so a request cannot repeat the work.
+      decompressedBytesLeft = 0;
+      body = BoundedDecompression.decompress(batch.compressionType(), body, limit);
+      decompressedBytesLeft = limit - body.remaining();
+      heapBytes = body.remaining();
+    }
+    int elementsBefore = elements;
+    List<NewRecord> decoded = new ArrayList<>();
+    while (body.hasRemaining()) {
+      decoded.add(readRecord(body));
+    }
+    if (decoded.isEmpty()
+        || decoded.size() != batch.countOrNull()
+        || (batch.hasProducerId() && batch.baseSequence() < 0)) {
+      throw new InvalidRecordException("The batch's header does not fit its records.");
+    }
+    heapBytes += (long) (elements - elementsBefore) * HEAP_BYTES_PER_ELEMENT;
+    return new DecodedBatch(
+        batch.producerId(), batch.producerEpoch(), batch.baseSequence(), decoded, heapBytes);
+  }
+
+  private NewRecord readRecord(ByteBuffer body) {
+    int start = body.position();
+    requireWithinLimit(ByteUtils.readVarint(body) - (long) FRAMING_BYTES);
+    DefaultRecord read = DefaultRecord.readFrom(body.position(start), 0, 0, 0, null);
+    elements += 1 + read.headers().length;
+    if (elements > MAX_RECORDS_AND_HEADERS) {
+      throw new RecordTooLargeException(
+          "A request may hold " + MAX_RECORDS_AND_HEADERS + " records and headers.");
+    }
+    NewRecord record =
+        new NewRecord(bytesOf(read.key()), bytesOf(read.value()), textOf(read.headers()));
+    requireWithinLimit(RecordPacker.sizeOf(record));
+    return record;
+  }
+
+  private void requireWithinLimit(long recordBytes) {
+    if (recordBytes > maxRecordBytes) {
+      throw new RecordTooLargeException("A record may hold at most " + maxRecordBytes + " bytes.");
+    }
+  }
+
+  /** Keel's headers are text with distinct names. Others are refused, and never altered. */
+  private static Map<String, String> textOf(Header[] headers) {
+    if (headers.length == 0) {
+      return Map.of();
+    }
+    Map<String, String> text = new LinkedHashMap<>();
+    for (Header header : headers) {
+      byte[] value = header.value() == null ? new byte[0] : header.value();
+      try {
+        if (text.put(header.key(), UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString())
+            != null) {
+          throw new InvalidRecordException("A record's headers must have different names.");
+        }
+      } catch (CharacterCodingException binary) {
+        throw new InvalidRecordException("A header's value must be text, in UTF-8.", binary);
+      }
+    }
+    return text;
+  }
+
+  private static Bytes bytesOf(@Nullable ByteBuffer field) {
+    return field == null
+        ? Bytes.EMPTY
+        : Bytes.wrap(field.array(), field.arrayOffset() + field.position(), field.remaining());
+  }
+}

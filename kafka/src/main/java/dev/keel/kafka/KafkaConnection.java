@@ -1,0 +1,210 @@
+package dev.keel.kafka;
+
+import dev.keel.gateway.http.MemoryBudget;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One producer's connection. It cuts frames, begins their requests at once, and writes the
+ * responses in the same order, as Kafka's protocol requires. It stops reading while too much is in
+ * flight.
+ */
+final class KafkaConnection extends ByteToMessageDecoder {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
+  private static final int MAX_FRAME_BYTES = 16 << 20;
+  private static final int PAUSE_AT_REQUESTS = 64;
+  private static final long PAUSE_AT_BYTES = 8 << 20;
+
+  /** For a frame to arrive, and for a response to be taken, since both hold shared memory. */
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+
+  /** An empty {@code response} is that of a produce with {@code acks=0}. */
+  private record Pending(
+      KafkaExchange exchange, CompletableFuture<Optional<ByteBuffer>> response) {}
+
+  private final SocketChannel channel;
+  private final KafkaRequestDispatcher requests;
+  private final MemoryBudget budget;
+  private final MemoryBudget.Share partialFrame;
+  private final BooleanSupplier inMinority;
+  private final Deque<Pending> pending = new ArrayDeque<>();
+  private @Nullable ScheduledFuture<?> frameTimeout;
+  private int openRequests;
+  private long openBytes;
+  private boolean discardingInput;
+  private boolean outputEnded;
+
+  KafkaConnection(
+      SocketChannel channel,
+      KafkaRequestDispatcher requests,
+      MemoryBudget budget,
+      BooleanSupplier inMinority) {
+    this.channel = channel;
+    this.requests = requests;
+    this.budget = budget;
+    this.partialFrame = budget.share();
+    this.inMinority = inMinority;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    if (discardingInput) {
+      input.skipBytes(input.readableBytes());
+      return;
+    }
+    if (input.readableBytes() < Integer.BYTES) {
+      return;
+    }
+    int length = input.getInt(input.readerIndex());
+    if (length <= 0 || length > MAX_FRAME_BYTES) {
+      drop("a request must be plain text in Kafka's protocol, of at most 16 MiB");
+    } else if (inMinority.getAsBoolean()) {
+      drop("this broker is in a minority");
+    } else if (input.readableBytes() - Integer.BYTES >= length) {
+      endPartialFrame();
+      byte[] frame = new byte[length];
+      input.skipBytes(Integer.BYTES).readBytes(frame);
+      begin(ByteBuffer.wrap(frame));
+    } else if (!partialFrame.resize(input.readableBytes())) {
+      drop("too much data is in flight");
+    } else if (frameTimeout == null) {
+      frameTimeout = closeAfterTimeout();
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    endPartialFrame();
+  }
+
+  /** The decoder would otherwise ask for more input whenever it has passed no message on. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    LOG.debug("The connection of Kafka client {} failed.", channel.remoteAddress(), thrown);
+    var unused = channel.close();
+  }
+
+  private void begin(ByteBuffer frame) {
+    KafkaExchange exchange = new KafkaExchange(budget);
+    CompletableFuture<Optional<ByteBuffer>> response;
+    try {
+      response = requests.dispatch(frame, exchange);
+    } catch (RuntimeException malformed) {
+      exchange.release();
+      drop(malformed.toString());
+      return;
+    }
+    discardingInput |= exchange.refusesLaterRequests();
+    pending.add(new Pending(exchange, response));
+    account(1, exchange.heldBytes());
+    var unused = response.whenCompleteAsync((bytes, thrown) -> respond(), channel.eventLoop());
+  }
+
+  /** Earlier requests still get their responses, so that their records are not sent again. */
+  private void drop(String reason) {
+    LOG.warn("Dropping Kafka client {}: {}.", channel.remoteAddress(), reason);
+    discardingInput = true;
+    respond();
+  }
+
+  private void respond() {
+    while (!pending.isEmpty() && pending.getFirst().response().isDone()) {
+      Pending next = pending.removeFirst();
+      boolean failed = next.response().isCompletedExceptionally();
+      if (outputEnded || failed || next.response().join().isEmpty()) {
+        finish(next.exchange());
+      } else {
+        write(next.response().join().get(), next.exchange());
+      }
+      if (failed || next.exchange().isLast()) {
+        endOutput();
+      }
+    }
+    if (discardingInput && pending.isEmpty()) {
+      endOutput();
+    }
+  }
+
+  private void write(ByteBuffer response, KafkaExchange exchange) {
+    ByteBuf frame =
+        Unpooled.wrappedBuffer(
+            Unpooled.copyInt(response.remaining()), Unpooled.wrappedBuffer(response));
+    ChannelFuture written = channel.writeAndFlush(frame).addListener(done -> finish(exchange));
+    if (!written.isDone()) {
+      ScheduledFuture<?> timeout = closeAfterTimeout();
+      var unused = written.addListener(done -> timeout.cancel(false));
+    }
+  }
+
+  /** A close with input unread would reset the connection, and lose the last response. */
+  private void endOutput() {
+    if (!outputEnded) {
+      outputEnded = true;
+      discardingInput = true;
+      var unused =
+          channel
+              .writeAndFlush(Unpooled.EMPTY_BUFFER)
+              .addListener(
+                  done -> {
+                    var unusedShutdown = channel.shutdownOutput();
+                  });
+      channel.config().setAutoRead(true);
+      var unusedTimeout = closeAfterTimeout();
+    }
+  }
+
+  private void finish(KafkaExchange exchange) {
+    exchange.release();
+    account(-1, -exchange.heldBytes());
+  }
+
+  private void account(int requestCount, long bytes) {
+    openRequests += requestCount;
+    openBytes += bytes;
+    channel
+        .config()
+        .setAutoRead(
+            discardingInput || (openRequests < PAUSE_AT_REQUESTS && openBytes < PAUSE_AT_BYTES));
+  }
+
+  private void endPartialFrame() {
+    partialFrame.release();
+    if (frameTimeout != null) {
+      frameTimeout.cancel(false);
+      frameTimeout = null;
+    }
+  }
+
+  private ScheduledFuture<?> closeAfterTimeout() {
+    return channel
+        .eventLoop()
+        .schedule(
+            () -> {
+              var unused = channel.close();
+            },
+            TRANSFER_TIMEOUT.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+}

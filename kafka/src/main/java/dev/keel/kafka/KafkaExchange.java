@@ -1,0 +1,49 @@
+package dev.keel.kafka;
+
+import dev.keel.gateway.http.MemoryBudget;
+
+/** One request, from its arrival until its response has been written. */
+final class KafkaExchange {
+  private final MemoryBudget.Share share;
+  private long heldBytes;
+  private boolean refused;
+  private volatile boolean last;
+
+  KafkaExchange(MemoryBudget budget) {
+    this.share = budget.share();
+  }
+
+  /** Charges more memory to the request, unless the listener has too little left. */
+  boolean reserve(long bytes) {
+    boolean fits = share.resize(heldBytes + bytes);
+    heldBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  void release() {
+    share.release();
+  }
+
+  /** Has the connection begin no later request, and close after this one's response. */
+  void refuseLaterRequests() {
+    refused = true;
+    last = true;
+  }
+
+  boolean refusesLaterRequests() {
+    return refused;
+  }
+
+  /** Has the connection close after this one's response. Any thread may call it. */
+  void markLast() {
+    last = true;
+  }
+
+  boolean isLast() {
+    return last;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.keel.kafka;
+
+import dev.keel.client.internal.InternalClient;
+import dev.keel.gateway.http.MemoryBudget;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.BooleanSupplier;
+
+/** Serves Kafka's producers on one thread of its own, which never blocks. */
+public final class KafkaListener {
+  private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
+
+  /** Apart from the requests' budget, so that idle connections cannot hold up any request. */
+  private static final long MAX_STREAM_STATE_BYTES = 64 << 20;
+
+  private final InternalClient client;
+  private final BooleanSupplier inMinority;
+  private final MetadataResponder metadata;
+  private final MemoryBudget budget = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
+  private final MemoryBudget streamsBudget = new MemoryBudget(MAX_STREAM_STATE_BYTES);
+
+  private KafkaListener(
+      KafkaListenerSettings settings, InternalClient client, BooleanSupplier inMinority) {
+    this.client = client;
+    this.inMinority = inMinority;
+    this.metadata = new MetadataResponder(settings, client.admin());
+  }
+
+  /**
+   * Listens at once, and for the life of the process.
+   *
+   * @param inMinority whether the broker that this listener belongs to is in a minority
+   * @throws UncheckedIOException if it cannot listen at that address
+   */
+  public static void start(
+      KafkaListenerSettings settings, InternalClient client, BooleanSupplier inMinority) {
+    EventLoopGroup thread =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("keel-kafka", true), NioIoHandler.newFactory());
+    KafkaListener listener = new KafkaListener(settings, client, inMinority);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(thread)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    listener.serve(channel);
+                  }
+                })
+            .bind(settings.listen().host(), settings.listen().port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      var unused = thread.shutdownGracefully();
+      throw new UncheckedIOException(
+          "Cannot listen at " + settings.listen() + ".", new IOException(bound.cause()));
+    }
+  }
+
+  /**
+   * Reads nothing until the cluster's limits are known. A producer that is dropped tries a seed.
+   */
+  private void serve(SocketChannel channel) {
+    var unused =
+        client
+            .clusterAdmin()
+            .view()
+            .whenCompleteAsync(
+                (view, thrown) -> {
+                  if (thrown != null || !channel.isOpen()) {
+                    var unusedClose = channel.close();
+                    return;
+                  }
+                  var produces =
+                      new ProduceResponder(
+                          client, view.map().maxRecordBytes(), metadata, streamsBudget);
+                  var unusedListener =
+                      channel.closeFuture().addListener(closed -> produces.close());
+                  var requests = new KafkaRequestDispatcher(metadata, produces);
+                  channel
+                      .pipeline()
+                      .addLast(new KafkaConnection(channel, requests, budget, inMinority));
+                  channel.config().setAutoRead(true);
+                },
+                channel.eventLoop());
+  }
+}

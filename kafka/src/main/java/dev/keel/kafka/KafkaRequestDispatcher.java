@@ -1,0 +1,117 @@
+package dev.keel.kafka;
+
+import dev.keel.gateway.http.MemoryBudget;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.InitProducerIdRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** Parses one connection's requests, and says which of Kafka's APIs the listener has. */
+final class KafkaRequestDispatcher {
+  private record Api(ApiKeys key, int oldest, int newest) {}
+
+  /**
+   * Later versions name topics by id. librdkafka writes the present record format, and compresses,
+   * only for a broker that lists Produce from version 0, Fetch and FindCoordinator.
+   */
+  private static final List<Api> APIS =
+      List.of(
+          new Api(ApiKeys.PRODUCE, 0, 12),
+          new Api(ApiKeys.FETCH, 4, 12),
+          new Api(ApiKeys.LIST_OFFSETS, 1, 7),
+          new Api(ApiKeys.METADATA, 0, 9),
+          new Api(ApiKeys.FIND_COORDINATOR, 0, 3),
+          new Api(ApiKeys.API_VERSIONS, 0, 4),
+          new Api(ApiKeys.INIT_PRODUCER_ID, 0, 4));
+
+  private static final SecureRandom PRODUCER_IDS = new SecureRandom();
+
+  private final MetadataResponder metadata;
+  private final ProduceResponder produces;
+
+  KafkaRequestDispatcher(MetadataResponder metadata, ProduceResponder produces) {
+    this.metadata = metadata;
+    this.produces = produces;
+  }
+
+  /** Throws if the request cannot be answered at all, and so its connection must close. */
+  CompletableFuture<Optional<ByteBuffer>> dispatch(ByteBuffer frame, KafkaExchange exchange) {
+    ApiKeys key = ApiKeys.forId(frame.getShort(0));
+    short version = frame.getShort(Short.BYTES);
+    BoundedRequestReader reader = new BoundedRequestReader(frame);
+    int correlationId =
+        new RequestHeaderData(reader, key.requestHeaderVersion(version)).correlationId();
+    if (APIS.stream()
+        .noneMatch(api -> api.key() == key && version >= api.oldest() && version <= api.newest())) {
+      if (key != ApiKeys.API_VERSIONS) {
+        throw new UnsupportedVersionException("Keel does not serve " + key + " version " + version);
+      }
+      ApiMessage versions = apiVersions().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+      return CompletableFuture.completedFuture(
+          Optional.of(serialize(key, (short) 0, correlationId, versions)));
+    }
+    AbstractRequest request = AbstractRequest.parseRequest(key, version, reader).request;
+    if (!exchange.reserve(frame.capacity() + reader.heapBytes())) {
+      throw MemoryBudget.EXHAUSTED.toException();
+    }
+    boolean silent = request instanceof ProduceRequest produce && produce.acks() == 0;
+    return answer(request, exchange)
+        .thenApply(
+            response ->
+                silent
+                    ? Optional.empty()
+                    : Optional.of(serialize(key, version, correlationId, response)));
+  }
+
+  private CompletableFuture<? extends ApiMessage> answer(
+      AbstractRequest request, KafkaExchange exchange) {
+    return switch (request) {
+      case ProduceRequest produce -> produces.produce(produce.data(), exchange);
+      case MetadataRequest topics -> metadata.describe(topics);
+      case ApiVersionsRequest unused -> CompletableFuture.completedFuture(apiVersions());
+      case InitProducerIdRequest init when init.data().transactionalId() == null ->
+          CompletableFuture.completedFuture(
+              new InitProducerIdResponseData().setProducerId(PRODUCER_IDS.nextLong() >>> 1));
+      default -> CompletableFuture.completedFuture(KafkaRefusals.of(request));
+    };
+  }
+
+  private static ApiVersionsResponseData apiVersions() {
+    ApiVersionsResponseData response = new ApiVersionsResponseData();
+    for (Api api : APIS) {
+      response
+          .apiKeys()
+          .add(
+              new ApiVersion()
+                  .setApiKey(api.key().id)
+                  .setMinVersion((short) api.oldest())
+                  .setMaxVersion((short) api.newest()));
+    }
+    return response;
+  }
+
+  private static ByteBuffer serialize(
+      ApiKeys key, short version, int correlationId, ApiMessage response) {
+    return RequestUtils.serialize(
+        new ResponseHeaderData().setCorrelationId(correlationId),
+        key.responseHeaderVersion(version),
+        response,
+        version);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.keel.kafka;
+
+import dev.keel.client.Admin;
+import dev.keel.protocol.cluster.Address;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+
+/**
+ * Shows each topic as one partition, led by node 0, and always gives this listener's own address
+ * for that node. The seeds are listed as nodes that lead nothing.
+ *
+ * <p>A client has one connection to a node at a time. So it reaches another listener only after it
+ * has given up the last connection, and then resends from its first unacknowledged batch. If the
+ * leader's id changed instead, Kafka's Java producer would send later batches to the new leader
+ * while earlier ones were in flight, and those would then pass for duplicates.
+ */
+final class MetadataResponder {
+  private static final int LEADER = 0;
+  private static final int MAX_KNOWN_TOPICS = 50_000;
+
+  private final KafkaListenerSettings settings;
+  private final Admin admin;
+
+  /** Saves a ReadIndex round for each topic in each producer's periodic refresh. */
+  private final Set<String> knownTopics = ConcurrentHashMap.newKeySet();
+
+  MetadataResponder(KafkaListenerSettings settings, Admin admin) {
+    this.settings = settings;
+    this.admin = admin;
+  }
+
+  CompletableFuture<MetadataResponseData> describe(MetadataRequest request) {
+    if (request.isAllTopics()) {
+      return admin
+          .listTopics()
+          .thenApply(names -> response(names.stream().map(MetadataResponder::existing).toList()));
+    }
+    List<CompletableFuture<MetadataResponseTopic>> topics =
+        request.topics().stream().distinct().map(this::lookUp).toList();
+    return CompletableFuture.allOf(topics.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> response(topics.stream().map(CompletableFuture::join).toList()));
+  }
+
+  /** A produce has found that the topic does not exist. */
+  void forget(String topic) {
+    knownTopics.remove(topic);
+  }
+
+  private CompletableFuture<MetadataResponseTopic> lookUp(String topic) {
+    if (knownTopics.contains(topic)) {
+      return CompletableFuture.completedFuture(existing(topic));
+    }
+    return admin
+        .describeTopic(topic)
+        .handle(
+            (info, thrown) -> {
+              if (thrown != null) {
+                Errors error = KafkaErrors.of(thrown, Errors.LEADER_NOT_AVAILABLE);
+                return new MetadataResponseTopic().setName(topic).setErrorCode(error.code());
+              }
+              if (knownTopics.size() >= MAX_KNOWN_TOPICS) {
+                knownTopics.clear();
+              }
+              knownTopics.add(topic);
+              return existing(topic);
+            });
+  }
+
+  private static MetadataResponseTopic existing(String topic) {
+    var partition =
+        new MetadataResponsePartition()
+            .setLeaderId(LEADER)
+            .setReplicaNodes(List.of(LEADER))
+            .setIsrNodes(List.of(LEADER));
+    return new MetadataResponseTopic().setName(topic).setPartitions(List.of(partition));
+  }
+
+  private MetadataResponseData response(List<MetadataResponseTopic> topics) {
+    MetadataResponseData response = new MetadataResponseData().setControllerId(LEADER);
+    response.brokers().add(node(LEADER, settings.advertised()));
+    // librdkafka gives a known address any new id that comes with it. So no address is listed
+    // twice, and every listener uses the same ids.
+    for (Address seed : settings.seeds()) {
+      if (!seed.equals(settings.advertised())) {
+        response.brokers().add(node(LEADER + response.brokers().size(), seed));
+      }
+    }
+    response.topics().addAll(topics);
+    return response;
+  }
+
+  private static MetadataResponseBroker node(int id, Address address) {
+    return new MetadataResponseBroker()
+        .setNodeId(id)
+        .setHost(address.host())
+        .setPort(address.port());
+  }
+}

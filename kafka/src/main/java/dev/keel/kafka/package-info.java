@@ -1,0 +1,9 @@
+/**
+ * The listener that speaks the producing half of Kafka's protocol, on top of the client. Each topic
+ * is shown as one partition, led by whichever listener is asked. Start at {@link
+ * dev.keel.kafka.KafkaListener}.
+ */
+@NullMarked
+package dev.keel.kafka;
+
+import org.jspecify.annotations.NullMarked;

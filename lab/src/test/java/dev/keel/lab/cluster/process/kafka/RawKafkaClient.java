@@ -1,0 +1,90 @@
+package dev.keel.lab.cluster.process.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.keel.lab.cluster.process.fixture.TestProcess;
+import dev.keel.protocol.cluster.Address;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** A connection on which a test writes Kafka's requests itself, well formed or not. */
+final class RawKafkaClient implements AutoCloseable {
+  private static final short VERSION = 9;
+
+  private final Socket socket;
+
+  RawKafkaClient(String address) throws IOException {
+    Address listener = Address.parseAll(address).getFirst();
+    socket = new Socket(listener.host(), listener.port());
+    socket.setSoTimeout((int) TestProcess.PATIENCE.toMillis());
+  }
+
+  /** A batch of an idempotent producer. The first letter of each value is its key. */
+  static MemoryRecords batch(long producerId, int sequence, String... values) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE,
+        producerId,
+        (short) 0,
+        sequence,
+        Stream.of(values)
+            .map(
+                value ->
+                    new SimpleRecord(value.substring(0, 1).getBytes(UTF_8), value.getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new));
+  }
+
+  RawKafkaClient produce(String topic, MemoryRecords records) throws IOException {
+    return produce(topic, List.of(new PartitionProduceData().setRecords(records)));
+  }
+
+  RawKafkaClient produce(String topic, List<PartitionProduceData> partitions) throws IOException {
+    ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+    request.topicData().add(new TopicProduceData().setName(topic).setPartitionData(partitions));
+    RequestHeader header = header();
+    ByteBuffer bytes =
+        RequestUtils.serialize(header.data(), header.headerVersion(), request, VERSION);
+    return write(
+        ByteBuffer.allocate(4 + bytes.remaining()).putInt(bytes.remaining()).put(bytes).array());
+  }
+
+  RawKafkaClient write(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
+    return this;
+  }
+
+  /** The error of the next produce response. */
+  Errors answer() throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+    return AbstractResponse.parseResponse(frame, header()).errorCounts().keySet().iterator().next();
+  }
+
+  /** Whether the listener has closed the connection with nothing more to say. */
+  boolean isClosedByListener() throws IOException {
+    return socket.getInputStream().read() < 0;
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private static RequestHeader header() {
+    return new RequestHeader(ApiKeys.PRODUCE, VERSION, "raw", 1);
+  }
+}
