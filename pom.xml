@@ -25,6 +25,7 @@
     <module>gateway</module>
     <module>kafka</module>
     <module>cli</module>
+    <module>example</module>
     <module>lab</module>
   </modules>
 

@@ -19,6 +19,13 @@
       <groupId>dev.keel</groupId>
       <artifactId>keel-simulator</artifactId>
     </dependency>
+    <!-- So that it is built before its test runs bin/tidewater. -->
+    <dependency>
+      <groupId>dev.keel</groupId>
+      <artifactId>keel-example</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>

@@ -19,6 +19,7 @@ final class ModuleDependencies extends ArchCondition<JavaClass> {
           "broker", Set.of("protocol", "runtime", "storage"),
           "client", Set.of("protocol", "runtime"),
           "gateway", Set.of("protocol", "runtime", "client"),
+          "example", Set.of("protocol", "client"),
           "kafka", Set.of("protocol", "runtime", "client", "gateway"),
           "cli", Set.of("kafka", "protocol", "runtime", "storage", "broker", "client", "gateway"));
 
