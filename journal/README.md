@@ -92,6 +92,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [First tuning](first-tuning.md): lingering loops, I/O threads and the heap's size.
 - [Second tuning](second-tuning.md): fewer objects touched, and fewer threads woken.
 - [Third tuning](third-tuning.md): paced compaction, and the targets that are still missed.
+- [The cost of the safety fixes](cost-of-the-safety-fixes.md): stalls held, events for each core fell, and where the CPU went.
 - [Batching by connection](batching-on-each-connection.md): where a loop's linger pays.
 - [Idle cost](idle-cost.md): what idle topics and groups cost, and the relaying of heartbeats.
 - [Memory](a-brokers-memory.md): where a broker's memory goes, and how it is kept flat.

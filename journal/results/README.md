@@ -12,6 +12,11 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `vnode-growth-objects.csv`, `vnode-growth-pages.csv`, `segment-pages-heap-or-file.txt` | [`VnodeGrowthBenchmark`](../sealed-segment-pages.md) before and with pages, and `SegmentIndexComparison` of 3aefa82c, on a busy machine |
 | `simulate-after-admission-queue.txt` | `simulate --seed 1 --runs 2500`, at e470320 with the admission queue and the proof of majority |
 
+## The cost of the safety fixes
+
+`cost-of-the-safety-fixes.jsonl` has the main figures of each run of `bin/keel-lab bench workloads/WORKLOAD.json --seed SEED --time-factor 0.5 --json`, to two decimals, in the order run, with none discarded.
+Each pair of commits ran in turn on its own otherwise idle virtual machine of 32 AMD EPYC cores. `cost-of-the-safety-fixes-profiles.txt` has the counts of the profiles.
+
 ## Beside Kafka
 
 `beside-kafka.jsonl` has one line for each run of `bin/keel-lab bench workloads/WORKLOAD.json --system SYSTEM --seed SEED --json` at 127a437, in the order run, on an otherwise idle
