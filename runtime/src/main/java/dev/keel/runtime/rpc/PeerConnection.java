@@ -37,6 +37,7 @@ final class PeerConnection implements Connection.Handler {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(30);
   private static final Duration ESTABLISHED_AFTER = Duration.ofSeconds(3);
   private static final Duration SEED_IDLE_LIMIT = Duration.ofSeconds(2);
+  private static final Duration CLIENT_REDIAL_LIMIT = Duration.ofSeconds(3);
   private static final long MAX_BACKLOG_BYTES = 64 << 20;
   private static final Failure REQUEST_TOO_LARGE =
       Failure.refused(ErrorCode.TOO_LARGE, "The request is too large to send.");
@@ -202,7 +203,15 @@ final class PeerConnection implements Connection.Handler {
 
   /** Whether it has no socket, for a failure or for want of an address, and may try for one. */
   boolean isDueToDial() {
-    return socket == null && state != State.CLOSED && backoff.isDue(now);
+    return socket == null && state != State.CLOSED && backoff.isDue(now) && isWanted();
+  }
+
+  /** Clients are many, so one dials again only a broker that it has lately tried to use. */
+  private boolean isWanted() {
+    return shared.self() != null
+        || state != State.DOWN
+        || watches > 0
+        || now - usedAt <= shared.timeouts().ticksIn(CLIENT_REDIAL_LIMIT);
   }
 
   /** Does nothing while the peer's address is not known. */
