@@ -49,3 +49,16 @@ vnode. A client then asks that broker for the one arc, and a broker pulls its ma
 ## What it costs
 
 The child's snapshot is encoded in one turn of the control loop, like any snapshot. The half that stays is not copied. Both halves' members sync once, and their permits are revoked once.
+
+Doubling the vnodes in the simulator, with one vnode and 30 groups for each broker ([raw results](results/README.md)). Times are simulated.
+
+| Brokers | Longest delivery before | During the splits | Sessions lost | The run |
+|---|---|---|---|---|
+| 60 | 71 ms | 317 ms | 0 | whole: every record was delivered once, in order |
+| 400 | 75 ms | 371 ms | 0 | stopped 25 s into the splits, so its final check did not run |
+
+A vnode with a long history of sealed segments has not been split under measurement.
+
+## What a test missed
+
+The first story of a member's term passed with the check of its route removed, since a redirect corrected the route anyway. The story in which one broker leads both halves fails without the check.

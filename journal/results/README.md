@@ -10,6 +10,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `overload-scenarios-before.txt`, `overload-scenarios-after.txt` | [Three overloaded scenarios](../overload.md#the-race-for-room), each held fixed while the seed varied. That was done by replacing the `Simulation`'s scenario, so the replay commands in them give other runs |
 | `stalling-minority.txt` | [`MajoritySamplerTest`](../counting-the-reachable.md), with 400 seeds in place of 25 |
 | `vnode-growth-objects.csv`, `vnode-growth-pages.csv`, `segment-pages-heap-or-file.txt` | [`VnodeGrowthBenchmark`](../sealed-segment-pages.md) before and with pages, and `SegmentIndexComparison` of 3aefa82c, on a busy machine |
+| `vnode-split-60-brokers.csv`, `vnode-split-400-brokers.csv` | [`keel-lab scale --disturbance VNODE_SPLIT`](../splitting-vnodes.md), just after 8d54b15c and before sealed segments were paged. The run of 400 was stopped early |
 | `simulate-after-admission-queue.txt` | `simulate --seed 1 --runs 2500`, at e470320 with the admission queue and the proof of majority |
 
 ## The cost of the safety fixes
