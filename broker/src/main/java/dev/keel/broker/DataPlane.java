@@ -7,6 +7,7 @@ import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.PeerWatcher;
 import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.monitoring.TrafficMetrics;
+import dev.keel.broker.segment.CopyAuditor;
 import dev.keel.broker.segment.DamageReporter;
 import dev.keel.broker.segment.DataContext;
 import dev.keel.broker.segment.LastRecordScan;
@@ -73,6 +74,7 @@ final class DataPlane implements RpcHandler {
   private final SegmentWriters writers;
   private final ReplicaRequestHandler replicaHandler;
   private final DamageReporter damage;
+  private final CopyAuditor auditor;
   private final Subscriptions subscriptions;
   private final FairQueue produces;
   private final RpcServer server;
@@ -110,6 +112,7 @@ final class DataPlane implements RpcHandler {
         new DataContext(loop, identity.disk(), identity.boot(), store, peers, router, traffic);
     this.writers = new SegmentWriters(context);
     this.replicaHandler = new ReplicaRequestHandler(context, writers);
+    this.auditor = new CopyAuditor(context, writers);
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
@@ -131,6 +134,7 @@ final class DataPlane implements RpcHandler {
     router.update(next);
     watcher.update(next.map());
     damage.onRingKnown();
+    auditor.update(next.map());
     if (next.inMinority()) {
       writers.abandonUnderReplicated();
     }
@@ -189,8 +193,18 @@ final class DataPlane implements RpcHandler {
       case Stop stop -> writers.stop(stop.segment(), stop.replyTo(done));
       case Fence fence -> replicaHandler.fence(fence.segment(), fence.replyTo(done));
       case FillCopy fill -> replicaHandler.fillCopy(fill, fill.replyTo(done));
-      case CompleteCopy completeCopy ->
-          replicaHandler.completeCopy(completeCopy, completeCopy.replyTo(done));
+      case CompleteCopy completeCopy -> {
+        auditor.keep(completeCopy.id());
+        replicaHandler.completeCopy(completeCopy, completeCopy.replyTo(done));
+      }
+      case DataRequest.AuditCopy audit ->
+          auditor.audit(
+              audit.id(),
+              done.delegateFailure(
+                  audited ->
+                      audit
+                          .replyTo(done)
+                          .ok(new DataRequest.ReplicaTask.CopyEnd(store.end(audit.id())))));
       case DeleteCopy deleteCopy -> replicaHandler.deleteCopy(deleteCopy, deleteCopy.replyTo(done));
       case ReadCopy readCopy -> replicaHandler.readCopy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));

@@ -95,6 +95,20 @@ final class JournalledSegmentStore implements SegmentStore {
     applyAndJournal(new SegmentChange.DeleteBelow(lowestKept));
   }
 
+  /** Starts an empty version, as damage does, and drops the old one at once. */
+  @Override
+  public void discard(SegmentId segment) {
+    if (!localSegments.copy(segment).current().isEmpty()) {
+      applyAndJournal(new SegmentChange.Damaged(segment));
+    }
+    markComplete(segment);
+  }
+
+  @Override
+  public List<SegmentId> segmentsAfter(SegmentId after, int limit) {
+    return localSegments.segmentsAfter(after, limit);
+  }
+
   @Override
   public void afterFlush(Runnable task) {
     appender.afterFlush(task);

@@ -73,6 +73,10 @@ final class LocalSegments {
     return catalog.copy(segment);
   }
 
+  List<SegmentId> segmentsAfter(SegmentId after, int limit) {
+    return catalog.segmentsAfter(after, limit);
+  }
+
   List<SegmentId> damaged() {
     return catalog.damaged();
   }

@@ -73,6 +73,15 @@ public interface SegmentStore {
   void deleteBelow(SegmentId lowestKept);
 
   /**
+   * Fences a sealed segment and drops its copy's records. Unlike a deleted copy, it may be filled
+   * again.
+   */
+  void discard(SegmentId segment);
+
+  /** The next segments after one, by topic id and then number. Some may have no records here. */
+  List<SegmentId> segmentsAfter(SegmentId after, int limit);
+
+  /**
    * Where a copy ended when it was found damaged, unless it has been repaired since.
    *
    * <p>A damaged copy is fenced and restarts empty, so its {@link #end} and {@link #summary} show

@@ -7,6 +7,7 @@ import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.leader.TopicLeader;
+import dev.keel.broker.topic.repair.NeededCopies;
 import dev.keel.broker.topic.repair.ReplicationStatus;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Done;
@@ -167,6 +168,8 @@ final class VnodeLeader {
           raft.checkVoters(
               self.vnode(), done.delegateFailure(whole -> status(whole, inspect.replyTo(done))));
       case RevokePermits revoke -> topicLeader.revoke(revoke, revoke.replyTo(done));
+      case VnodeRequest.FindNeededCopies find ->
+          read(find.replyTo(done), () -> NeededCopies.among(find, topics));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());

@@ -180,4 +180,11 @@ public sealed interface DataRequest<R> extends Request<R> {
    */
   @Tag(116)
   record DropPermits(List<GroupName> groups) implements DataRequest<Done>, BetweenBrokers {}
+
+  /**
+   * Has a broker ask the vnodes whether its copy is still needed, and discard it if not. So a late
+   * request is harmless.
+   */
+  @Tag(130)
+  record AuditCopy(SegmentId id) implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
 }

@@ -101,4 +101,11 @@ public sealed interface VnodeRequest<R> extends Request<R>
     /** The segments that the vnode will repair. */
     public record Accepted(List<SegmentId> segments) {}
   }
+
+  /** Asks which of a broker's copies this vnode needs. {@code ends} has each copy's end. */
+  @Tag(430)
+  record FindNeededCopies(VnodeId vnode, DiskId holder, Map<SegmentId, Long> ends, long lastHash)
+      implements ById<FindNeededCopies.Needed>, BetweenBrokers {
+    public record Needed(List<SegmentId> segments) {}
+  }
 }

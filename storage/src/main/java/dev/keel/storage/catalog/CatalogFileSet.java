@@ -4,6 +4,8 @@ import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's files, oldest first. A row hides any for the same segment in an older file. */
@@ -41,5 +43,17 @@ public record CatalogFileSet(List<CatalogFile> files) {
             .forEach(action);
       }
     }
+  }
+
+  /** Each file's next rows after a segment. */
+  Stream<SegmentId> segmentsAfter(SegmentId after, int limit) {
+    return files.stream()
+        .flatMap(
+            file -> {
+              int first = file.rowFrom(after.topic().value(), after.number() + 1);
+              return IntStream.range(first, Math.min(file.rows(), first + limit))
+                  .mapToObj(
+                      row -> new SegmentId(new TopicId(file.topic(row)), file.segmentNumber(row)));
+            });
   }
 }

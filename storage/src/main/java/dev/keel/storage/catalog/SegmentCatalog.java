@@ -11,10 +11,12 @@ import dev.keel.storage.journal.CopyState;
 import dev.keel.storage.journal.SegmentChange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentCatalog {
   private static final SegmentCopy UNKNOWN = new SegmentCopy(0, 0);
   private static final SegmentCopy DELETED = tombstone(0, 0);
+
+  private static final Comparator<SegmentId> SEGMENT_ORDER =
+      Comparator.<SegmentId>comparingLong(segment -> segment.topic().value())
+          .thenComparingLong(SegmentId::number);
 
   private static final class Topic {
     final NavigableMap<Long, SegmentCopy> copies = new TreeMap<>();
@@ -293,5 +299,21 @@ public final class SegmentCatalog {
       }
     }
     return catalog;
+  }
+
+  /** The next segments after one, in order, of which there is or was a copy. */
+  public List<SegmentId> segmentsAfter(SegmentId after, int limit) {
+    NavigableSet<SegmentId> next = new TreeSet<>(SEGMENT_ORDER);
+    Stream.concat(
+            recentCopies(topic -> topic.value() >= after.topic().value()).map(SegmentCopy::segment),
+            files.segmentsAfter(after, limit))
+        .filter(segment -> SEGMENT_ORDER.compare(segment, after) > 0)
+        .forEach(
+            segment -> {
+              if (next.add(segment) && next.size() > limit) {
+                next.pollLast();
+              }
+            });
+    return List.copyOf(next);
   }
 }

@@ -15,6 +15,7 @@ import dev.keel.broker.topic.repair.ReplicaCensus;
 import dev.keel.broker.topic.repair.ReplicaTaskRunner;
 import dev.keel.broker.topic.repair.ReplicationStatus;
 import dev.keel.broker.topic.repair.SegmentRereplicator;
+import dev.keel.broker.topic.repair.SurplusCopyRemover;
 import dev.keel.broker.topic.repair.WriterBalancer;
 import dev.keel.broker.topic.repair.WriterFailover;
 import dev.keel.broker.topic.retention.RetentionEnforcer;
@@ -95,6 +96,7 @@ public final class TopicLeader {
   private final ReplicaCensus census;
   private final SegmentRereplicator rereplicator;
   private final RemovedDiskCleanup removedDiskCleanup;
+  private final SurplusCopyRemover surplusCopies;
   private final DamagedCopyRepair damageRepair;
   private final FollowerReplacement followerReplacement;
   private final OrphanAudit orphans;
@@ -126,6 +128,7 @@ public final class TopicLeader {
     this.revival = new OfflineRangeRevival(context, sealer);
     this.followerReplacement = new FollowerReplacement(context, placer, sealer);
     this.writerBalancer = new WriterBalancer(context, placer, sealer, followerReplacement);
+    this.surplusCopies = new SurplusCopyRemover(context, census);
     this.removedDiskCleanup = new RemovedDiskCleanup(context, census);
     this.damageRepair =
         new DamagedCopyRepair(
@@ -410,6 +413,7 @@ public final class TopicLeader {
     ClusterFitness clusterFitness = new ClusterFitness(context);
     rereplicator.runRound(clusterFitness);
     removedDiskCleanup.runRound(clusterFitness);
+    surplusCopies.runRound(clusterFitness);
   }
 
   private void onReplicaTaskDone() {

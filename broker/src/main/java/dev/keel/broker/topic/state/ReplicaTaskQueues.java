@@ -48,6 +48,10 @@ public final class ReplicaTaskQueues {
     return pending.getOrDefault(replica, Map.of()).containsKey(segment);
   }
 
+  public boolean isCompleting(DiskId replica, SegmentId segment) {
+    return pending.getOrDefault(replica, Map.of()).get(segment) instanceof DataRequest.CompleteCopy;
+  }
+
   /** A later task for a segment replaces the earlier one. */
   void add(DiskId replica, DataRequest.ReplicaTask task) {
     pending.computeIfAbsent(replica, unused -> new LinkedHashMap<>()).put(task.id(), task);

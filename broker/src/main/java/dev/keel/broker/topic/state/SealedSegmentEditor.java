@@ -8,6 +8,7 @@ import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,18 @@ final class SealedSegmentEditor {
 
   Result<Done> removeReplica(TopicCommand.RemoveReplica remove) {
     return editSealed(remove.segments(), segment -> segment.without(remove.disk()));
+  }
+
+  Result<Done> discardSurplus(TopicCommand.DiscardSurplus discard) {
+    return editSealed(
+        discard.segments(),
+        segment -> {
+          if (!topics.isSurplus(segment, discard.disk(), discard.kept())) {
+            return segment;
+          }
+          replicaTasks.add(discard.disk(), new DataRequest.AuditCopy(segment.id()));
+          return segment.without(discard.disk());
+        });
   }
 
   Result<Done> addReplicas(TopicCommand.AddReplicas add) {

@@ -244,6 +244,11 @@ public final class Topic {
     return gone;
   }
 
+  /** Whether retention has deleted every segment up to this one, and records beyond a position. */
+  public boolean hasExpiredBeyond(SegmentId segment, long position) {
+    return segment.number() < lowestNumber() && position <= floor.highest();
+  }
+
   /** The lowest number among the segments that the topic still has. */
   long lowestNumber() {
     return ranges.values().stream()

@@ -113,4 +113,12 @@ public sealed interface TopicCommand {
   /** Removes a disk from the replicas of these sealed segments. */
   @Tag(20)
   record RemoveReplica(DiskId disk, List<SegmentId> segments) implements TopicCommand {}
+
+  /**
+   * Has a disk discard its copies of these sealed segments, where the {@code kept} replicas have
+   * complete ones.
+   */
+  @Tag(21)
+  record DiscardSurplus(DiskId disk, List<DiskId> kept, List<SegmentId> segments)
+      implements TopicCommand {}
 }

@@ -79,6 +79,17 @@ public final class TopicStateMachine {
     return topic == null ? null : topic.sealedSegments().find(segment);
   }
 
+  /**
+   * Whether the kept replicas' copies are complete, and the disk's own is known to have no tail.
+   */
+  public boolean isSurplus(SealedSegment segment, DiskId disk, List<DiskId> kept) {
+    return segment.replicas().contains(disk)
+        && segment.replicas().containsAll(kept)
+        && !orphans.isHeldBy(disk, segment.id())
+        && Stream.concat(kept.stream(), Stream.of(disk))
+            .noneMatch(replica -> replicaTasks.hasPendingTask(replica, segment.id()));
+  }
+
   /** How many topics this vnode has ever deleted. */
   public long deletions() {
     return deletions;
@@ -132,6 +143,7 @@ public final class TopicStateMachine {
       case TopicCommand.DateSegments date -> editor.date(date);
       case TopicCommand.Expire expire -> expire(expire);
       case TopicCommand.AddReplicas add -> editor.addReplicas(add);
+      case TopicCommand.DiscardSurplus discard -> editor.discardSurplus(discard);
       case TopicCommand.RemoveReplica remove -> editor.removeReplica(remove);
       case TopicCommand.ForgetDisk forgetDisk -> forgetDisk(forgetDisk.disk());
       case TopicCommand.MarkCopyIncomplete markCopyIncomplete ->

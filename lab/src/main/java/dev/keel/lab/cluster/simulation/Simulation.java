@@ -85,6 +85,7 @@ public final class Simulation {
             scenario.vnodes(),
             scenario.hardwareProfile().storage());
     scenario.hardwareProfile().impose(cluster);
+    SurplusCase.count(world, runLog);
     ClientHosts clientHosts = new ClientHosts(cluster, recorder, scenario.mix());
     Traffic traffic = clientHosts.traffic();
     await("the topics exist", traffic.createTopics());

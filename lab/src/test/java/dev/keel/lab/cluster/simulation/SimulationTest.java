@@ -33,6 +33,7 @@ class SimulationTest {
         .containsKeys(names("vnode_splits", RandomVnodeSplits.Moved.values()))
         .containsKeys(names("snapshot", SnapshotCase.values()))
         .containsKeys(names("handlers", HandlerCase.values()))
+        .containsKeys(names("surplus", SurplusCase.values()))
         .containsKeys(names("ambushes", FaultTrigger.values()))
         .containsKeys(
             names(

@@ -83,7 +83,7 @@ class ReReplicationTest {
   }
 
   @Test
-  void aBrokerThatStaysAwayForDaysIsForgotten() {
+  void aBrokerThatStaysAwayForDaysIsForgottenAndFreesWhatWasDeletedByItsOwnAudit() {
     SimCluster cluster = new SimCluster(1, 4, StorageSettings.TINY);
     SimBroker away = leaveWithRecordsThatAreThenDeleted(cluster);
 
@@ -92,10 +92,12 @@ class ReReplicationTest {
       cluster.runFor(Duration.ofSeconds(2));
     }
     away.start();
-    cluster.runFor(Duration.ofSeconds(20));
+    cluster.runFor(Duration.ofSeconds(9));
 
-    // Nobody remembers to tell it of the deletion.
+    // Nobody remembers to tell it of the deletion, and its audit begins only after ten seconds.
     assertThat(away.machine().disk().list()).anyMatch(file -> file.startsWith("sorted"));
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(away.machine().disk().list()).noneMatch(file -> file.startsWith("sorted"));
   }
 
   @Test

@@ -11,7 +11,6 @@ import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.ProducerId;
 import dev.keel.protocol.segment.SegmentId;
-import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.storage.StorageSettings;
@@ -29,9 +28,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepairSourceQueueTest {
   private static final int BATCHES = 5_000;
   private static final int REQUESTS_A_BROKER = 4;
-  private static final SegmentId SEGMENT = new SegmentId(new TopicId(1), 1);
 
   private final SimCluster cluster = new SimCluster(1, 3, StorageSettings.DEFAULT);
+
+  /** A real one, since a broker discards a copy that no vnode needs. */
+  private final SegmentId segment = cluster.createTopic("arrivals").ranges().getFirst().id();
+
   private final RawClient probe = RawClient.posingAsBroker(cluster);
   private final SimBroker source = cluster.brokers().getFirst();
   private final List<ErrorCode> refusals = new ArrayList<>();
@@ -46,7 +48,7 @@ class RepairSourceQueueTest {
             .mapToObj(i -> new Batch(i, 1, 0, new ProducerId(1), i, record))
             .toList();
     cluster.await(
-        probe.send(source, new Replicate(List.of(new Replicate.Append(SEGMENT, 0, batches)))));
+        probe.send(source, new Replicate(List.of(new Replicate.Append(segment, 0, batches)))));
 
     IntStream.range(0, REQUESTS_A_BROKER * brokers).forEach(unused -> keepAsking());
     cluster.runFor(Duration.ofSeconds(20));
@@ -61,7 +63,7 @@ class RepairSourceQueueTest {
   private void keepAsking() {
     var unused =
         probe
-            .send(source, new ReadCopy(SEGMENT, 0, BATCHES, 512 << 10, false))
+            .send(source, new ReadCopy(segment, 0, BATCHES, 512 << 10, false))
             .whenComplete(
                 (chunk, failure) -> {
                   if (failure instanceof KeelException refused) {

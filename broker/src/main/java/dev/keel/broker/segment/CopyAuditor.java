@@ -1,0 +1,133 @@
+package dev.keel.broker.segment;
+
+import dev.keel.common.Done;
+import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Ring;
+import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
+import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
+import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Needed;
+import dev.keel.storage.SegmentStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Discards this broker's copies that no vnode needs. It audits a copy when a vnode asks, and all of
+ * them, slowly, after each start and each return to the roster: a vnode forgets a disk that has
+ * been away for days.
+ *
+ * <p>Every vnode answers after a ReadIndex round, since the store does not know which one owns a
+ * segment. A vnode that needs a copy again after that has it completed, which either cancels the
+ * audit or fills the copy anew.
+ */
+public final class CopyAuditor {
+  private static final int COPIES_AT_ONCE = 500;
+  private static final Duration BETWEEN_PAGES = Duration.ofSeconds(10);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final SegmentId BEFORE_ALL = new SegmentId(new TopicId(Long.MIN_VALUE), 0);
+
+  private record Asked(SegmentId segment, Callback<Done> done) {}
+
+  private final DataContext context;
+  private final SegmentStore store;
+  private final SegmentWriters writers;
+  private final Deque<Asked> asked = new ArrayDeque<>();
+
+  /** The end of each copy in the audit that is under way. */
+  private final Map<SegmentId, Long> auditing = new LinkedHashMap<>();
+
+  private boolean inFlight;
+  private boolean onRoster;
+
+  /** Numbers the audits of all copies, so that a new one ends the last. */
+  private int pass;
+
+  public CopyAuditor(DataContext context, SegmentWriters writers) {
+    this.context = context;
+    this.store = context.store();
+    this.writers = writers;
+  }
+
+  public void update(ClusterMap map) {
+    boolean wasOnRoster = onRoster;
+    onRoster = map.broker(context.self()).isPresent();
+    if (onRoster && !wasOnRoster) {
+      schedulePage(++pass, BEFORE_ALL);
+    }
+  }
+
+  public void audit(SegmentId segment, Callback<Done> done) {
+    asked.add(new Asked(segment, done));
+    auditAsked();
+  }
+
+  /** A vnode wants this copy, whatever it has answered so far. */
+  public void keep(SegmentId segment) {
+    auditing.remove(segment);
+  }
+
+  private void schedulePage(int ofPass, SegmentId after) {
+    context.loop().schedule(BETWEEN_PAGES, () -> auditPage(ofPass, after));
+  }
+
+  private void auditPage(int ofPass, SegmentId after) {
+    List<SegmentId> page = ofPass == pass ? store.segmentsAfter(after, COPIES_AT_ONCE) : List.of();
+    if (!page.isEmpty()) {
+      Gather.<SegmentId, Done>all(
+          page,
+          (segment, done) -> asked.add(new Asked(segment, done)),
+          result -> schedulePage(ofPass, result instanceof Result.Ok ? page.getLast() : after));
+      auditAsked();
+    }
+  }
+
+  private void auditAsked() {
+    if (inFlight || asked.isEmpty()) {
+      return;
+    }
+    inFlight = true;
+    List<Asked> batch =
+        Stream.generate(asked::remove).limit(Math.min(asked.size(), COPIES_AT_ONCE)).toList();
+    batch.forEach(each -> auditing.put(each.segment(), store.end(each.segment())));
+    auditing.values().removeIf(end -> end == 0);
+    Map<SegmentId, Long> ends = new LinkedHashMap<>(auditing);
+    Ring ring = context.router().ring();
+    Gather.<Vnode, Needed>all(
+        ends.isEmpty() ? List.of() : ring.vnodes(),
+        (vnode, answered) ->
+            context
+                .router()
+                .call(
+                    new FindNeededCopies(vnode.id(), context.self(), ends, ring.lastHashOf(vnode)),
+                    REQUEST_TIMEOUT,
+                    answered),
+        result -> {
+          Result<Done> outcome = result.map(this::discardOthers);
+          auditing.clear();
+          inFlight = false;
+          store.afterFlush(() -> batch.forEach(each -> each.done().complete(outcome)));
+          auditAsked();
+        });
+  }
+
+  private Done discardOthers(List<Needed> answers) {
+    answers.forEach(answer -> answer.segments().forEach(auditing::remove));
+    auditing.forEach(
+        (segment, end) -> {
+          if (store.end(segment) == end) {
+            writers.abandon(segment);
+            store.discard(segment);
+          }
+        });
+    return Done.DONE;
+  }
+}

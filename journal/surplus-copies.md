@@ -1,0 +1,24 @@
+# Surplus copies
+
+## The problem
+
+A follower that was replaced while alive stayed a replica of the sealed segment, as a fourth copy. So did a lost broker that returned. And a vnode forgets a disk that has been off the roster for
+over a day, so a broker that returned later kept its files for ever.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Delete the surplus copy, as retention does | A deleted copy can never be filled again. With four brokers, the next loss would have nowhere to be rebuilt |
+| Have the vnode order the copy discarded | A late duplicate of the order could arrive after the disk had become a replica again, and would destroy a copy that counts |
+| Never forget a disk's tasks | The snapshots would grow with every disk that ever died |
+| **Have the broker ask, and discard what no vnode needs** | Chosen. It serves all three cases, and the vnode's order becomes a hint that is safe to repeat |
+
+Discarding needed no new format: the copy starts an empty version, as a damaged one does, and drops the old version at once.
+
+## What it costs, and what it leaves
+
+- An audit asks every vnode, since the store does not know a topic's name. So the audit of all copies runs only after a start or a return to the roster, at 500 copies every 10 s.
+- A replaced follower first completes its copy, since that is how a tail is found, and only then discards it.
+- A copy that reaches beyond its segment's sealed end is kept. If its disk had been forgotten, the tail is not listed in the cluster's status.
+- A discarded copy leaves an empty row in the broker's catalog.

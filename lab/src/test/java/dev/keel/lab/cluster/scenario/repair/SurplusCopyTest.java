@@ -1,0 +1,156 @@
+package dev.keel.lab.cluster.scenario.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.wire.DataRequest;
+import dev.keel.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No broker keeps a copy that no vnode needs. */
+class SurplusCopyTest {
+  private static final String TOPIC = "arrivals";
+  private static final Duration AN_AUDIT = Duration.ofSeconds(25);
+
+  private final SimCluster cluster = new SimCluster(1, 4, StorageSettings.TINY);
+  private final Segment segment = cluster.createTopic(TOPIC).ranges().getFirst();
+  private final SimBroker writer = cluster.writerOf(TOPIC);
+  private final SimBroker follower = cluster.withDisk(segment.placement().followers().getFirst());
+  private final RawClient probe = RawClient.posingAsBroker(cluster);
+
+  @Test
+  void aFollowerThatWasReplacedWhileAliveDiscardsItsCopyAndCanTakeItAgain() {
+    publishToAll("a1");
+    cluster.await(
+        probe.send(
+            writer,
+            new DataRequest.DropFollower(
+                segment.id(), segment.placement().followers().getFirst())));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(holders(segment)).hasSize(4);
+
+    seal(TOPIC);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(holders(segment)).isEqualTo(cluster.othersThan(follower));
+    lose(writer);
+    assertThat(holders(segment)).isEqualTo(cluster.othersThan(writer));
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).containsExactly("a1");
+  }
+
+  @Test
+  void aLostBrokerThatReturnsLeavesThreeCopies() {
+    publishToAll("a1");
+    seal(TOPIC);
+    lose(follower);
+
+    follower.start();
+    cluster.runFor(AN_AUDIT);
+
+    assertThat(holders(segment)).hasSize(3);
+  }
+
+  @Test
+  void aBrokerThatReturnsAfterDaysDiscardsTheCopiesOfRebuiltAndDeletedSegments() {
+    Segment deleted =
+        cluster.createTopic("departures", TopicSettings.DEFAULT.withMinRanges(8)).ranges().stream()
+            .filter(
+                range ->
+                    range
+                        .placement()
+                        .replicas()
+                        .contains(segment.placement().followers().getFirst()))
+            .findFirst()
+            .orElseThrow();
+    cluster.publish(
+        "departures",
+        IntStream.range(0, 90).mapToObj(i -> Character.toString('!' + i)).toArray(String[]::new));
+    publishToAll("a1");
+    seal(TOPIC);
+    assertThat(holders(deleted)).contains(follower);
+    lose(follower);
+    cluster.await(cluster.admin().deleteTopic("departures"));
+    letDaysPass();
+
+    follower.start();
+    cluster.runFor(AN_AUDIT);
+
+    assertThat(holders(segment)).isEqualTo(cluster.othersThan(follower));
+    assertThat(holders(deleted)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCopyWithATailIsKeptEvenAfterDays(int acknowledged) {
+    cluster.readValues(TOPIC, Start.EARLIEST);
+    if (acknowledged == 1) {
+      publishToAll("a1");
+    }
+    cluster.isolate(writer);
+    var unused = probe.produce(segment, 0, 1, "a2");
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(holds(writer, segment, acknowledged)).isTrue();
+    writer.machine().cutPower();
+    cluster.publish(TOPIC, "a3");
+    cluster.world().heal();
+    lose(writer);
+    assertThat(cluster.readValues(TOPIC, Start.EARLIEST)).doesNotContain("a2");
+    letDaysPass();
+
+    writer.start();
+    cluster.runFor(AN_AUDIT);
+
+    assertThat(holds(writer, segment, acknowledged)).isTrue();
+  }
+
+  private void publishToAll(String value) {
+    cluster.publish(TOPIC, value);
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void seal(String topic) {
+    cluster.await(cluster.admin().split(topic, Bytes.utf8("a")));
+    cluster.awaitStatus(status -> status.underReplicated() == 0);
+  }
+
+  private void lose(SimBroker broker) {
+    broker.machine().kill();
+    cluster.awaitStatus(
+        status -> status.view().map().roster().size() == 3 && status.underReplicated() == 0);
+  }
+
+  /** Long enough for the vnodes to forget a disk that is off the roster. */
+  private void letDaysPass() {
+    cluster.runFor(Duration.ofSeconds(10));
+    for (int day = 0; day < 3; day++) {
+      cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofDays(1)));
+      cluster.runFor(Duration.ofSeconds(2));
+    }
+  }
+
+  private List<SimBroker> holders(Segment of) {
+    return cluster.brokers().stream()
+        .filter(broker -> broker.machine().isRunning() && holds(broker, of, 0))
+        .toList();
+  }
+
+  private boolean holds(SimBroker broker, Segment of, long position) {
+    var read =
+        probe.sendAfresh(
+            broker, new DataRequest.ReadCopy(of.id(), position, position + 1, 1, true));
+    cluster.runUntil(read::isDone);
+    return !read.isCompletedExceptionally() || cluster.awaitFailure(read).code() != ErrorCode.MOVED;
+  }
+}
