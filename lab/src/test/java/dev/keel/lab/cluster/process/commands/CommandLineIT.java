@@ -12,6 +12,7 @@ import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.Sandbox;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
+import dev.keel.protocol.cluster.VersionRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +175,12 @@ class CommandLineIT {
 
     assertThat(keel("consume theirs --from " + cursor).sentence(1)).contains("another topic");
     assertThat(keel("consume mine --from " + cursor.substring(1)).sentence(2)).contains("damaged");
+  }
+
+  @Test
+  void aNewClusterIsAtTheFeatureLevelOfItsBuild() {
+    assertThat(keel("cluster upgrade").stdout())
+        .contains("feature level " + VersionRange.FEATURE_LEVELS.highest());
   }
 
   @Test
