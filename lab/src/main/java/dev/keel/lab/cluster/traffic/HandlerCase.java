@@ -6,6 +6,6 @@ public enum HandlerCase {
   RETRIED,
   /** A commit was made while a later record's handler had not finished. */
   COMMIT_BEHIND_HANDLER,
-  /** The member lost its session with records unhandled. */
+  /** The subscription found its session lost, with records unhandled or uncommitted. */
   SESSION_LOST_WITH_RECORDS
 }

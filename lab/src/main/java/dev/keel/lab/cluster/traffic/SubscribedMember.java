@@ -49,6 +49,7 @@ final class SubscribedMember implements SubscriptionMember {
   private final Set<TopicKey> running = new HashSet<>();
   private final CompletableFuture<Done> quit = new CompletableFuture<>();
   private int committed;
+  private boolean left;
 
   private SubscribedMember(
       TrafficContext context,
@@ -119,20 +120,22 @@ final class SubscribedMember implements SubscriptionMember {
 
   @Override
   public CompletableFuture<Done> leave() {
+    left = true;
     return unwrap(consumer.leave(), done -> done);
   }
 
   @Override
   public boolean isCurrent(Cursor cursor) {
-    return deliveries.containsKey(cursor) && consumer.isCurrent(deliveries.get(cursor));
+    boolean current = deliveries.containsKey(cursor) && consumer.isCurrent(deliveries.get(cursor));
+    if (!current && !left) {
+      context.reach(HandlerCase.SESSION_LOST_WITH_RECORDS);
+    }
+    return current;
   }
 
   private Delivery take(PollResult result) {
     Delivery delivery = consumer.lastDelivery();
     if (delivery.restarted()) {
-      if (!handled.containsAll(delivered)) {
-        context.reach(HandlerCase.SESSION_LOST_WITH_RECORDS);
-      }
       deliveries.clear();
       delivered.clear();
       unhandled.clear();
@@ -153,11 +156,9 @@ final class SubscribedMember implements SubscriptionMember {
     Invariant.check(record.equals(queue.peekFirst()), "a key's records are handled in order");
     RandomChoices random = clientProcess.random;
     boolean fails = !context.calm && random.oneIn(50);
-    Duration takes =
-        !context.calm && random.oneIn(100) ? random.millis(10, 1_000) : random.micros(1, 500);
     CompletableFuture<Done> attempt = new CompletableFuture<>();
     clientProcess.loop.schedule(
-        takes,
+        handlingTime(),
         () -> {
           running.remove(key);
           context.reach(fails ? HandlerCase.RETRIED : HandlerCase.HANDLED);
@@ -169,6 +170,15 @@ final class SubscribedMember implements SubscriptionMember {
           }
         });
     return attempt;
+  }
+
+  /** Now and then longer than a rebalance waits, so that the member loses its session. */
+  private Duration handlingTime() {
+    RandomChoices random = clientProcess.random;
+    if (context.calm || !random.oneIn(30)) {
+      return random.micros(1, 500);
+    }
+    return random.oneIn(5) ? random.millis(11_000, 15_000) : random.millis(10, 1_000);
   }
 
   private TopicKey keyOf(ReadRecord record) {
