@@ -20,3 +20,8 @@ In `KafkaFailoverIT` it came back to an old connection with later numbers, and t
 
 **Bad input must not exhaust the heap**, since the broker would exit. Kafka's classes parse the messages, but `BoundedRequestReader` counts their fields,
 and `BoundedDecompression` and `BatchDecoder` check each claimed size before anything is allocated.
+
+**Speed.** One idempotent Java producer sent 256 B records to a dev cluster at fb03f22a, on a machine that was busy with other work, so the figures are only indicative.
+In the last 4 s of 16, two runs with `batch.size=262144` reached 328,000 and 459,000 records a second. Four runs with the default of 16 KiB reached 17,000 to 62,000, short of the goal of 100,000.
+A producer has five batches in flight for its one partition, so small batches are bound by the time of an acknowledgment.
+[The program](results/kafka-listener/OneProducer.java) and [its output](results/kafka-listener/one-producer.txt) are kept.
