@@ -1,5 +1,6 @@
 package dev.keel.storage;
 
+import dev.keel.protocol.record.Zstandard;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
@@ -37,6 +38,8 @@ public record Storage(
       Loop data,
       StorageSettings settings,
       LongConsumer recovered) {
+    // If the native library is missing, fail now and not in the middle of a sort.
+    Zstandard.load();
     // After a kill, the directory entries that recovery relies on may not be durable yet.
     disk.flushDirectory();
     MetadataHeadroom metadata = new MetadataHeadroom();

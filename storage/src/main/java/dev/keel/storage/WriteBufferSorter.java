@@ -299,8 +299,7 @@ final class WriteBufferSorter {
    * quotas.
    */
   private DiskUsage measure() {
-    // Less than the reserve, so that a device which something else has filled still takes groups.
-    long metadataKeptBytes = settings.headroomBytes() / 4 + metadata.bytes();
+    long metadataKeptBytes = metadata.keptFromMetadata(settings.headroomBytes());
     return new DiskUsage(retryNeeded ? 0 : disk.freeBytes(), keptBytes(), metadataKeptBytes);
   }
 

@@ -1,8 +1,10 @@
 package dev.keel.broker.delivery;
 
+import dev.keel.common.Bytes;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.BatchFlags;
 import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.segment.Batch;
@@ -29,9 +31,7 @@ final class KeyFilter {
     List<RecordRun> runs = new ArrayList<>(batches.size());
     for (Batch batch : batches) {
       if (batch.position() >= wantsAllFrom) {
-        runs.add(
-            new RecordRun(
-                batch.position(), batch.count(), batch.timestampMillis(), batch.records()));
+        runs.add(whole(batch));
       } else {
         filter(batch, runs);
       }
@@ -40,7 +40,8 @@ final class KeyFilter {
   }
 
   private void filter(Batch batch, List<RecordRun> runs) {
-    RecordScanner scanner = new RecordScanner(batch.records());
+    Bytes packed = batch.packedRecords();
+    RecordScanner scanner = new RecordScanner(packed);
     int count = 0;
     int start = 0;
     int end = 0;
@@ -50,14 +51,22 @@ final class KeyFilter {
         end = scanner.end();
       } else if (count > 0) {
         runs.add(
-            new RecordRun(
-                position - count,
-                count,
-                batch.timestampMillis(),
-                batch.records().slice(start, end - start)));
+            count == batch.count()
+                ? whole(batch)
+                : new RecordRun(
+                    position - count,
+                    count,
+                    batch.timestampMillis(),
+                    packed.slice(start, end - start),
+                    BatchFlags.NONE));
         count = 0;
       }
     }
+  }
+
+  private static RecordRun whole(Batch batch) {
+    return new RecordRun(
+        batch.position(), batch.count(), batch.timestampMillis(), batch.records(), batch.flags());
   }
 
   private boolean wants(long keyHash, long position) {

@@ -102,7 +102,7 @@ final class Subscription implements SegmentTail.Listener {
   private boolean matchesNextRead(List<Batch> batches) {
     long bytes = 0;
     for (Batch batch : batches) {
-      bytes += batch.records().length();
+      bytes += batch.packedBytes();
     }
     return !batches.isEmpty()
         && batches.getFirst().position() == next

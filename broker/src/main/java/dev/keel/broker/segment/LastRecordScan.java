@@ -53,7 +53,7 @@ public final class LastRecordScan {
   }
 
   private void scan(Batch batch) {
-    RecordScanner scanner = new RecordScanner(batch.records());
+    RecordScanner scanner = new RecordScanner(batch.packedRecords());
     for (long end = batch.position() + 1; scanner.next(); end++) {
       int found = Arrays.binarySearch(boundaries, scanner.keyHash());
       int slice = found >= 0 ? found : -found - 2;

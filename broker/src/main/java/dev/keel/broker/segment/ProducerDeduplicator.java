@@ -5,6 +5,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.BatchFlags;
 import dev.keel.protocol.record.RecordPacker;
 import dev.keel.protocol.record.RecordScanner;
 import dev.keel.protocol.result.Failure;
@@ -26,7 +27,8 @@ final class ProducerDeduplicator {
    * The records of one request that are not stored yet, which may be none, and the numbers of the
    * others.
    */
-  record NewRecords(int count, long lastSequence, Bytes records, List<Long> duplicates) {}
+  record NewRecords(
+      int count, long lastSequence, Bytes records, int flags, List<Long> duplicates) {}
 
   private static final int ROLL_AT_PRODUCERS = 10_000;
 
@@ -99,13 +101,14 @@ final class ProducerDeduplicator {
       return Result.failed(TOO_MANY_NAMED_PRODUCERS);
     }
     try {
-      long[] hashes = validate(request);
-      NewRecords newRecords = dropDuplicates(request, hashes, last);
+      Bytes packed = BatchFlags.packed(request.flags(), request.records());
+      long[] hashes = validate(request, packed);
+      NewRecords newRecords = dropDuplicates(request, packed, hashes, last);
       accepted.put(request.producer(), Math.max(last, request.sequences()[hashes.length - 1]));
       namedProducers += newName ? 1 : 0;
       continuingProducers +=
           last == 0 && inherited.entries().containsKey(request.producer()) ? 1 : 0;
-      meter.add(hashes, request.records().length());
+      meter.add(hashes, packed.length());
       return Result.ok(newRecords);
     } catch (KeelException e) {
       return Result.failed(Failure.of(e));
@@ -113,13 +116,12 @@ final class ProducerDeduplicator {
   }
 
   /** Stored records reach every reader, so each is validated. Returns the key hashes. */
-  private long[] validate(Produce request) {
+  private long[] validate(Produce request, Bytes packed) {
     long[] sequences = request.sequences();
     require(
-        sequences.length == 1
-            || (sequences.length > 1 && request.records().length() <= Produce.MAX_BYTES));
+        sequences.length == 1 || (sequences.length > 1 && packed.length() <= Produce.MAX_BYTES));
     long[] hashes = new long[sequences.length];
-    RecordScanner scanner = new RecordScanner(request.records());
+    RecordScanner scanner = new RecordScanner(packed);
     for (int i = 0; i < sequences.length; i++) {
       require(scanner.next() && sequences[i] > (i == 0 ? 0 : sequences[i - 1]));
       if (scanner.size() > maxRecordBytes) {
@@ -135,27 +137,35 @@ final class ProducerDeduplicator {
     return hashes;
   }
 
-  private NewRecords dropDuplicates(Produce request, long[] hashes, long last) {
+  private NewRecords dropDuplicates(Produce request, Bytes packed, long[] hashes, long last) {
     long[] sequences = request.sequences();
     StepFunction before = inherited.lastSequenceOf(request.producer());
     if (sequences[0] > last && (before.isEmpty() || sequences[0] > before.highest())) {
       return new NewRecords(
-          sequences.length, sequences[sequences.length - 1], request.records(), List.of());
+          sequences.length,
+          sequences[sequences.length - 1],
+          request.records(),
+          request.flags(),
+          List.of());
     }
-    RecordPacker packer = new RecordPacker(request.records().length());
-    RecordScanner scanner = new RecordScanner(request.records());
+    RecordPacker packer = new RecordPacker(packed.length());
+    RecordScanner scanner = new RecordScanner(packed);
     List<Long> duplicates = new ArrayList<>();
     long lastFresh = 0;
     for (int i = 0; scanner.next(); i++) {
       if (sequences[i] > Math.max(last, before.at(hashes[i]))) {
-        packer.addPacked(request.records().slice(scanner.start(), scanner.end() - scanner.start()));
+        packer.addPacked(packed.slice(scanner.start(), scanner.end() - scanner.start()));
         lastFresh = sequences[i];
       } else {
         duplicates.add(sequences[i]);
       }
     }
     return new NewRecords(
-        sequences.length - duplicates.size(), lastFresh, packer.finish(), duplicates);
+        sequences.length - duplicates.size(),
+        lastFresh,
+        packer.finish(),
+        BatchFlags.NONE,
+        duplicates);
   }
 
   private static void require(boolean wellFormed) {

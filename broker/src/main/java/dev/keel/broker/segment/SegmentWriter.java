@@ -275,7 +275,8 @@ final class SegmentWriter implements SegmentTail {
             lastTimestampMillis,
             producer,
             newRecords.lastSequence(),
-            newRecords.records());
+            newRecords.records(),
+            newRecords.flags());
     end = batch.end();
     Invariant.check(
         end <= segment.positionLimit(), "a segment is rolled before its position limit");

@@ -122,7 +122,7 @@ class StoragePinTest {
 
     void completeEnoughForACatalogFile() {
       for (int number = SEGMENTS; number < SEGMENTS + FINISHED_SEGMENTS; number++) {
-        append(number, Bytes.utf8("all of " + number));
+        append(number, Bytes.utf8(("compressible " + number).repeat(40)));
         storage.segments().markComplete(segment(number));
       }
     }

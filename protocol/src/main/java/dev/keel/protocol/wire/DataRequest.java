@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.BatchFlags;
 import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.CopySummary;
@@ -28,6 +29,7 @@ public sealed interface DataRequest<R> extends Request<R> {
    *     producer's earlier records in this range are acknowledged or failed
    * @param sequences the producer's number for each record, rising, from 1
    * @param triedSince the number of the earliest segment that may have stored any of these records
+   * @param flags the {@link BatchFlags} of {@code records}
    */
   @SuppressWarnings("ArrayRecordComponent")
   // Never compared, and boxing would cost on every record.
@@ -38,7 +40,8 @@ public sealed interface DataRequest<R> extends Request<R> {
       long previous,
       long[] sequences,
       Bytes records,
-      long triedSince)
+      long triedSince,
+      int flags)
       implements DataRequest<Produce.Appended> {
     /**
      * Where the records lie.
@@ -53,10 +56,31 @@ public sealed interface DataRequest<R> extends Request<R> {
     /** A batch of several records is no larger than this. */
     public static final int MAX_BYTES = 1 << 20;
 
+    /** An attempt that is not compressed. */
+    public Produce(
+        SegmentId segment,
+        ProducerId producer,
+        long previous,
+        long[] sequences,
+        Bytes records,
+        long triedSince) {
+      this(segment, producer, previous, sequences, records, triedSince, BatchFlags.NONE);
+    }
+
     /** A first attempt. */
     public Produce(
         SegmentId segment, ProducerId producer, long previous, long[] sequences, Bytes records) {
       this(segment, producer, previous, sequences, records, NEVER_TRIED);
+    }
+
+    /** The same request, compressed if that is worthwhile. */
+    public Produce compressed() {
+      return BatchFlags.compress(records)
+          .map(
+              small ->
+                  new Produce(
+                      segment, producer, previous, sequences, small, triedSince, BatchFlags.ZSTD))
+          .orElse(this);
     }
   }
 

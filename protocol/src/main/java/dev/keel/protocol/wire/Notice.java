@@ -86,7 +86,7 @@ public sealed interface Notice extends Frame {
     public int weight() {
       int weight = OVERHEAD_BYTES;
       for (RecordRun run : runs) {
-        weight += OVERHEAD_BYTES + run.records().length();
+        weight += OVERHEAD_BYTES + run.packedBytes();
       }
       return weight;
     }

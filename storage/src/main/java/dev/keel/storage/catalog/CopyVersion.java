@@ -17,6 +17,9 @@ import java.util.List;
 public final class CopyVersion {
   public static final long NO_APPEND = -1;
 
+  /** A block's flags and its checksum. */
+  private static final int BLOCK_OVERHEAD_BYTES = Byte.BYTES + ChunkWriter.CHECKSUM_BYTES;
+
   private final int number;
   private long start;
   private long end;
@@ -113,7 +116,7 @@ public final class CopyVersion {
     }
     end = batch.end();
     recordBytes += batch.recordBytes();
-    storedBytes += batch.batchBytes() + ChunkWriter.CHECKSUM_BYTES;
+    storedBytes += batch.batchBytes() + BLOCK_OVERHEAD_BYTES;
     lastTimestampMillis = batch.timestampMillis();
     lastAppend = appendNumber;
     lastAppendBytes = counter.bytes();

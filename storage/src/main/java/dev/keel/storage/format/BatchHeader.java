@@ -12,8 +12,9 @@ public record BatchHeader(
     long timestampMillis,
     long producer,
     long lastSequence,
+    int flags,
     int recordBytes) {
-  public static final int BYTES = 4 * Long.BYTES + 2 * Integer.BYTES;
+  public static final int BYTES = 4 * Long.BYTES + 2 * Integer.BYTES + Byte.BYTES;
 
   public static BatchHeader of(Batch batch) {
     return new BatchHeader(
@@ -22,12 +23,13 @@ public record BatchHeader(
         batch.timestampMillis(),
         batch.producer().value(),
         batch.lastSequence(),
+        batch.flags(),
         batch.records().length());
   }
 
   public static BatchHeader get(ByteBuffer in) {
     return new BatchHeader(
-        in.getLong(), in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getInt());
+        in.getLong(), in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.get(), in.getInt());
   }
 
   /** Takes a header and its records, without copying them. */
@@ -38,12 +40,12 @@ public record BatchHeader(
 
   public void put(ByteBuffer out) {
     out.putLong(position).putInt(count).putLong(timestampMillis);
-    out.putLong(producer).putLong(lastSequence).putInt(recordBytes);
+    out.putLong(producer).putLong(lastSequence).put((byte) flags).putInt(recordBytes);
   }
 
   public Batch with(Bytes records) {
     return new Batch(
-        position, count, timestampMillis, new ProducerId(producer), lastSequence, records);
+        position, count, timestampMillis, new ProducerId(producer), lastSequence, records, flags);
   }
 
   public long end() {

@@ -86,6 +86,15 @@ public final class WriteBuffer {
     }
   }
 
+  public void copyTo(ByteBuffer out, long address, int length) {
+    for (int done = 0; done < length; ) {
+      long at = address + done;
+      int part = Math.min(length - done, restOfPage(at));
+      out.put(out.position(), page(at), within(at), part).position(out.position() + part);
+      done += part;
+    }
+  }
+
   public int checksum(long address, int length) {
     CRC32C checksum = new CRC32C();
     for (int done = 0; done < length; ) {

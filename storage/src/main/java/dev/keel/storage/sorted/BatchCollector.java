@@ -29,7 +29,7 @@ public final class BatchCollector {
 
   public void add(Batch batch) {
     batches.add(batch);
-    bytesLeft -= batch.records().length();
+    bytesLeft -= batch.packedBytes();
   }
 
   public List<Batch> batches() {

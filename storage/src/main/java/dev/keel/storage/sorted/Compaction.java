@@ -55,10 +55,11 @@ final class Compaction {
         return true;
       }
       IndexEntry block = iterator.block();
-      if (catalog.isLive(block.versionId())) {
-        iterator.contents().ifPresent(batches -> copy(block, batches));
-      }
-      left -= block.length();
+      Optional<ByteBuffer> batches =
+          catalog.isLive(block.versionId()) ? iterator.contents() : Optional.empty();
+      batches.ifPresent(live -> copy(block, live));
+      // The time goes by the bytes before compression.
+      left -= Math.max(block.length(), batches.map(ByteBuffer::limit).orElse(0));
       iterator.advance();
     }
     return false;
@@ -76,7 +77,7 @@ final class Compaction {
   }
 
   private void copy(IndexEntry block, ByteBuffer batches) {
-    output.blockOf(block.versionId()).put(batches, 0, batches.limit());
+    output.blockOf(block.versionId(), batches.remaining()).put(batches);
     output.reached(block.end(), block.lastTimestampMillis());
   }
 

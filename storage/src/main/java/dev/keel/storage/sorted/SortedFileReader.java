@@ -179,14 +179,22 @@ final class SortedFileReader implements AutoCloseable {
       return contents().map(chunk -> getAll(chunk, BatchHeader::getBatch)).orElse(List.of());
     }
 
-    /** The block's bytes, unless it is damaged. A scan's are good only until it reads again. */
+    /**
+     * The bytes of the block's batches, unless it is damaged. A scan's are good only until it reads
+     * again.
+     */
     Optional<ByteBuffer> contents() {
-      return contentsOf(block());
+      IndexEntry block = block();
+      return attempt(
+          () ->
+              block.retainedChecksum().isEmpty() ? BlockFormat.get(read(block), name) : read(block),
+          block.versionId(),
+          block.versionId());
     }
 
-    /** The same for a block that it has passed. */
-    Optional<ByteBuffer> contentsOf(IndexEntry block) {
-      return attempt(() -> read(block), block.versionId(), block.versionId());
+    /** Checks the checksum of this block, or of one that it has passed. */
+    void verify(IndexEntry block) {
+      var unused = attempt(() -> read(block), block.versionId(), block.versionId());
     }
 
     void advance() {

@@ -84,7 +84,7 @@ public final class SortedFileScrub implements ScrubPass {
   }
 
   private int check(SortedFileReader.BlockIterator through, IndexEntry block) {
-    var unused = through.contentsOf(block);
+    through.verify(block);
     unreadBytes -= block.length();
     return block.length();
   }

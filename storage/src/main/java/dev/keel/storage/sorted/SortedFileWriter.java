@@ -2,6 +2,7 @@ package dev.keel.storage.sorted;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.common.Bytes;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.catalog.AppendSpan;
@@ -25,11 +26,10 @@ final class SortedFileWriter {
   private final List<IndexEntry> root = new ArrayList<>();
   private @Nullable CopyVersionId lastVersionId;
 
-  private boolean inBlock;
+  private ByteBuffer block;
   private long lastEnd;
   private long lastTimestampMillis;
 
-  private long blockOffset;
   private long flushedOffset;
   private long bytes;
 
@@ -39,24 +39,26 @@ final class SortedFileWriter {
     this.number = number;
     this.file = disk.openUncached(FileKind.SORTED.fileName(number));
     this.out = new ChunkWriter(file, 0, buffer);
+    this.block = ByteBuffer.allocate(2 * settings.blockBytes());
     FileKind.SORTED.writeHeader(out, number);
   }
 
-  /** Where to put a version's next batches, before saying what they have {@link #reached}. */
-  ChunkWriter blockOf(CopyVersionId versionId) {
+  /**
+   * Where to put so many bytes of a version's batches, before saying what they {@link #reached}.
+   */
+  ByteBuffer blockOf(CopyVersionId versionId, int bytes) {
     moveTo(versionId);
-    if (!inBlock) {
-      inBlock = true;
-      blockOffset = out.offset();
+    if (block.remaining() < bytes) {
+      block = ByteBuffer.allocate(block.position() + bytes).put(block.flip());
     }
-    return out;
+    return block;
   }
 
   /** Takes the end and the time of the last batch that was put. */
   void reached(long end, long timestampMillis) {
     lastEnd = end;
     lastTimestampMillis = timestampMillis;
-    if (out.offset() - blockOffset >= settings.blockBytes()) {
+    if (block.position() >= settings.blockBytes()) {
       endBlock();
     }
   }
@@ -97,23 +99,24 @@ final class SortedFileWriter {
     }
   }
 
-  private void index(IndexEntry block) {
-    page.add(block);
-    bytes += block.length();
+  private void index(IndexEntry entry) {
+    page.add(entry);
+    bytes += entry.length();
     if (page.size() == settings.blocksPerPage()) {
       endPage();
     }
   }
 
   private void endBlock() {
-    if (!inBlock) {
+    if (block.position() == 0) {
       return;
     }
-    out.endChunk();
+    long blockOffset = out.offset();
+    BlockFormat.put(out, Bytes.wrap(block.array(), 0, block.position()));
     int length = Math.toIntExact(out.offset() - blockOffset);
     CopyVersionId versionId = requireNonNull(lastVersionId);
     index(new IndexEntry(versionId, lastEnd, lastTimestampMillis, blockOffset, length));
-    inBlock = false;
+    block.clear();
     // One large flush at the end would hold up the journal's.
     if (out.offset() - flushedOffset >= settings.stepBytes()) {
       out.flush();

@@ -3,7 +3,6 @@ package dev.keel.storage.sorted;
 import dev.keel.storage.catalog.CopyVersion;
 import dev.keel.storage.catalog.SegmentCatalog;
 import dev.keel.storage.format.BatchHeader;
-import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.CopyVersionId;
 import dev.keel.storage.format.WriteBuffer;
 import dev.keel.storage.journal.JournalFileMap;
@@ -172,13 +171,13 @@ public final class UnsortedBatches {
       int end,
       SortedFileWriter writer,
       IntPredicate stays) {
-    ChunkWriter out = writer.blockOf(versionId);
     int place = from;
     for (int bytes = 0;
         place < end && bytes < settings.blockBytes() && !stays.test(order[place]);
         place++) {
-      writeBuffer.copyTo(out, addresses[order[place]], sizes[order[place]]);
-      bytes += sizes[order[place]];
+      int size = sizes[order[place]];
+      writeBuffer.copyTo(writer.blockOf(versionId, size), addresses[order[place]], size);
+      bytes += size;
     }
     BatchHeader last = header(order[place - 1]);
     writer.reached(last.end(), last.timestampMillis());

@@ -9,6 +9,21 @@ public final class MetadataHeadroom {
   private volatile long raftLogHeadroomBytes;
   private volatile long checkpointBytes;
 
+  /** The reserve's size beside this headroom. It is small until the broker has written much. */
+  private volatile long fixedReserveBytes = Long.MAX_VALUE;
+
+  /**
+   * What must stay free of new topics and groups. It is less than the reserve, so that a device
+   * which something else has filled still takes them.
+   */
+  public long keptFromMetadata(long headroomBytes) {
+    return Math.min(headroomBytes / 4, fixedReserveBytes / 2) + bytes();
+  }
+
+  void setFixedReserveBytes(long bytes) {
+    fixedReserveBytes = bytes;
+  }
+
   public long bytes() {
     return raftLogHeadroomBytes + checkpointBytes;
   }

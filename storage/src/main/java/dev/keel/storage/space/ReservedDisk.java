@@ -103,7 +103,9 @@ public final class ReservedDisk implements Disk {
   /** A broker that has written little has little to sort or to free, and needs little reserve. */
   private void replenish() {
     long forWrittenBytes = coreBytes * (1 + Math.ceilDiv(writtenBytes.get(), coreBytes));
-    if (reserve.growTowards(Math.min(forWrittenBytes, halfHeadroomBytes) + metadata.bytes())) {
+    long fixedBytes = Math.min(forWrittenBytes, halfHeadroomBytes);
+    metadata.setFixedReserveBytes(fixedBytes);
+    if (reserve.growTowards(fixedBytes + metadata.bytes())) {
       loop.execute(this::replenish);
     }
   }

@@ -435,7 +435,7 @@ public final class ClusterAdmin {
   private static List<ReadRecord> unpack(TopicName topic, TopicId topicId, List<Batch> batches) {
     List<ReadRecord> records = new ArrayList<>();
     for (Batch batch : batches) {
-      RecordScanner scanner = new RecordScanner(batch.records());
+      RecordScanner scanner = new RecordScanner(batch.packedRecords());
       for (long position = batch.position(); scanner.next(); position++) {
         RecordId id = new RecordId(topicId.value(), scanner.keyHash(), position);
         records.add(

@@ -140,7 +140,8 @@ final class ProducePipeline {
       triedSince = Math.min(triedSince, records.get(i).triedSince);
     }
     return new Produce(
-        location.segment(), producer, previous, sequences, packer.finish(), triedSince);
+            location.segment(), producer, previous, sequences, packer.finish(), triedSince)
+        .compressed();
   }
 
   /**

@@ -45,7 +45,7 @@ final class FetchedBatch {
   ReadRecord take() {
     while (scanner == null || !scanner.next()) {
       position = delivery.runs().get(run).position();
-      scanner = new RecordScanner(delivery.runs().get(run++).records());
+      scanner = new RecordScanner(delivery.runs().get(run++).packedRecords());
     }
     remaining--;
     RecordId id = new RecordId(fetcher.id().value(), scanner.keyHash(), position++);

@@ -102,13 +102,14 @@ public final class AgeProbe {
   }
 
   private void appendLiveRecords() {
-    Bytes record = Bytes.wrap(new byte[RECORD_BYTES]);
     for (int slot = 0; slot < RECORDS_A_TICK; slot++) {
       SegmentId segment = AgePlan.segment(plan.hours(), slot);
       if (store.isOverloaded() || store.isFull()) {
         refused.incrementAndGet();
       } else {
-        store.append(segment, AgePlan.batch(store.end(segment), record));
+        byte[] record = new byte[RECORD_BYTES];
+        data.random().nextBytes(record);
+        store.append(segment, AgePlan.batch(store.end(segment), Bytes.wrap(record)));
       }
     }
   }

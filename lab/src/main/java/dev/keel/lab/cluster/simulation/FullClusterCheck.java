@@ -3,6 +3,7 @@ package dev.keel.lab.cluster.simulation;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.simulator.Drive;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
  */
 final class FullClusterCheck {
   private static final String BULK = "bulk";
-  private static final String VALUE = "x".repeat(1_000);
+  private static final String VALUE = "x" + Incompressible.text(999);
   private static final int RECORDS = 100;
   private static final int TOPICS = 1_500;
   private static final int TOPICS_AT_ONCE = 100;

@@ -5,6 +5,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.traffic.RawConnection;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
@@ -13,6 +14,7 @@ import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
+import dev.keel.protocol.record.BatchFlags;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
@@ -55,7 +57,10 @@ final class ReplicaComparison {
   private final Map<Address, RawConnection> connections = new HashMap<>();
   private final SimClient client;
 
-  ReplicaComparison(SimCluster cluster) {
+  private final RunLog runLog;
+
+  ReplicaComparison(SimCluster cluster, RunLog runLog) {
+    this.runLog = runLog;
     this.cluster = cluster;
     this.client = cluster.newClient();
     this.session = new ClientSession(client.loop(), client.network(), cluster.seeds());
@@ -164,6 +169,8 @@ final class ReplicaComparison {
         throw KeelException.refused(e.code(), stretch + " at " + holder + ": " + e.getMessage());
       }
     }
+    long compressed = batches.stream().filter(batch -> batch.flags() == BatchFlags.ZSTD).count();
+    runLog.count("storage", StorageCase.COMPRESSED_BATCH, compressed);
     return batches;
   }
 

@@ -124,7 +124,7 @@ public final class Simulation {
     SnapshotCase.count(cluster.brokers().getFirst(), runLog);
     traffic.handlerCases().forEach((reached, times) -> runLog.count("handlers", reached, times));
     runLog.note("comparing the copies");
-    scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster)::inspect);
+    scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster, runLog)::inspect);
     cluster
         .brokers()
         .forEach(broker -> StorageCase.count(broker, scenario.hardwareProfile(), runLog));

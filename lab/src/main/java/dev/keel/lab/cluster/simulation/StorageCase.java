@@ -15,6 +15,8 @@ enum StorageCase {
   /** A merged file on a disk that has no young files, so that it was merged for its age. */
   FILE_MERGED_BY_AGE,
   CATALOG_FILE,
+  /** A batch that the copies were compared on, which its producer had compressed. */
+  COMPRESSED_BATCH,
   /** The checkpoint or a catalog file was damaged, and the scrub had not come to it yet. */
   UNREADABLE_CHECKPOINT;
 

@@ -51,7 +51,7 @@ final class StaleTokenStream {
 
   private void take(Notice.Deliver delivery) {
     for (RecordRun run : delivery.runs()) {
-      for (RecordScanner scanner = new RecordScanner(run.records()); scanner.next(); ) {
+      for (RecordScanner scanner = new RecordScanner(run.packedRecords()); scanner.next(); ) {
         events.add(
             recorder.eventOf(
                 topic.value(), new NewRecord(scanner.key(), scanner.value(), scanner.headers())));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Bytes;
+import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
@@ -32,7 +33,9 @@ class DamagedDiskTest {
 
   /** More than a broker keeps in memory, and each large enough to have a block to itself. */
   private static final List<String> VALUES =
-      IntStream.range(0, 100).mapToObj(i -> "a-%03d-".formatted(i) + "x".repeat(600)).toList();
+      IntStream.range(0, 100)
+          .mapToObj(i -> "a-%03d-".formatted(i) + Incompressible.text(600))
+          .toList();
 
   private final SimCluster cluster = new SimCluster(1);
   private final Segment segment = cluster.createTopic(TOPIC).ranges().getFirst();

@@ -11,6 +11,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
 import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskClusterTest {
-  private static final String VALUE = "x".repeat(2_000);
+  private static final String VALUE = "x" + Incompressible.text(1_999);
 
   @Test
   void whenNoBrokerHasRoomProducersAreToldAndAllElseGoesOn() {

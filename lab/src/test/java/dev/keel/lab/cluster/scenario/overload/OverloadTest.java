@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Producer;
 import dev.keel.client.ProducerOptions;
 import dev.keel.client.Start;
+import dev.keel.common.Bytes;
 import dev.keel.common.NewRecord;
 import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.ClientRequestCounter;
@@ -19,6 +21,7 @@ import dev.keel.storage.StorageSettings;
 import dev.keel.storage.journal.JournalSettings;
 import dev.keel.storage.sorted.SortedFileSettings;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +35,8 @@ class OverloadTest {
   private static final Duration A_WHILE = Duration.ofSeconds(5);
   private static final StorageSettings USUAL = StorageSettings.DEFAULT;
   private static final int NO_BATCH_IS_LARGE = Integer.MAX_VALUE;
-  private static final NewRecord LARGE = NewRecord.of("a", "a".repeat(10_000));
+  private static final NewRecord LARGE =
+      new NewRecord(Bytes.utf8("a"), Bytes.wrap(Incompressible.bytes(10_000)), Map.of());
 
   /** How many records were stored when far too many were offered, and what was refused. */
   private record Outcome(long stored, Set<String> refusals) {}

@@ -9,6 +9,7 @@ import dev.keel.client.Start;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
+import dev.keel.lab.cluster.harness.Incompressible;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.runtime.Disk;
@@ -76,7 +77,9 @@ class RetentionTest {
   void retentionBySizeKeepsTheNewestAndFreesTheDisk() {
     cluster.createTopic("arrivals");
     var values =
-        IntStream.range(0, 2000).mapToObj(i -> "a" + i + " ".repeat(2000)).toArray(String[]::new);
+        IntStream.range(0, 2000)
+            .mapToObj(i -> "a" + i + Incompressible.text(2000))
+            .toArray(String[]::new);
     cluster.await(
         cluster
             .admin()
