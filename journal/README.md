@@ -55,6 +55,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Sorted files](sorted-files.md): records move into files sorted by segment, which are compacted in tiers.
 - [Storage after a year](storage-after-a-year.md): files merge by age, finished copies go to catalog files, and a copy remembers its gaps.
 - [Compression](compression.md): producers compress large batches, and sorted files compress their blocks.
+- [Bytes written](bytes-written.md): what a broker writes, by cause, and why that was not halved.
 - [Write buffer](batches-as-bytes.md): batches are kept encoded and off the heap.
 - [Direct I/O](direct-io.md): the journal and sorted files bypass the page cache.
 - [Writing once](writing-once.md): a journal file of large batches is retained, not copied.

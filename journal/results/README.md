@@ -7,6 +7,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 |---|---|
 | `age.jsonl` | [`keel-lab age`](../storage-after-a-year.md) at 6b6d0d9d, one line for each age, on a busy machine |
 | `compression.csv` | [`CompressionCosts.java`](../compression/CompressionCosts.java), on a busy machine |
+| `bytes-written.txt` | [A quarter of `tidewater-one-machine`](../bytes-written.md), with a counter on each write |
 | `baseline.csv` | [The baseline](../the-baseline.md): one row of scores for each `bench` run of Keel at 4871260 and of Kafka |
 | `overload-scenarios-before.txt`, `overload-scenarios-after.txt` | [Three overloaded scenarios](../overload.md#the-race-for-room), each held fixed while the seed varied. That was done by replacing the `Simulation`'s scenario, so the replay commands in them give other runs |
 | `stalling-minority.txt` | [`MajoritySamplerTest`](../counting-the-reachable.md), with 400 seeds in place of 25 |
