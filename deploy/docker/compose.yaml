@@ -1,0 +1,35 @@
+# Three brokers and a Prometheus. From the top of an unpacked release:
+#   docker compose -f deploy/docker/compose.yaml up -d --build
+#   docker compose -f deploy/docker/compose.yaml exec keel-a keel cluster init --wait 1m    # once
+# The brokers advertise names that only this network resolves, so from the host use the HTTP API.
+x-broker: &broker
+  build: {context: ../.., dockerfile: deploy/docker/Dockerfile}
+  restart: unless-stopped
+  # A broker takes up to 20 s to hand its work over.
+  stop_grace_period: 30s
+
+x-seeds: &seeds
+  KEEL_SEEDS: keel-a:7400,keel-b:7400,keel-c:7400
+
+services:
+  keel-a:
+    <<: *broker
+    environment: {<<: *seeds, KEEL_ID: keel-a, KEEL_ADVERTISE: "keel-a:7400", KEEL_ZONE: a}
+    volumes: ["a:/var/lib/keel"]
+    ports: ["127.0.0.1:7401:7401"]
+  keel-b:
+    <<: *broker
+    environment: {<<: *seeds, KEEL_ID: keel-b, KEEL_ADVERTISE: "keel-b:7400", KEEL_ZONE: b}
+    volumes: ["b:/var/lib/keel"]
+    ports: ["127.0.0.1:7403:7401"]
+  keel-c:
+    <<: *broker
+    environment: {<<: *seeds, KEEL_ID: keel-c, KEEL_ADVERTISE: "keel-c:7400", KEEL_ZONE: c}
+    volumes: ["c:/var/lib/keel"]
+    ports: ["127.0.0.1:7405:7401"]
+  prometheus:
+    image: prom/prometheus
+    volumes: ["../prometheus:/etc/prometheus:ro"]
+    ports: ["127.0.0.1:9090:9090"]
+
+volumes: {a: {}, b: {}, c: {}}

@@ -1,0 +1,106 @@
+# Brokers spread over zones. Push the image of ../docker/Dockerfile and name it below, apply this, and then, once:
+#   kubectl exec keel-0 -- keel cluster init --wait 2m
+# Kubernetes copies a node's zone label to its pods from version 1.35. Before that, make one StatefulSet
+# for each zone, with a fixed KEEL_ZONE. Check the ZONE column of `keel cluster status`.
+apiVersion: v1
+kind: Service
+metadata:
+  name: keel
+spec:
+  clusterIP: None
+  # Brokers must find each other before any of them is ready.
+  publishNotReadyAddresses: true
+  selector: {app: keel}
+  ports:
+    - {name: keel, port: 7400}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: keel-http
+spec:
+  selector: {app: keel}
+  ports:
+    - {name: http, port: 7401}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: keel
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: keel}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: keel
+spec:
+  serviceName: keel
+  replicas: 3
+  # No broker is ready until a majority is up.
+  podManagementPolicy: Parallel
+  # Time for a restarted broker to catch up before the next is stopped. It is no proof: see docs/operations.md.
+  minReadySeconds: 60
+  selector:
+    matchLabels: {app: keel}
+  template:
+    metadata:
+      labels: {app: keel}
+    spec:
+      # A broker takes up to 20 s to hand its work over.
+      terminationGracePeriodSeconds: 30
+      # The service's variables would begin with KEEL_, as a broker's flags do.
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, fsGroup: 7400, fsGroupChangePolicy: OnRootMismatch}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: keel}
+      containers:
+        - name: broker
+          image: keel
+          env:
+            - name: KEEL_ID
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: KEEL_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            - name: NAMESPACE
+              valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            - {name: KEEL_ADVERTISE, value: "$(KEEL_ID).keel.$(NAMESPACE).svc:7400"}
+            - {name: KEEL_SEEDS, value: "keel-0.keel:7400,keel-1.keel:7400,keel-2.keel:7400"}
+            # Longer than it takes to move a pod and its volume.
+            - {name: KEEL_LOST_AFTER, value: 5m}
+            - {name: KEEL_LOG_FORMAT, value: json}
+          ports:
+            - {name: keel, containerPort: 7400}
+            - {name: http, containerPort: 7401}
+          # No CPU limit: to its peers, a throttled broker looks paused.
+          resources:
+            requests: {cpu: "2", memory: 6Gi}
+          # The HTTP port opens only once the journal has been recovered.
+          startupProbe:
+            httpGet: {path: /health/live, port: http}
+            periodSeconds: 5
+            failureThreshold: 120
+          livenessProbe:
+            httpGet: {path: /health/live, port: http}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          # This asks every vnode's leader, so it is not asked often.
+          readinessProbe:
+            httpGet: {path: /health/ready, port: http}
+            periodSeconds: 30
+            timeoutSeconds: 10
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/keel}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}

@@ -1,0 +1,116 @@
+package dev.keel.lab.cluster.process.commands;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keel.cli.broker.BrokerCommand;
+import dev.keel.lab.cluster.process.fixture.CommandResult;
+import dev.keel.lab.cluster.process.fixture.Sandbox;
+import dev.keel.lab.cluster.process.fixture.TestProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Installs the tarball as docs/operations.md says, with no Maven, no compiler and no checkout. */
+class ReleaseIT {
+  private static final String JRE_MODULES = "java.se,jdk.management,jdk.unsupported";
+
+  @AutoClose private final Sandbox sandbox = new Sandbox();
+  private final Path installed = sandbox.directory().resolve("opt/keel");
+  private final Path jre = sandbox.directory().resolve("jre");
+
+  @Test
+  void aClusterRunsFromTheTarballOnAJre() throws IOException {
+    install();
+    assertThat(keel(Map.of(), "--version").finish().stdout())
+        .matches("keel \\d+\\.\\d+\\.\\d+\\S*\n");
+    assertThat(keel(Map.of("JAVA_HOME", "/nowhere"), "--version").finish().sentence(1))
+        .contains("needs Java 21");
+
+    List<TestProcess> brokers = IntStream.range(0, 3).mapToObj(this::startBroker).toList();
+    brokers.forEach(broker -> broker.awaitOutput(BrokerCommand.LISTENING));
+    JsonNode cluster =
+        keel(Map.of(), "cluster", "init", "--vnodes", "4", "--wait", "3m", "--json")
+            .finish()
+            .json();
+    keel(Map.of(), "topic", "create", "arrivals").finish().lines();
+    keel(Map.of(), "produce", "arrivals").type("ship-7\tdocked\n".getBytes(UTF_8)).finish().lines();
+
+    assertThat(cluster.get("brokers").findValuesAsText("zone"))
+        .containsExactlyInAnyOrder("zone-0", "zone-1", "zone-2");
+    assertThat(keel(Map.of(), "consume", "arrivals", "--max", "1").finish().lines())
+        .containsExactly("ship-7\tdocked");
+    CommandResult stopped = brokers.getFirst().stop("TERM");
+    assertThat(stopped.status()).isZero();
+    assertThat(
+            new ObjectMapper()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(stopped.stderr())
+                .readAll())
+        .extracting(line -> line.path("formattedMessage").asText())
+        .anyMatch(message -> message.startsWith("Asked to stop"));
+  }
+
+  private void install() throws IOException {
+    String tarball =
+        sandbox
+            .start(Map.of(), List.of(Sandbox.KEEL.resolveSibling("release").toString(), "."))
+            .finish()
+            .lines()
+            .getFirst();
+    Files.createDirectories(installed);
+    sandbox
+        .start(
+            Map.of(),
+            List.of("tar", "-xzf", tarball, "-C", installed.toString(), "--strip-components=1"))
+        .finish()
+        .lines();
+
+    Path jdk = Path.of(System.getProperty("java.home"));
+    Files.createSymbolicLink(
+        Files.createDirectories(jre.resolve("bin")).resolve("java"), jdk.resolve("bin/java"));
+    Files.copy(jdk.resolve("release"), jre.resolve("release"));
+  }
+
+  /** Takes the shipped file of flags, and overrides it from the environment as a container does. */
+  private TestProcess startBroker(int index) {
+    return keel(
+        Map.of(
+            "KEEL_ID",
+            "broker-" + index,
+            "KEEL_ZONE",
+            "zone-" + index,
+            "KEEL_DATA",
+            "data-" + index,
+            "KEEL_LISTEN",
+            sandbox.ports().address(2 * index),
+            "KEEL_SEEDS",
+            sandbox.ports().address(0),
+            "KEEL_LOG_FORMAT",
+            "json"),
+        "broker",
+        "--config",
+        installed.resolve("deploy/systemd/broker.conf").toString());
+  }
+
+  private TestProcess keel(Map<String, String> more, String... arguments) {
+    Map<String, String> environment = new HashMap<>();
+    environment.put("JAVA_HOME", jre.toString());
+    environment.put("KEEL_JAVA_OPTS", "--limit-modules " + JRE_MODULES);
+    environment.put("KEEL_SERVER", sandbox.ports().address(0));
+    environment.putAll(more);
+    return sandbox.start(
+        environment,
+        Stream.concat(Stream.of(installed.resolve("bin/keel").toString()), Stream.of(arguments))
+            .toList());
+  }
+}
