@@ -123,8 +123,9 @@ groups:
             device and what else writes to it. For stalls, look for swapping, a CPU limit or long garbage collections.
             It takes work again by itself.
 
+      # The series has a gap when the group's coordinator moves, which must not restart the wait.
       - alert: KeelGroupLagging
-        expr: max by (job, group) (keel_group_lag_seconds) > 60
+        expr: max by (job, group) (max_over_time(keel_group_lag_seconds[1m])) > 60
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -1,7 +1,9 @@
 package dev.keel.broker.monitoring;
 
+import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.BrokerLiveness;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.runtime.Loop;
@@ -9,6 +11,8 @@ import dev.keel.runtime.rpc.ConnectionPool;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,9 +82,15 @@ public final class PeerEventLog implements ConnectionPool.Listener {
     } else if (before.inMinority() && !next.inMinority()) {
       LOG.info("This broker reaches a majority of the cluster again.");
     }
+    if (next.map().epoch() != before.map().epoch()) {
+      logJoins(before.map(), next.map());
+    }
     for (BrokerLiveness now : next.liveness().values()) {
       BrokerLiveness was = before.liveness().get(now.disk());
-      if (was != null && !was.equals(now) && !now.disk().equals(self)) {
+      if (was != null
+          && !was.equals(now)
+          && !now.disk().equals(self)
+          && next.nameOf(now.disk()).isPresent()) {
         logChange(was, now);
       }
     }
@@ -95,6 +105,18 @@ public final class PeerEventLog implements ConnectionPool.Listener {
         .flatMap(known -> known.nameOf(disk))
         .map(BrokerId::value)
         .orElse("with disk id " + disk);
+  }
+
+  private static void logJoins(ClusterMap before, ClusterMap after) {
+    Set<DiskId> known = before.roster().stream().map(Broker::disk).collect(Collectors.toSet());
+    after.roster().stream()
+        .filter(broker -> !known.contains(broker.disk()))
+        .forEach(
+            broker ->
+                LOG.info(
+                    "Broker {} has joined the roster, with disk id {}.",
+                    broker.id(),
+                    broker.disk()));
   }
 
   private void logChange(BrokerLiveness was, BrokerLiveness now) {

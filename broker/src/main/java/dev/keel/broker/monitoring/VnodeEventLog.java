@@ -43,9 +43,9 @@ public final class VnodeEventLog {
           leader.vnode(),
           term);
     } else if (last.leader().equals(self)) {
-      countElection(ElectionCause.LEADER_FAILED);
+      countElection(ElectionCause.TRANSFER);
       LOG.info(
-          "Elected leader of {} again, in term {}: this broker had lost its quorum.",
+          "Elected leader of {} again, in term {}: no other broker took over.",
           leader.vnode(),
           term);
     } else if (peers.isSuspected(last.leader())) {

@@ -59,10 +59,11 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     console.start();
     var summarizer =
         new StormSummarizer(
+            context,
             console::doAppend,
             CompletableFuture.delayedExecutor(
                 StormSummarizer.WINDOW_SECONDS, TimeUnit.SECONDS, Runnable::run));
-    summarizer.setContext(context);
+
     summarizer.start();
     context.getLogger(Logger.ROOT_LOGGER_NAME).detachAndStopAllAppenders();
     context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(summarizer);

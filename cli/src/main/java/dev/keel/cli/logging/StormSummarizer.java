@@ -3,10 +3,10 @@ package dev.keel.cli.logging;
 import static java.util.Objects.requireNonNull;
 
 import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.AppenderBase;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -24,11 +24,14 @@ final class StormSummarizer extends AppenderBase<ILoggingEvent> {
 
   private record Window(int lines, ILoggingEvent last) {}
 
+  private final LoggerContext loggers;
   private final Consumer<ILoggingEvent> out;
   private final Executor afterWindow;
   private final Map<Kind, Window> windows = new HashMap<>();
 
-  StormSummarizer(Consumer<ILoggingEvent> out, Executor afterWindow) {
+  StormSummarizer(LoggerContext loggers, Consumer<ILoggingEvent> out, Executor afterWindow) {
+    this.loggers = loggers;
+    setContext(loggers);
     this.out = out;
     this.afterWindow = afterWindow;
   }
@@ -56,16 +59,17 @@ final class StormSummarizer extends AppenderBase<ILoggingEvent> {
     Window window = requireNonNull(windows.remove(kind));
     if (window.lines() > LINES_PER_WINDOW) {
       ILoggingEvent last = window.last();
-      var summary = new LoggingEvent();
-      summary.setInstant(Instant.now());
-      summary.setLevel(last.getLevel());
-      summary.setLoggerName(last.getLoggerName());
-      summary.setMessage("{} more in {} s, of which the last: {}");
-      summary.setArgumentArray(
-          new Object[] {
-            window.lines() - LINES_PER_WINDOW, WINDOW_SECONDS, last.getFormattedMessage()
-          });
-      out.accept(summary);
+      Object[] arguments = {
+        window.lines() - LINES_PER_WINDOW, WINDOW_SECONDS, last.getFormattedMessage()
+      };
+      out.accept(
+          new LoggingEvent(
+              null,
+              loggers.getLogger(last.getLoggerName()),
+              last.getLevel(),
+              "{} more in {} s, of which the last: {}",
+              null,
+              arguments));
     }
   }
 }

@@ -3,17 +3,21 @@ package dev.keel.cli.logging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
 
 class StormSummarizerTest {
   private final List<String> lines = new ArrayList<>();
   private final List<Runnable> windowEnds = new ArrayList<>();
+  private final LoggerContext loggers = (LoggerContext) LoggerFactory.getILoggerFactory();
   private final StormSummarizer summarizer =
-      new StormSummarizer(event -> lines.add(event.getFormattedMessage()), windowEnds::add);
+      new StormSummarizer(loggers, this::write, windowEnds::add);
 
   @Test
   void aStormIsSummedUpAndHidesNoOtherLine() {
@@ -42,11 +46,14 @@ class StormSummarizerTest {
   }
 
   private void log(Level level, String format, int argument) {
-    var event = new LoggingEvent();
-    event.setLevel(level);
-    event.setLoggerName("test");
-    event.setMessage(format);
-    event.setArgumentArray(new Object[] {argument});
-    summarizer.append(event);
+    summarizer.append(
+        new LoggingEvent(
+            null, loggers.getLogger("test"), level, format, null, new Object[] {argument}));
+  }
+
+  /** A real appender prepares each event, and drops one that was not made with a logger. */
+  private void write(ILoggingEvent event) {
+    event.prepareForDeferredProcessing();
+    lines.add(event.getFormattedMessage());
   }
 }
