@@ -87,6 +87,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
 - [Class data sharing](classes-archived-at-build.md): classes are archived at build time, for a quick start.
 - [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.
+- [Logs and metrics](logs-and-metrics.md): state is read when scraped, lag is sampled, and an operator's trial.
 
 ## Performance
 
