@@ -126,13 +126,18 @@ final class DataPlane implements RpcHandler {
 
   DataLoopStatus status() {
     return new DataLoopStatus(
-        !writers.isEmpty(), store.isFull(), store.isFullForMetadata(), store.flushDelay());
+        !writers.isEmpty(),
+        store.isFull(),
+        store.isFullForMetadata(),
+        store.flushDelay(),
+        writers.writeLoad());
   }
 
   void update(ClusterView next) {
     view = next;
     router.update(next);
     watcher.update(next.map());
+    writers.update(next);
     damage.onRingKnown();
     auditor.update(next.map());
     if (next.inMinority()) {

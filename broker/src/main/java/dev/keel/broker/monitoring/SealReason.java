@@ -14,7 +14,7 @@ public enum SealReason {
   MERGE(Level.INFO, "its range is merged with its buddy"),
   DELETION(Level.INFO, "its topic is deleted"),
   WRITER_ASKED(Level.DEBUG, "its writer asked, as it does when a segment is large or old"),
-  BALANCE(Level.DEBUG, "its writer has more segments than other brokers"),
+  BALANCE(Level.DEBUG, "its writer has more load, or more idle segments, than other brokers"),
   RETENTION(Level.DEBUG, "it is idle, and its records must be able to expire");
 
   final Level level;

@@ -7,11 +7,14 @@ import dev.keel.protocol.cluster.VnodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Balances preferred leaders across brokers by reordering vnodes' replica sets. A broker with too
@@ -25,6 +28,9 @@ final class LeaderBalancer {
   private final ReplicaPlan plan;
   private final Map<DiskId, List<VnodeId>> led = new LinkedHashMap<>();
 
+  /** The brokers on this round's paths, whose entries in {@link #led} are out of date. */
+  private final Set<DiskId> shifted = new HashSet<>();
+
   LeaderBalancer(ReplicaPlan plan) {
     this.plan = plan;
     plan.serving().forEach(disk -> led.put(disk, new ArrayList<>()));
@@ -37,26 +43,47 @@ final class LeaderBalancer {
   }
 
   /**
-   * Shifts along one path only, since a leadership transfer disturbs all of a vnode's consumer
-   * groups. Balancing converges, as each path moves a leadership to a broker that had at least two
-   * fewer.
+   * Shifts along paths that share no broker, since a leadership transfer disturbs all of a vnode's
+   * consumer groups. Balancing converges, as each path moves a leadership to a broker that had at
+   * least two fewer.
    */
-  void balanceOne() {
+  void balance() {
+
     int fewest = led.values().stream().mapToInt(List::size).min().orElse(0);
     List<DiskId> overloaded =
         led.keySet().stream()
             .filter(disk -> ledBy(disk).size() >= fewest + 2)
             .sorted(Comparator.comparingInt(disk -> -ledBy(disk).size()))
             .toList();
-    for (DiskId source : overloaded) {
-      if (shiftOneFrom(source)) {
-        return;
+    overloaded.stream().filter(source -> !shifted.contains(source)).forEach(this::shiftOneFrom);
+    if (shifted.isEmpty()) {
+      led.values().forEach(this::spreadSuccessors);
+    }
+  }
+
+  /**
+   * Gives one broker's vnodes different second choices, so that its leaderships do not all fall to
+   * one neighbour when it stops. No leadership moves.
+   */
+  private void spreadSuccessors(List<VnodeId> vnodes) {
+    Map<DiskId, Integer> inherited = new HashMap<>();
+    vnodes.forEach(
+        vnode -> inherited.merge(plan.replicaSet(vnode).disks().get(1), 1, Integer::sum));
+    for (VnodeId vnode : vnodes) {
+      List<DiskId> disks = plan.replicaSet(vnode).disks();
+      DiskId second = disks.get(1);
+      DiskId third = disks.getLast();
+      if (inherited.getOrDefault(second, 0) >= inherited.getOrDefault(third, 0) + 2) {
+        inherited.merge(second, -1, Integer::sum);
+        inherited.merge(third, 1, Integer::sum);
+        plan.putFirst(vnode, third);
+        plan.putFirst(vnode, disks.getFirst());
       }
     }
   }
 
   /** Searches breadth-first for the nearest of the reachable brokers that lead the fewest. */
-  private boolean shiftOneFrom(DiskId start) {
+  private void shiftOneFrom(DiskId start) {
     Map<DiskId, Edge> reached = new LinkedHashMap<>();
     Queue<DiskId> frontier = new ArrayDeque<>(List.of(start));
     while (!frontier.isEmpty()) {
@@ -65,6 +92,7 @@ final class LeaderBalancer {
         for (DiskId to : plan.replicaSet(vnode).disks()) {
           if (plan.isServing(to)
               && !to.equals(start)
+              && !shifted.contains(to)
               && reached.putIfAbsent(to, new Edge(vnode, from)) == null) {
             frontier.add(to);
           }
@@ -76,15 +104,16 @@ final class LeaderBalancer {
             .min(Comparator.comparingInt(disk -> ledBy(disk).size()))
             .filter(disk -> ledBy(disk).size() + 2 <= ledBy(start).size());
     end.ifPresent(disk -> shiftAlong(reached, disk));
-    return end.isPresent();
   }
 
   private void shiftAlong(Map<DiskId, Edge> edges, DiskId end) {
     DiskId to = end;
+    shifted.add(end);
     for (Edge edge = edges.get(to); edge != null; edge = edges.get(to)) {
       plan.putFirst(edge.vnode(), to);
 
       to = edge.from();
+      shifted.add(to);
     }
   }
 

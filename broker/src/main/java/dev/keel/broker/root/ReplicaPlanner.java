@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Replicas on disks that no longer serve are replaced.
  *   <li>Once that is done, the root is given its proper size, replicas that share a zone are
  *       parted, and shares of vnodes are evened out.
- *   <li>Once nothing moves, so are leaderships, one at a time.
+ *   <li>Once nothing moves, so are leaderships, one for each broker at a time.
  * </ol>
  *
  * <p>Every move keeps the {@link ZoneRule}, so the replicas of a lost zone wait for its return. A
@@ -67,7 +67,7 @@ final class ReplicaPlanner {
       plan.groups().forEach(planner::spreadOverZones);
       planner.balanceReplicas();
       if (plan.groups().stream().allMatch(group -> plan.replicaSet(group).move() == null)) {
-        new LeaderBalancer(plan).balanceOne();
+        new LeaderBalancer(plan).balance();
       }
     }
     return plan.map();

@@ -15,10 +15,12 @@ import java.util.Set;
 /** Periodically reports the load of the busy segments written here to their vnodes. */
 final class LoadReporter {
   private final DataContext context;
+  private final LoadShedder shedder;
   private final Set<SegmentWriter> used = new LinkedHashSet<>();
   private long lastReportNanos;
 
-  LoadReporter(DataContext context) {
+  LoadReporter(DataContext context, LoadShedder shedder) {
+    this.shedder = shedder;
     this.context = context;
     this.lastReportNanos = context.loop().nanoTime();
     context.loop().every(SegmentLoad.REPORT_PERIOD, this::report);
@@ -34,6 +36,7 @@ final class LoadReporter {
     Map<VnodeId, List<SegmentLoad>> byVnode = new LinkedHashMap<>();
     for (SegmentWriter writer : used) {
       SegmentLoad load = writer.readMeter(period);
+      shedder.note(load, period);
       if (!load.isQuiet()) {
         byVnode
             .computeIfAbsent(

@@ -209,6 +209,10 @@ final class SegmentWriter implements SegmentTail {
     }
   }
 
+  TopicName topic() {
+    return topic;
+  }
+
   SegmentLoad readMeter(Duration period) {
     return meter.read(topic, segment.id(), period);
   }

@@ -2,6 +2,7 @@ package dev.keel.broker.segment;
 
 import dev.keel.broker.clock.TimestampClock;
 import dev.keel.common.Done;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
@@ -27,6 +28,7 @@ public final class SegmentWriters implements ConnectionPool.Listener {
   private final DataContext context;
   private final Map<SegmentId, SegmentWriter> writing = new LinkedHashMap<>();
   private final Map<DiskId, Replicator> replicators = new HashMap<>();
+  private final LoadShedder shedder;
   private final LoadReporter loads;
   private final AppendAdmission admission;
   private final RepairRateLimiter followerDropLimiter;
@@ -36,7 +38,8 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   public SegmentWriters(DataContext context) {
     this.context = context;
-    this.loads = new LoadReporter(context);
+    this.shedder = new LoadShedder(context, writing);
+    this.loads = new LoadReporter(context, shedder);
     this.admission = new AppendAdmission(context.loop(), context.store()::isOverloaded);
     this.followerDropLimiter = new RepairRateLimiter(context.loop());
     this.announcementTimer = new AnnouncementTimer(context.loop());
@@ -121,6 +124,15 @@ public final class SegmentWriters implements ConnectionPool.Listener {
         writer ->
             writer.segment().id().topic().equals(lowestKept.topic())
                 && writer.segment().id().number() < lowestKept.number());
+  }
+
+  public void update(ClusterView view) {
+    shedder.update(view);
+  }
+
+  /** The load to gossip. */
+  public int writeLoad() {
+    return shedder.announcedLoad();
   }
 
   public boolean isEmpty() {

@@ -132,7 +132,7 @@ final class PlannerFixture {
     for (Broker broker : map.roster()) {
       DiskId disk = broker.disk();
       BrokerCondition condition =
-          new BrokerCondition(false, false, degraded.contains(disk), full.contains(disk), false);
+          new BrokerCondition(false, false, degraded.contains(disk), full.contains(disk), false, 0);
       liveness.put(
           disk,
           new BrokerLiveness(

@@ -9,13 +9,19 @@ package dev.keel.protocol.cluster;
  * @param degraded its process keeps stalling, its disk is slow, or it is in a minority
  * @param full its disk has no free space for more records
  * @param fullForMetadata nor has it any for new topics or groups
+ * @param writeLoad what its writers take in, as {@link WriteLoads} counts it
  */
 public record BrokerCondition(
-    boolean stopping, boolean slow, boolean degraded, boolean full, boolean fullForMetadata) {
+    boolean stopping,
+    boolean slow,
+    boolean degraded,
+    boolean full,
+    boolean fullForMetadata,
+    int writeLoad) {
   public static final BrokerCondition HEALTHY =
-      new BrokerCondition(false, false, false, false, false);
+      new BrokerCondition(false, false, false, false, false, 0);
 
   public BrokerCondition withDegraded(boolean isDegraded) {
-    return new BrokerCondition(stopping, slow, isDegraded, full, fullForMetadata);
+    return new BrokerCondition(stopping, slow, isDegraded, full, fullForMetadata, writeLoad);
   }
 }

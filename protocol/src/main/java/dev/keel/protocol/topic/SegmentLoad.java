@@ -24,6 +24,11 @@ public record SegmentLoad(
         (double) bytesPerSecond / FULL_BYTES_PER_SECOND);
   }
 
+  /** What the segment adds to its writer's {@link dev.keel.protocol.cluster.WriteLoads load}. */
+  public double writeLoad() {
+    return utilization() * FULL_RECORDS_PER_SECOND;
+  }
+
   /** Whether halving the range would help: it is hot, and not merely because of one key. */
   public boolean wantsSplit() {
     return utilization() * (100 - dominance) >= 100;

@@ -79,6 +79,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   @Tag(208)
   record Roll(TopicName topic, SegmentId segment) implements TopicRequest<Done>, BetweenBrokers {}
 
+  /** A {@link Roll} by which a writer sheds load. {@code to} writes the successor, if it is fit. */
+  @Tag(230)
+  record MoveWriter(TopicName topic, SegmentId segment, DiskId to)
+      implements TopicRequest<Done>, BetweenBrokers {}
+
   /**
    * A writer has dropped a follower, and asks for a replacement. The reply is the segment's
    * placement, once that no longer includes the dropped follower.

@@ -91,7 +91,8 @@ public final class HealthMonitor {
             slow.isStalling(),
             degraded.isStalling(),
             data.full(),
-            data.fullForMetadata());
+            data.fullForMetadata(),
+            data.writeLoad());
     if (now.degraded() && !condition.degraded()) {
       LOG.warn(
           "This broker keeps stalling, or its disk is slow, so it asks others to take its work.");

@@ -9,6 +9,7 @@ import dev.keel.broker.topic.placement.ClusterFitness;
 import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.repair.DamagedCopyRepair;
 import dev.keel.broker.topic.repair.FollowerReplacement;
+import dev.keel.broker.topic.repair.IdleSegmentBalancer;
 import dev.keel.broker.topic.repair.OrphanAudit;
 import dev.keel.broker.topic.repair.RemovedDiskCleanup;
 import dev.keel.broker.topic.repair.ReplicaCensus;
@@ -94,6 +95,7 @@ public final class TopicLeader {
   private final OfflineRangeRevival revival;
   private final WriterBalancer writerBalancer;
   private final ReplicaCensus census;
+  private final IdleSegmentBalancer idleBalancer;
   private final SegmentRereplicator rereplicator;
   private final RemovedDiskCleanup removedDiskCleanup;
   private final SurplusCopyRemover surplusCopies;
@@ -130,6 +132,9 @@ public final class TopicLeader {
     this.writerBalancer = new WriterBalancer(context, placer, sealer, followerReplacement);
     this.surplusCopies = new SurplusCopyRemover(context, census);
     this.removedDiskCleanup = new RemovedDiskCleanup(context, census);
+    this.idleBalancer =
+        new IdleSegmentBalancer(
+            context, open::contains, move -> moveWriter(move, Callback.ignore()));
     this.damageRepair =
         new DamagedCopyRepair(
             context,
@@ -225,7 +230,8 @@ public final class TopicLeader {
               revive.id(),
               done,
               topic -> revival.revive(topic, revive.ranges(), revive.replyTo(done)));
-      case Roll roll -> roll(roll, roll.replyTo(done));
+      case Roll roll -> roll(roll, SealReason.WRITER_ASKED, roll.replyTo(done));
+      case TopicRequest.MoveWriter move -> moveWriter(move, move.replyTo(done));
       case ReplaceFollower replaceFollower ->
           followerReplacement.chooseReplacement(replaceFollower, replaceFollower.replyTo(done));
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
@@ -266,7 +272,7 @@ public final class TopicLeader {
 
   private void create(CreateTopic request, Callback<TopicDescription> done) {
     TopicId id = new TopicId(context.loop().random().nextLong());
-    List<Placement> placements = placer.place(request.settings().minRanges(), List.of());
+    List<Placement> placements = placer.place(request.settings().minRanges(), List.of(), List.of());
     context
         .leadership()
         .propose(
@@ -375,7 +381,18 @@ public final class TopicLeader {
         });
   }
 
-  private void roll(Roll request, Callback<Done> done) {
+  private void moveWriter(TopicRequest.MoveWriter request, Callback<Done> done) {
+    placer.preferAfter(request.segment(), request.to());
+    roll(
+        new Roll(request.topic(), request.segment()),
+        SealReason.BALANCE,
+        result -> {
+          placer.endPreference(request.segment());
+          done.complete(result);
+        });
+  }
+
+  private void roll(Roll request, SealReason reason, Callback<Done> done) {
     withTopic(
         request.topic(),
         request.segment().topic(),
@@ -384,8 +401,7 @@ public final class TopicLeader {
             topic
                 .rangeOf(request.segment())
                 .ifPresentOrElse(
-                    range -> sealer.roll(topic, range, SealReason.WRITER_ASKED, done),
-                    () -> done.ok(Done.DONE)));
+                    range -> sealer.roll(topic, range, reason, done), () -> done.ok(Done.DONE)));
   }
 
   private void withTopic(TopicName name, Callback<?> done, Consumer<Topic> action) {
@@ -405,6 +421,7 @@ public final class TopicLeader {
       ClusterFitness clusterFitness = new ClusterFitness(context);
       writerBalancer.runRound(clusterFitness);
       census.whenCurrent(Callback.of(current -> runRepairRound(), resigned -> {}));
+      idleBalancer.runRound(clusterFitness);
       orphans.runRound();
     }
   }

@@ -64,6 +64,7 @@ public final class ClusterFitness {
   /** The best brokers without those that gossip suspects, unless it suspects them all. */
   public List<DiskId> eligibleWriters() {
     List<DiskId> best = best();
+
     List<DiskId> trusted = best.stream().filter(disk -> !view.isSuspected(disk)).toList();
     return trusted.isEmpty() ? best : trusted;
   }

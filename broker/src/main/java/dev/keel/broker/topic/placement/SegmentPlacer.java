@@ -3,15 +3,20 @@ package dev.keel.broker.topic.placement;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.WriteLoads;
 import dev.keel.protocol.segment.Placement;
+import dev.keel.protocol.segment.SegmentId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -25,26 +30,50 @@ public final class SegmentPlacer {
   /** About how many of this vnode's active segments each broker writes. */
   private Map<DiskId, Integer> segmentsByWriter;
 
+  private final Map<SegmentId, DiskId> preferredAfter = new HashMap<>();
+
   public SegmentPlacer(TopicContext context) {
     this.context = context;
     this.segmentsByWriter = countByWriter(context.topics().ranges());
   }
 
-  /** Places {@code count} segments, preferring writers that have the fewest of {@code siblings}. */
-  public List<Placement> place(int count, Collection<Placement> siblings) {
+  /** Names the writer of a segment's successor, until {@link #endPreference}. */
+  public void preferAfter(SegmentId segment, DiskId writer) {
+    preferredAfter.put(segment, writer);
+  }
+
+  public void endPreference(SegmentId segment) {
+    preferredAfter.remove(segment);
+  }
+
+  /**
+   * Places {@code count} segments. It prefers writers that have the fewest of {@code siblings},
+   * then those that are not overloaded, and then those that have the fewest of this vnode's
+   * segments.
+   *
+   * @param predecessors the segments that these follow
+   */
+  public List<Placement> place(
+      int count, List<SegmentId> predecessors, Collection<Placement> siblings) {
     ClusterFitness clusterFitness = new ClusterFitness(context);
     List<DiskId> writers = new ArrayList<>(clusterFitness.eligibleWriters());
     FollowerSelector followers = new FollowerSelector(clusterFitness);
     Collections.shuffle(writers, context.loop().random());
     Map<DiskId, Integer> inTopic = new HashMap<>();
     siblings.forEach(placement -> inTopic.merge(placement.writer(), 1, Integer::sum));
+    WriteLoads loads = WriteLoads.in(context.view().get());
+    Set<DiskId> preferred = new HashSet<>();
+    predecessors.stream().map(preferredAfter::get).filter(Objects::nonNull).forEach(preferred::add);
     Comparator<DiskId> leastUsed =
-        Comparator.<DiskId, Integer>comparing(disk -> inTopic.getOrDefault(disk, 0))
-            .thenComparingInt(this::writtenBy);
+        Comparator.<DiskId, Boolean>comparing(disk -> !preferred.contains(disk))
+            .thenComparingInt(disk -> inTopic.getOrDefault(disk, 0))
+            .thenComparing(loads::isOverloaded)
+            .thenComparingInt(disk -> segmentsByWriter.getOrDefault(disk, 0));
 
     List<Placement> placements = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       DiskId writer = Collections.min(writers, leastUsed);
+      preferred.remove(writer);
       inTopic.merge(writer, 1, Integer::sum);
       segmentsByWriter.merge(writer, 1, Integer::sum);
       placements.add(
@@ -62,10 +91,6 @@ public final class SegmentPlacer {
   /** Recounts each broker's active segments, since {@link #place} only ever adds to the counts. */
   public void recount() {
     segmentsByWriter = countByWriter(context.topics().ranges());
-  }
-
-  public int writtenBy(DiskId disk) {
-    return segmentsByWriter.getOrDefault(disk, 0);
   }
 
   public static Map<DiskId, Integer> countByWriter(Stream<ActiveRange> ranges) {

@@ -16,8 +16,6 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -27,8 +25,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves writers off unfit or overloaded brokers by rolling their active segments. Nothing is
- * copied: the successor is simply placed afresh.
+ * Moves writers off unfit brokers by rolling their active segments. Nothing is copied: the
+ * successor is simply placed afresh.
  *
  * <ul>
  *   <li>A writer that is stopping, degraded or full still has clients, so its segments move as fast
@@ -36,13 +34,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>A dead writer's segments fail over as clients ask for them. The rest move slowly, so as not
  *       to delay those failovers.
  *   <li>An unfit follower is left to {@link FollowerReplacement}, which clients do not notice.
- *   <li>Once the cluster is stable, a new or returned broker gets its share of writers.
  * </ul>
  */
 public final class WriterBalancer {
   private static final int MAX_URGENT_IN_FLIGHT = 16;
   private static final int MAX_BACKGROUND_PER_ROUND = 10;
-  private static final int STABLE_ROUNDS_BEFORE_BALANCING = 30;
 
   private record Move(Topic topic, ActiveRange range) {
     Placement placement() {
@@ -59,8 +55,7 @@ public final class WriterBalancer {
   private final FollowerReplacement followerReplacement;
   private final Deque<Move> urgent = new ArrayDeque<>();
   private int urgentInFlight;
-  private List<DiskId> lastBest = List.of();
-  private int stableRounds;
+
   private @Nullable CleanScan cleanScan;
 
   public WriterBalancer(
@@ -76,15 +71,10 @@ public final class WriterBalancer {
 
   /** Scans every range, but only if a topic or a broker has changed since the last clean scan. */
   public void runRound(ClusterFitness clusterFitness) {
-    if (cleanScan != null
-        && cleanScan.revision() == context.topics().revision()
-        && clusterFitness.isSameAs(cleanScan.clusterFitness())) {
-      stableRounds++;
-    } else {
+    if (cleanScan == null
+        || cleanScan.revision() != context.topics().revision()
+        || !clusterFitness.isSameAs(cleanScan.clusterFitness())) {
       scan(clusterFitness);
-    }
-    if (stableRounds >= STABLE_ROUNDS_BEFORE_BALANCING) {
-      balance(lastBest);
     }
   }
 
@@ -112,11 +102,8 @@ public final class WriterBalancer {
       }
     }
 
-    List<DiskId> best = clusterFitness.best();
-    boolean stable =
-        urgent.isEmpty() && background.isEmpty() && drops.isEmpty() && best.equals(lastBest);
-    stableRounds = stable ? stableRounds + 1 : 0;
-    lastBest = best;
+    boolean stable = urgent.isEmpty() && background.isEmpty() && drops.isEmpty();
+
     cleanScan = stable ? new CleanScan(context.topics().revision(), clusterFitness) : null;
 
     placer.recount();
@@ -139,27 +126,6 @@ public final class WriterBalancer {
             context.loop().execute(this::startUrgentMoves);
           });
     }
-  }
-
-  /**
-   * Moves one segment a round, and only across a wide gap, so that normal variation moves nothing.
-   */
-  private void balance(List<DiskId> brokers) {
-    DiskId busiest = Collections.max(brokers, Comparator.comparingInt(placer::writtenBy));
-    DiskId idlest = Collections.min(brokers, Comparator.comparingInt(placer::writtenBy));
-    if (placer.writtenBy(busiest) > placer.writtenBy(idlest) * 3 / 2 + 1) {
-      movableSegments()
-          .filter(move -> move.range().writer().equals(busiest))
-          .filter(move -> writesMore(move.topic(), busiest, idlest))
-          .findFirst()
-          .ifPresent(move -> roll(move, SealReason.BALANCE, Callback.ignore()));
-    }
-  }
-
-  /** Otherwise the successor would stay where it is, to keep the topic's own ranges apart. */
-  private static boolean writesMore(Topic topic, DiskId one, DiskId other) {
-    Map<DiskId, Integer> written = SegmentPlacer.countByWriter(topic.ranges().stream());
-    return written.getOrDefault(one, 0) > written.getOrDefault(other, 0);
   }
 
   private Stream<Move> movableSegments() {

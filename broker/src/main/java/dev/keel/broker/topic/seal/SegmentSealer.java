@@ -218,7 +218,8 @@ public final class SegmentSealer {
 
   private void commit(SealJob sealJob, List<CopySummary> ends, Callback<Done> done) {
     List<Placement> placements =
-        placer.place(sealJob.plan.successors().size(), placementsAfterSeals(sealJob.topic));
+        placer.place(
+            sealJob.plan.successors().size(), sealJob.ids(), placementsAfterSeals(sealJob.topic));
     finishing.put(sealJob, placements);
     // Nothing follows a deletion, and the copy summaries of all a topic's ranges may not fit in a
     // Raft entry.
