@@ -155,3 +155,4 @@
 | The checker excused a start from a time that passed over a record whenever a later record had a far lower timestamp, even with no clock fault, and even if the lower timestamp was the wrong one. | It was written for timestamps from the future, and tested only with those. | The excuse needs a clock fault before the record was stored, or two wrong clocks at once. | `StartsTest` |
 | A voter with a slow disk, always a second behind, kept its vnode under-replicated for ever. | The status waited half a second for it, and in the one story with such a disk it sometimes got there. | It counts if its lag is as bounded as a learner's must be for promotion. | `VnodeRepairTest` |
 | In a cluster of over 97 brokers, one whose sample wrongly showed a minority refused everything until the partition healed, since it counted again only when a missing broker answered. | No story had a partition large enough to be sampled and nearly even. | It samples again while gossip holds half of the roster alive. When a side of 70 in 200 grows to 101, its last broker still takes 9 to 12 s to serve again. | `MinorityDetectorTest` |
+| As a zone failed, new segments left their copysets for brokers of that zone that had not yet been noticed to be down. | It needs a leader that has a connection to a writer's partners, and none to the next broker of their zone. | A follower that is merely down is no reason to leave a copyset. | `ZoneTest` |

@@ -44,4 +44,18 @@ public interface Admin {
 
   /** Doubles the vnodes, and gives their new number. After a failure, some may have been split. */
   CompletableFuture<Integer> splitAllVnodes();
+
+  /**
+   * Has a broker hand all its replicas and leaderships to others. The drain goes on after the
+   * future completes. It fails with {@code CONFLICT} if the replicas would have nowhere to go.
+   */
+  CompletableFuture<DrainProgress> drainBroker(String broker);
+
+  /** Drains a broker, running or not, and then takes it off the roster. */
+  CompletableFuture<DrainProgress> removeBroker(String broker);
+
+  /** Lets a broker that is draining or drained take work again. */
+  CompletableFuture<DrainProgress> cancelDrain(String broker);
+
+  CompletableFuture<DrainProgress> describeDrain(String broker);
 }

@@ -15,7 +15,9 @@ import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.wire.ClusterRequest;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +98,26 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
       done.fail(notLeader());
     } else {
       propose(map, new RootCommand.RaiseFeatureLevel(level), done);
+    }
+  }
+
+  void readMap(Callback<ClusterMap> done) {
+    ClusterMap saved = mapStore.current();
+    if (saved == null || leadership == null) {
+      done.fail(notLeader());
+    } else {
+      // Until something has been committed, the saved map is the initial one.
+      leadership.readIndex(
+          done.delegateFailure(term -> done.ok(Objects.requireNonNullElse(state.map(), saved))));
+    }
+  }
+
+  void setDeparture(ClusterRequest.SetDeparture order, Callback<ClusterMap> done) {
+    ClusterMap saved = mapStore.current();
+    if (saved == null) {
+      done.fail(notLeader());
+    } else {
+      propose(saved, new RootCommand.OrderDeparture(order), done);
     }
   }
 

@@ -262,6 +262,8 @@ public final class Membership {
       case ClusterRequest.RaiseFeatureLevel raise ->
           mapWriter.raiseFeatureLevel(raise.level(), raise.replyTo(done));
       case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
+      case ClusterRequest.ReadMap read -> mapWriter.readMap(read.replyTo(done));
+      case ClusterRequest.SetDeparture order -> mapWriter.setDeparture(order, order.replyTo(done));
       case Ping ping -> ping.replyTo(done).complete(gossipMessenger.answerPing(ping.gossip()));
       case Exchange exchange ->
           exchange.replyTo(done).complete(gossipMessenger.answerExchange(exchange.gossip()));

@@ -18,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The next map's replica sets while they are being planned, and each broker's resulting load. */
@@ -28,7 +27,10 @@ final class ReplicaPlan {
   private final Map<VnodeId, ReplicaSet> replicaSets;
   private final int rootSize;
 
-  /** For each serving disk, in the roster's order, its vnodes once all moves have been made. */
+  /**
+   * For each serving disk that is not draining, in the roster's order, its vnodes once all moves
+   * have been made.
+   */
   private final Map<DiskId, Set<VnodeId>> shares = new LinkedHashMap<>();
 
   private final Map<DiskId, Integer> incomingMoves = new HashMap<>();
@@ -37,11 +39,12 @@ final class ReplicaPlan {
     this.map = map;
     this.view = view;
     this.replicaSets = map.replicaSets();
-    map.serving().forEach(broker -> shares.put(broker.disk(), new LinkedHashSet<>()));
-    this.rootSize =
-        map.zoneRule()
-            .selectRoot(Stream.concat(shares.keySet().stream(), map.awaited().stream()).toList())
-            .size();
+    List<DiskId> staying = map.staying();
+    staying.stream()
+        .filter(map::isServing)
+        .forEach(disk -> shares.put(disk, new LinkedHashSet<>()));
+    this.rootSize = map.zoneRule().selectRoot(staying).size();
+
     replicaSets.replaceAll(this::withoutStalledMove);
     replicaSets.keySet().forEach(this::count);
   }
@@ -95,6 +98,10 @@ final class ReplicaPlan {
   boolean isLastResort(DiskId disk) {
     BrokerLiveness seen = view.liveness().get(disk);
     return seen != null && seen.up() && !seen.condition().stopping() && isServing(disk);
+  }
+
+  boolean isUp(DiskId disk) {
+    return view.isUp(disk);
   }
 
   boolean isFull(DiskId disk) {

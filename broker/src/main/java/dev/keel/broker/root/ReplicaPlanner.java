@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A move to a broker that has gone, or is no longer fit, is called off.
- *   <li>Replicas on disks that no longer serve are replaced.
+ *   <li>Replicas on disks that no longer serve, and then on those that are draining, are replaced.
  *   <li>Once that is done, the root is given its proper size, replicas that share a zone are
  *       parted, and shares of vnodes are evened out.
  *   <li>Once nothing moves, so are leaderships, one for each broker at a time.
@@ -77,7 +77,10 @@ final class ReplicaPlanner {
   private boolean repair(VnodeId group) {
     ReplicaSet replicaSet = plan.replicaSet(group);
     DiskId gone =
-        replicaSet.disks().stream().filter(disk -> !plan.isServing(disk)).findFirst().orElse(null);
+        replicaSet.disks().stream()
+            .filter(disk -> !plan.isServing(disk))
+            .min(Comparator.comparing(plan::isUp))
+            .orElse(null);
     if (gone == null || !plan.hasMajority(group)) {
       return false;
     }

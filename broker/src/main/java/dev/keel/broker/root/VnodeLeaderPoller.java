@@ -1,6 +1,8 @@
 package dev.keel.broker.root;
 
+import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
@@ -22,7 +24,7 @@ import java.util.Set;
 
 /**
  * Sends the controller's replica moves to the groups' leaders, and polls them for finished moves
- * and for lost brokers that no segment still needs.
+ * and for lost or removed brokers that no segment still needs.
  */
 final class VnodeLeaderPoller {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -55,12 +57,17 @@ final class VnodeLeaderPoller {
   }
 
   /**
-   * Asks every vnode whether it still needs the lost brokers that no longer hold a Raft replica.
+   * Asks every vnode whether it still needs the lost or removed brokers that no longer hold a Raft
+   * replica.
    */
   void pollLostBrokers(ClusterMap map) {
     Set<DiskId> kept = new HashSet<>(map.awaited());
     map.replicaSets().values().forEach(set -> set.hosts().forEach(host -> kept.add(host.disk())));
-    List<DiskId> idle = map.lost().stream().filter(disk -> !kept.contains(disk)).toList();
+    List<DiskId> idle =
+        map.roster().stream()
+            .map(Broker::disk)
+            .filter(disk -> mayBeDropped(disk, map) && !kept.contains(disk))
+            .toList();
 
     if (idle.isEmpty() || inspecting) {
       return;
@@ -104,9 +111,13 @@ final class VnodeLeaderPoller {
   /** Enough must stay for a new segment to name all its replicas, even if some are lost. */
   private List<DiskId> droppedFrom(ClusterMap map) {
     return unneeded.disks().stream()
-        .filter(map::isLost)
+        .filter(disk -> mayBeDropped(disk, map))
         .limit(map.roster().size() - ZoneRule.REPLICAS)
         .toList();
+  }
+
+  private static boolean mayBeDropped(DiskId disk, ClusterMap map) {
+    return map.isLost(disk) || map.departures().get(disk) == Departure.REMOVE;
   }
 
   private void requestMove(VnodeId group, ReplicaMove move) {
@@ -125,6 +136,10 @@ final class VnodeLeaderPoller {
 
   private static boolean noVnodeNeeds(DiskId disk, ClusterMap map, List<VnodeStatus> vnodes) {
     return vnodes.stream()
-        .allMatch(vnode -> vnode.epoch() == map.epoch() && !vnode.missingDisks().contains(disk));
+        .allMatch(
+            vnode ->
+                vnode.epoch() == map.epoch()
+                    && !vnode.missingDisks().contains(disk)
+                    && !vnode.segmentsToDrain().containsKey(disk));
   }
 }

@@ -32,6 +32,7 @@ import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.protocol.wire.VnodeRequest.ReportLoad;
 import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
 import dev.keel.protocol.wire.VnodeStatus;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -201,11 +202,12 @@ final class VnodeLeader {
         topics.all().size(),
         groups.all().size(),
         replicationStatus.underReplicated(),
-        replicationStatus.lostDisks(),
+        List.copyOf(replicationStatus.lostDisks().keySet()),
         context.view().get().map().epoch(),
         whole,
         topicLeader.offlineTopics(),
-        topicLeader.suspectOrphans());
+        topicLeader.suspectOrphans(),
+        topicLeader.segmentsToDrain());
   }
 
   private <R> void read(Callback<R> done, Supplier<R> answer) {

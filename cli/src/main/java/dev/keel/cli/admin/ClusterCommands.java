@@ -6,7 +6,9 @@ import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
+import dev.keel.client.DrainProgress;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.client.internal.admin.BrokerDrains;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.gateway.json.ClusterJson;
@@ -15,13 +17,16 @@ import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code keel cluster}. */
 @Command(
     name = "cluster",
-    description = "Form the cluster, and see how it is.",
+    description = "Form the cluster, see how it is, and change it.",
     footer = "  keel cluster status")
 public final class ClusterCommands {
+  private static final String BROKER_HELP = "Its name, as keel cluster status shows it.";
+
   @Mixin ServerOption server;
   @Mixin ResultPrinter output;
 
@@ -92,6 +97,36 @@ public final class ClusterCommands {
   void upgrade() {
     int level = server.ask(ClusterAdmin::upgradeCluster);
     output.print(Map.of("featureLevel", level), "The cluster is at feature level " + level + ".");
+  }
+
+  @Command(
+      description =
+          "Move all of a broker's replicas to others, and show the progress. The drain goes on if this is interrupted.",
+      footer = "  keel cluster drain gamma:7400")
+  void drain(
+      @Parameters(paramLabel = "BROKER", description = BROKER_HELP) String broker,
+      @Option(names = "--cancel", description = "Let the broker take work again.") boolean cancel) {
+    try (InternalClient client = server.connect()) {
+      BrokerDrains drains = client.clusterAdmin().drains();
+      DrainWatch watch = new DrainWatch(drains, output);
+      if (cancel) {
+        watch.show(drains.cancel(broker).join());
+      } else {
+        watch.follow(drains.drain(broker).join(), DrainProgress.State.DRAINED);
+      }
+    }
+  }
+
+  @Command(
+      description =
+          "Drain a broker, running or not, and take it off the roster. Stop it afterwards.",
+      footer = "  keel cluster remove gamma:7400")
+  void remove(@Parameters(paramLabel = "BROKER", description = BROKER_HELP) String broker) {
+    try (InternalClient client = server.connect()) {
+      BrokerDrains drains = client.clusterAdmin().drains();
+      new DrainWatch(drains, output)
+          .follow(drains.remove(broker).join(), DrainProgress.State.ABSENT);
+    }
   }
 
   private void show(ClusterStatus status) {

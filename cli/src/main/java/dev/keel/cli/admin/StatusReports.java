@@ -51,7 +51,9 @@ final class StatusReports {
         new TextTable().row("BROKER", "STATE", "ADDRESS", "HTTP", "VNODES LED", "ZONE");
     for (ClusterJson.BrokerJson broker : ClusterJson.of(status).brokers()) {
       String http = Objects.toString(broker.http(), "-");
-      String state = broker.up() ? "up" : broker.lost() ? "lost" : "down";
+      String state =
+          (broker.up() ? "up" : broker.lost() ? "lost" : "down")
+              + (broker.draining() ? ", draining" : "");
       brokers.row(
           broker.id(),
           state,

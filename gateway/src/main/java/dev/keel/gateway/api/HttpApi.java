@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 public final class HttpApi {
   private static final String TOPIC = "/v1/topics/{topic}";
   private static final String GROUP = "/v1/groups/{group}";
+  private static final String BROKER = "/v1/brokers/{broker}";
   private static final String MEMBER = GROUP + "/members/{member}";
 
   private HttpApi() {}
@@ -31,6 +32,7 @@ public final class HttpApi {
     PublishEndpoint publishEndpoint = new PublishEndpoint(client, thread);
     ReadEndpoint readEndpoint = new ReadEndpoint(client);
     GroupAdminEndpoints groups = new GroupAdminEndpoints(client.clusterAdmin());
+    BrokerEndpoints brokers = new BrokerEndpoints(client.clusterAdmin().drains());
     MemberEndpoints members = new MemberEndpoints(client.groupCalls());
     ClusterEndpoints cluster = new ClusterEndpoints(client.clusterAdmin());
     return indexed(
@@ -55,6 +57,10 @@ public final class HttpApi {
             withBody("POST", MEMBER + "/fetch", members::fetch),
             refuseInMinority(inMinority, withBody("POST", MEMBER + "/commit", members::commit)),
             withoutFields("DELETE", MEMBER, members::leave),
+            withoutFields("POST", BROKER + "/drain", brokers::drain),
+            withoutFields("GET", BROKER + "/drain", brokers::describeDrain),
+            withoutFields("DELETE", BROKER + "/drain", brokers::cancelDrain),
+            withoutFields("DELETE", BROKER, brokers::remove),
             withoutFields("GET", "/v1/cluster", request -> cluster.describe()),
             refuseInMinority(
                 inMinority, withBody("POST", "/v1/cluster/split-vnode", cluster::splitVnode)),

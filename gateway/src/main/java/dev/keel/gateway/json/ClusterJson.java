@@ -48,6 +48,7 @@ public record ClusterJson(
       @Nullable String http,
       boolean up,
       boolean lost,
+      boolean draining,
       long leads,
       int highestFeatureLevel) {
     static BrokerJson of(Broker broker, ClusterStatus status) {
@@ -63,6 +64,7 @@ public record ClusterJson(
               .orElse(null),
           view.isUp(disk),
           !view.map().isServing(disk),
+          view.map().isDraining(disk),
           status.vnodes().stream().filter(vnode -> vnode.leader().leader().equals(disk)).count(),
           broker.featureLevels().highest());
     }

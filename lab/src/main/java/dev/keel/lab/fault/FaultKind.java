@@ -24,6 +24,8 @@ public enum FaultKind {
   /** A broker and its disk are gone for good. */
   LOST_BROKER,
   NEW_BROKER,
+  /** A broker is drained, and then either removed or put back to work. */
+  DRAIN,
 
   /** SIGSTOP, and later SIGCONT. */
   PAUSE,

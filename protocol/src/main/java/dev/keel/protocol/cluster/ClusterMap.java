@@ -1,5 +1,6 @@
 package dev.keel.protocol.cluster;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's roster and vnode placement, which the root Raft group replicates. Every broker
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
  * @param lost the roster's disks that have been down for too long, until they return
  * @param featureLevel a broker writes nothing that a build of this level could not read. It only
  *     rises, when an operator asks
+ * @param departures the roster's disks that an operator is draining
  */
 public record ClusterMap(
     ClusterId id,
@@ -26,7 +29,8 @@ public record ClusterMap(
     ReplicaSet root,
     Ring ring,
     List<DiskId> lost,
-    int featureLevel) {
+    int featureLevel,
+    Map<DiskId, Departure> departures) {
   public static final int DEFAULT_MAX_RECORD_BYTES = 1 << 20;
 
   /**
@@ -41,6 +45,24 @@ public record ClusterMap(
 
   public Optional<Broker> broker(DiskId disk) {
     return Optional.ofNullable(Roster.of(roster).find(disk));
+  }
+
+  public Optional<Broker> brokerNamed(BrokerId name) {
+    return roster.stream().filter(broker -> broker.id().equals(name)).findFirst();
+  }
+
+  /** A draining broker serves what it has, but is given nothing new. */
+  public boolean isDraining(DiskId disk) {
+    return departures.containsKey(disk);
+  }
+
+  /**
+   * The disks that may keep replicas: those that serve or are {@link #awaited}, unless draining.
+   */
+  public List<DiskId> staying() {
+    return Stream.concat(serving().stream().map(Broker::disk), awaited().stream())
+        .filter(disk -> !isDraining(disk))
+        .toList();
   }
 
   public boolean isLost(DiskId disk) {
@@ -130,25 +152,40 @@ public record ClusterMap(
         changed.getOrDefault(VnodeId.ROOT, root),
         new Ring(vnodes),
         lost,
-        featureLevel);
+        featureLevel,
+        departures);
   }
 
-  /** A disk that leaves the roster leaves the list of the lost with it. */
+  /** A disk that leaves the roster is no longer lost or departing. */
   public ClusterMap withRoster(List<Broker> brokers) {
     List<DiskId> stillLost = brokers.stream().map(Broker::disk).filter(this::isLost).toList();
-    return new ClusterMap(id, epoch, maxRecordBytes, brokers, root, ring, stillLost, featureLevel);
+    Roster next = Roster.of(brokers);
+    Map<DiskId, Departure> stillDeparting = new LinkedHashMap<>(departures);
+    stillDeparting.keySet().removeIf(disk -> next.find(disk) == null);
+    return new ClusterMap(
+        id,
+        epoch,
+        maxRecordBytes,
+        next,
+        root,
+        ring,
+        stillLost,
+        featureLevel,
+        Collections.unmodifiableMap(stillDeparting));
   }
 
   public ClusterMap withRing(Ring changed) {
-    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, changed, lost, featureLevel);
+    return new ClusterMap(
+        id, epoch, maxRecordBytes, roster, root, changed, lost, featureLevel, departures);
   }
 
   public ClusterMap withLost(List<DiskId> disks) {
-    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, ring, disks, featureLevel);
+    return new ClusterMap(
+        id, epoch, maxRecordBytes, roster, root, ring, disks, featureLevel, departures);
   }
 
   public ClusterMap withFeatureLevel(int level) {
-    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, ring, lost, level);
+    return new ClusterMap(id, epoch, maxRecordBytes, roster, root, ring, lost, level, departures);
   }
 
   /** The highest feature level that every serving broker can speak. */
@@ -159,7 +196,24 @@ public record ClusterMap(
         .orElse(featureLevel);
   }
 
+  /** A null {@code departure} cancels one. */
+  public ClusterMap withDeparture(DiskId disk, @Nullable Departure departure) {
+    Map<DiskId, Departure> next = new LinkedHashMap<>(departures);
+    next.compute(disk, (same, old) -> departure);
+    return new ClusterMap(
+        id,
+        epoch,
+        maxRecordBytes,
+        roster,
+        root,
+        ring,
+        lost,
+        featureLevel,
+        Collections.unmodifiableMap(next));
+  }
+
   public ClusterMap inNextEpoch() {
-    return new ClusterMap(id, epoch + 1, maxRecordBytes, roster, root, ring, lost, featureLevel);
+    return new ClusterMap(
+        id, epoch + 1, maxRecordBytes, roster, root, ring, lost, featureLevel, departures);
   }
 }

@@ -24,13 +24,14 @@ public record ClusterView(
     return seen != null && seen.up();
   }
 
-  /** Whether a broker should be given work: it is up, and neither stopping nor degraded. */
+  /** Whether a broker should be given work: it is up, and not stopping, degraded or draining. */
   public boolean isFit(DiskId disk) {
     BrokerLiveness seen = liveness.get(disk);
     return seen != null
         && seen.up()
         && !seen.condition().stopping()
-        && !seen.condition().degraded();
+        && !seen.condition().degraded()
+        && !map.isDraining(disk);
   }
 
   public boolean isSuspected(DiskId disk) {

@@ -8,11 +8,13 @@ import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.Routes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Requests about the cluster itself. */
 public sealed interface ClusterRequest<R> extends Request<R> {
@@ -86,4 +88,17 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   /** Asks the root's leader to raise the feature level to at least {@code level}. */
   @Tag(530)
   record RaiseFeatureLevel(int level) implements ClusterRequest<ClusterMap> {}
+
+  /** Asks the root's leader for the latest map, after a ReadIndex round. */
+  @Tag(540)
+  record ReadMap() implements ClusterRequest<ClusterMap> {}
+
+  /**
+   * Asks the root's leader to drain or remove a broker, or with no departure, to stop doing so.
+   * Nothing changes unless the map still has that {@code epoch}, so a late resend cannot undo a
+   * later order.
+   */
+  @Tag(541)
+  record SetDeparture(DiskId disk, @Nullable Departure departure, long epoch)
+      implements ClusterRequest<ClusterMap> {}
 }

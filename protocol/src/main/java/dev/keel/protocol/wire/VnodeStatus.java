@@ -4,6 +4,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A vnode's health, as its leader reports it.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param votersCaughtUp whether every voter has answered since the question came, and is caught up
  * @param offlineTopics those with a range that has lost a majority of its replicas
  * @param orphanedTails those that may have been acknowledged
+ * @param segmentsToDrain for each draining disk that is still needed, by how many segments
  */
 public record VnodeStatus(
     LeaderHint leader,
@@ -24,4 +26,5 @@ public record VnodeStatus(
     long epoch,
     boolean votersCaughtUp,
     List<String> offlineTopics,
-    List<OrphanedTail> orphanedTails) {}
+    List<OrphanedTail> orphanedTails,
+    Map<DiskId, Integer> segmentsToDrain) {}

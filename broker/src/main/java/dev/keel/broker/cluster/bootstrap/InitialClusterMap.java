@@ -15,6 +15,7 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.ZoneRule;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -51,7 +52,8 @@ public final class InitialClusterMap {
         ReplicaSet.initial(root),
         new Ring(ring),
         List.of(),
-        roster.stream().mapToInt(broker -> broker.featureLevels().highest()).min().orElseThrow());
+        roster.stream().mapToInt(broker -> broker.featureLevels().highest()).min().orElseThrow(),
+        Map.of());
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.wire.ClusterRequest;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the root group's state. Each answers with the map as it then stands. */
@@ -33,4 +34,8 @@ public sealed interface RootCommand {
   /** Raises the feature level to at least {@code level}, if every serving broker can speak that. */
   @Tag(10)
   record RaiseFeatureLevel(int level) implements RootCommand {}
+
+  /** An operator's order to drain or remove a broker, or to stop doing so. */
+  @Tag(4)
+  record OrderDeparture(ClusterRequest.SetDeparture order) implements RootCommand {}
 }

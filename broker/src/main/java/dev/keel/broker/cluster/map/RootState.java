@@ -9,9 +9,11 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Term;
+import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.wire.ClusterRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -36,6 +38,7 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
       case RootCommand.RegisterBroker(var broker, var replaces) ->
           register(initializedMap(), broker, replaces);
       case RootCommand.RaiseFeatureLevel(int level) -> raiseFeatureLevel(initializedMap(), level);
+      case RootCommand.OrderDeparture(var order) -> setDeparture(initializedMap(), order);
       case RootCommand.ReplaceMap(var next) ->
           next.epoch() == initializedMap().epoch() + 1
               ? setMap(next)
@@ -71,6 +74,20 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
             .toList();
 
     return setMap(old.withRoster(roster).inNextEpoch());
+  }
+
+  private Result<ClusterMap> setDeparture(ClusterMap old, ClusterRequest.SetDeparture order) {
+    ClusterMap next = old.withDeparture(order.disk(), order.departure());
+    if (order.epoch() != old.epoch() || old.broker(order.disk()).isEmpty() || next.equals(old)) {
+      return Result.ok(old);
+    }
+    if (!old.isDraining(order.disk())
+        && next.zoneRule().countSpread(next.staying().stream()) < ZoneRule.REPLICAS) {
+      return Result.refused(
+          ErrorCode.CONFLICT,
+          "Its replicas would have nowhere to go: first add a broker, in the same zone if it has one.");
+    }
+    return setMap(next.inNextEpoch());
   }
 
   /** The roster's broker with the same id, if it has another disk. */

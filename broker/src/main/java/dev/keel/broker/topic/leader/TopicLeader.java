@@ -69,7 +69,9 @@ import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -202,6 +204,23 @@ public final class TopicLeader {
   /** The orphaned tails that may have been acknowledged. */
   public List<OrphanedTail> suspectOrphans() {
     return orphans.suspects();
+  }
+
+  /**
+   * For each draining disk, how many segments would lack a copy without it, plus its suspect
+   * orphaned tails. Call it only in {@link #replicationStatus}'s callback, when the census is
+   * current.
+   */
+  public Map<DiskId, Integer> segmentsToDrain() {
+    Map<DiskId, Integer> needed = new LinkedHashMap<>();
+    if (!context.map().departures().isEmpty()) {
+      needed.putAll(
+          ReplicationStatus.measure(context.topics(), census, ClusterFitness.afterDrains(context))
+              .lostDisks());
+      orphans.suspects().forEach(tail -> needed.merge(tail.holder(), 1, Integer::sum));
+      needed.keySet().retainAll(context.map().departures().keySet());
+    }
+    return needed;
   }
 
   /** A new leader of a long history answers only once it has counted the segments. */
@@ -428,7 +447,7 @@ public final class TopicLeader {
 
   private void runRepairRound() {
     ClusterFitness clusterFitness = new ClusterFitness(context);
-    rereplicator.runRound(clusterFitness);
+    rereplicator.runRound(ClusterFitness.afterDrains(context));
     removedDiskCleanup.runRound(clusterFitness);
     surplusCopies.runRound(clusterFitness);
   }

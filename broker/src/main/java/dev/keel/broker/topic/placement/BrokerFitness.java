@@ -9,6 +9,7 @@ import dev.keel.protocol.cluster.DiskId;
 public enum BrokerFitness {
   FIT,
   DEGRADED,
+  DRAINING,
   STOPPING,
   FULL,
   DOWN,
@@ -29,6 +30,9 @@ public enum BrokerFitness {
     }
     if (condition.stopping()) {
       return STOPPING;
+    }
+    if (view.map().isDraining(disk)) {
+      return DRAINING;
     }
     return condition.degraded() ? DEGRADED : FIT;
   }

@@ -23,6 +23,16 @@ public final class ClusterFitness {
   private final Map<DiskId, BrokerFitness> byGossip = new HashMap<>();
   private final Map<DiskId, BrokerFitness> byGossipAndConnection = new LinkedHashMap<>();
 
+  /** As it will be once the draining brokers have gone: they count as lost. */
+  public static ClusterFitness afterDrains(TopicContext context) {
+    ClusterFitness fitness = new ClusterFitness(context);
+    for (DiskId disk : fitness.map().departures().keySet()) {
+      fitness.byGossip.put(disk, BrokerFitness.LOST);
+      fitness.byGossipAndConnection.put(disk, BrokerFitness.LOST);
+    }
+    return fitness;
+  }
+
   public ClusterFitness(TopicContext context) {
     view = context.view().get();
     for (Broker broker : view.map().roster()) {
@@ -83,6 +93,7 @@ public final class ClusterFitness {
   /** Whether no broker's fitness or boot has changed since the {@code earlier} snapshot. */
   public boolean isSameAs(ClusterFitness earlier) {
     return map().roster().equals(earlier.map().roster())
+        && map().departures().equals(earlier.map().departures())
         && byGossip.equals(earlier.byGossip)
         && byGossipAndConnection.equals(earlier.byGossipAndConnection)
         && byGossipAndConnection.keySet().stream()

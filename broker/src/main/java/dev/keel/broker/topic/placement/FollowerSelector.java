@@ -13,9 +13,10 @@ import java.util.stream.Stream;
 
 /**
  * Chooses a writer's followers, under the {@link ZoneRule}. A writer whose own copyset has an unfit
- * broker uses another of its fixed {@link Copysets}. It goes beyond them only if that gives the
- * segment one more replica that is up. If no third zone is up, a broker that is down is named, and
- * its copy is filled when it returns.
+ * broker uses another of its fixed {@link Copysets}. Otherwise it names a broker that is down,
+ * whose copy is filled when it returns. It does not look further for that, since when a zone fails,
+ * the brokers that seem to be up in it are only those not yet noticed. It goes beyond its copysets
+ * only to have a majority up, or to avoid a broker that is lost, full or draining.
  */
 public final class FollowerSelector {
   private final ClusterFitness clusterFitness;
@@ -34,7 +35,7 @@ public final class FollowerSelector {
             copysets.containing(writer),
             Comparator.comparingLong(this::countUnavailable).thenComparingInt(this::unfitness));
     List<DiskId> chosen = fixed;
-    if (countUnavailable(fixed) > 0) {
+    if (countUnavailable(fixed) > 1 || fixed.stream().anyMatch(this::isUnavailableForLong)) {
       List<DiskId> fittest =
           zoneRule.select(
               Stream.concat(Stream.of(writer), fittestFirst(copysets.circleFrom(writer))),
@@ -67,6 +68,9 @@ public final class FollowerSelector {
   private boolean shouldReplace(Placement placement, DiskId follower) {
     BrokerFitness present = clusterFitness.of(follower);
     boolean crowded = !zoneRule.admits(without(placement.replicas(), follower), follower);
+    if (clusterFitness.map().isDraining(follower)) {
+      return !replacementsFor(placement, follower).isEmpty();
+    }
     if (present == BrokerFitness.STOPPING
         || present == BrokerFitness.DOWN
         || (present == BrokerFitness.FIT && !crowded)) {
@@ -82,7 +86,10 @@ public final class FollowerSelector {
     List<DiskId> staying = without(placement.replicas(), out);
     Predicate<DiskId> eligible =
         disk ->
-            !disk.equals(out) && fitness(disk).acceptsAppends() && zoneRule.admits(staying, disk);
+            !disk.equals(out)
+                && fitness(disk).acceptsAppends()
+                && !clusterFitness.map().isDraining(disk)
+                && zoneRule.admits(staying, disk);
     List<DiskId> partners =
         fittestFirst(
                 copysets.containing(placement.writer()).stream()
@@ -97,6 +104,13 @@ public final class FollowerSelector {
 
   private Stream<DiskId> fittestFirst(Stream<DiskId> disks) {
     return disks.sorted(Comparator.comparing(this::fitness));
+  }
+
+  private boolean isUnavailableForLong(DiskId disk) {
+    return switch (fitness(disk)) {
+      case LOST, FULL, DRAINING -> true;
+      case FIT, DEGRADED, STOPPING, DOWN -> false;
+    };
   }
 
   private long countUnavailable(List<DiskId> disks) {

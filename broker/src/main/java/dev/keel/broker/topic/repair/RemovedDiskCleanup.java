@@ -46,8 +46,8 @@ public final class RemovedDiskCleanup {
     lastCheckMillis = now;
 
     ClusterMap map = context.view().get().map();
-    List<DiskId> needed =
-        ReplicationStatus.measure(context.topics(), census, clusterFitness).lostDisks();
+    Set<DiskId> needed =
+        ReplicationStatus.measure(context.topics(), census, clusterFitness).lostDisks().keySet();
     List<DiskId> absent =
         namedDisks().filter(disk -> map.broker(disk).isEmpty() && !needed.contains(disk)).toList();
     absent.stream().filter(absentAtLastCheck::contains).forEach(this::forget);

@@ -20,9 +20,9 @@ import java.util.stream.Stream;
  *
  * @param underReplicated how many segments lack three copies on serving brokers that are up, spread
  *     over the zones
- * @param lostDisks the lost disks among those segments' replicas
+ * @param lostDisks the lost disks among those segments' replicas, and how many each has
  */
-public record ReplicationStatus(int underReplicated, List<DiskId> lostDisks) {
+public record ReplicationStatus(int underReplicated, Map<DiskId, Integer> lostDisks) {
   /** The census must be current. */
   public static ReplicationStatus measure(
       TopicStateMachine topics, ReplicaCensus census, ClusterFitness clusterFitness) {
@@ -54,13 +54,14 @@ public record ReplicationStatus(int underReplicated, List<DiskId> lostDisks) {
                     copy.replicas().stream().filter(disk -> !tasks.hasPendingTask(disk, copy.id())),
                     clusterFitness))
         .forEach(copy -> lacking.merge(copy.replicas(), 1, Integer::sum));
+    Map<DiskId, Integer> lostDisks = new LinkedHashMap<>();
+    lacking.forEach(
+        (replicas, segments) ->
+            replicas.stream()
+                .filter(disk -> clusterFitness.of(disk) == BrokerFitness.LOST)
+                .forEach(disk -> lostDisks.merge(disk, segments, Integer::sum)));
     return new ReplicationStatus(
-        lacking.values().stream().mapToInt(Integer::intValue).sum(),
-        lacking.keySet().stream()
-            .flatMap(List::stream)
-            .filter(disk -> clusterFitness.of(disk) == BrokerFitness.LOST)
-            .distinct()
-            .toList());
+        lacking.values().stream().mapToInt(Integer::intValue).sum(), lostDisks);
   }
 
   /** Only a live writer catches its followers up. */

@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a replica to each sealed segment that has a lost disk, or a full disk with an incomplete
- * copy. It only records a replica task; the {@link ReplicaTaskRunner} runs the task.
+ * Adds a replica to each sealed segment that has a lost or draining disk, or a full disk with an
+ * incomplete copy. It only records a replica task; the {@link ReplicaTaskRunner} runs the task.
  *
  * <p>The new replica keeps the {@link ZoneRule}, so nothing is copied while a whole zone of three
  * is lost.
@@ -144,7 +144,7 @@ public final class SegmentRereplicator {
       scan = scan.isFinished() ? null : scan;
     }
     int before = candidates.size();
-    List<TopicCommand.AddReplicas.Addition> additions = choose(new ClusterFitness(context));
+    List<TopicCommand.AddReplicas.Addition> additions = choose(ClusterFitness.afterDrains(context));
     if (additions.isEmpty()
         && (candidates.size() < before || (scan != null && before < TopicCommand.MAX_SEGMENTS))) {
       pausing = true;

@@ -204,6 +204,10 @@ public final class ClusterAdmin {
                     })));
   }
 
+  public BrokerDrains drains() {
+    return new BrokerDrains(session);
+  }
+
   /** Succeeds too if the topic exists with these very settings. */
   public CompletableFuture<TopicDescription> createTopic(String topic, TopicSettings settings) {
     requireNonNull(topic);

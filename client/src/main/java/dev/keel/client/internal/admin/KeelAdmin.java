@@ -1,6 +1,7 @@
 package dev.keel.client.internal.admin;
 
 import dev.keel.client.Admin;
+import dev.keel.client.DrainProgress;
 import dev.keel.client.GroupInfo;
 import dev.keel.client.TopicInfo;
 import dev.keel.common.Bytes;
@@ -48,6 +49,26 @@ public final class KeelAdmin implements Admin {
   @Override
   public CompletableFuture<TopicInfo> merge(String topic, Bytes key) {
     return admin.merge(topic, key).thenApply(KeelAdmin::topicInfo);
+  }
+
+  @Override
+  public CompletableFuture<DrainProgress> drainBroker(String broker) {
+    return admin.drains().drain(broker);
+  }
+
+  @Override
+  public CompletableFuture<DrainProgress> removeBroker(String broker) {
+    return admin.drains().remove(broker);
+  }
+
+  @Override
+  public CompletableFuture<DrainProgress> cancelDrain(String broker) {
+    return admin.drains().cancel(broker);
+  }
+
+  @Override
+  public CompletableFuture<DrainProgress> describeDrain(String broker) {
+    return admin.drains().describe(broker);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.keel.lab.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.lab.checker.CoverageCase;
+import dev.keel.lab.cluster.simulation.faults.DrainEnd;
 import dev.keel.lab.cluster.simulation.faults.FaultTrigger;
 import dev.keel.lab.cluster.simulation.faults.RandomVnodeSplits;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
@@ -29,6 +30,7 @@ class SimulationTest {
     assertThat(report.breaches()).isEmpty();
     assertThat(report.counts())
         .containsKeys(names("faults", SimFaults.KINDS.toArray(FaultKind[]::new)))
+        .containsKeys(names("drains", DrainEnd.values()))
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
         .containsKeys(names("vnode_splits", RandomVnodeSplits.Moved.values()))
         .containsKeys(names("snapshot", SnapshotCase.values()))

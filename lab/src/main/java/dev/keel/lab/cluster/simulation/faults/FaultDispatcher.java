@@ -20,6 +20,7 @@ final class FaultDispatcher {
   private final DiskDamageLimit diskDamageLimit;
   private final SimDiskFaults disks;
   private final CompoundFaults compoundFaults;
+  private final SimDrains drains;
 
   FaultDispatcher(FaultContext context, QuietPeriod quietPeriod, DiskDamageLimit diskDamageLimit) {
     this.context = context;
@@ -30,15 +31,28 @@ final class FaultDispatcher {
     this.quietPeriod = quietPeriod;
     this.diskDamageLimit = diskDamageLimit;
     this.disks = new SimDiskFaults(context, simCrashFaults, quietPeriod, diskDamageLimit);
+    this.drains = new SimDrains(context, disks, network);
     this.compoundFaults = new CompoundFaults(context, simCrashFaults, network, disks, quietPeriod);
   }
 
   /** Whether a fault would now stay within what Keel promises to survive. */
   boolean permits(FaultKind fault) {
-    boolean addsBroker = fault == FaultKind.NEW_BROKER || fault == FaultKind.LOST_BROKER;
+    boolean addsBroker =
+        fault == FaultKind.NEW_BROKER || fault == FaultKind.LOST_BROKER || fault == FaultKind.DRAIN;
+    boolean takesBroker = fault == FaultKind.LOST_BROKER || fault == FaultKind.DRAIN;
+    boolean partitions =
+        fault == FaultKind.ISOLATE
+            || fault == FaultKind.PARTITION
+            || fault == FaultKind.MAJORITY_OF_REPLICAS_IN_MINORITY;
     return !quietPeriod.holds()
+        && !(takesBroker && drains.isUnderWay())
+        && !(partitions && drains.forbidsPartitions())
         && (!SimFaults.damagesDisk(fault) || diskDamageLimit.isRepaired())
         && (!addsBroker || (disks.hasRoomForNewcomer() && !network.isPartitioned()));
+  }
+
+  boolean isDraining() {
+    return drains.isUnderWay();
   }
 
   /** {@code other} is a second broker, for the faults that take two. */
@@ -74,6 +88,7 @@ final class FaultDispatcher {
       case TRUNCATE -> disks.truncate(victim);
       case LOST_JOURNAL_TAIL -> compoundFaults.loseJournalTail();
       case LOST_BROKER -> disks.destroy(victim);
+      case DRAIN -> drains.begin(victim);
       case NEW_BROKER -> disks.addBroker();
       case PAUSE -> machines.pause(machine);
       case SUSPENSION -> machines.suspend(machine);

@@ -86,16 +86,42 @@ final class SimDiskFaults {
   void destroy(SimBroker victim) {
     diskDamageLimit.begin(victim);
     simCrashFaults.destroy(victim);
-    if (context.brokers().size() < 3 || isZoneShort(victim) || random.oneIn(3)) {
-      admit(context.cluster().addBroker(victim.zone()));
-    }
+    addSuccessorIfNeeded(victim);
     diskDamageLimit.awaitRepair();
   }
 
+  /**
+   * Starts a broker in the zone of one that goes: if too few would be left, and sometimes anyway.
+   */
+  void addSuccessorIfNeeded(SimBroker going) {
+    List<SimBroker> staying =
+        context.brokers().stream().filter(other -> !other.equals(going)).toList();
+    if (staying.size() < 3 || isZoneShort(going, staying) || random.oneIn(3)) {
+      admit(context.cluster().addBroker(going.zone()));
+    }
+  }
+
+  /**
+   * Switches a removed broker off for good. A fault may just have restarted it, and it may then
+   * have joined again, so this counts as the loss of a disk.
+   */
+  void retire(SimBroker removed, Runnable done) {
+    context.when(
+        () -> diskDamageLimit.isRepaired() || context.activeFaults().areOver(),
+        () -> {
+          if (diskDamageLimit.isRepaired()) {
+            diskDamageLimit.begin(removed);
+            simCrashFaults.destroy(removed);
+            diskDamageLimit.awaitRepair();
+          }
+          done.run();
+        });
+  }
+
   /** A zone may have to hold two replicas, and none of its copies is rebuilt in another zone. */
-  private boolean isZoneShort(SimBroker gone) {
+  private boolean isZoneShort(SimBroker gone, List<SimBroker> staying) {
     return gone.zone() != null
-        && context.cluster().zoneOf(gone).stream().filter(context.brokers()::contains).count() < 2;
+        && context.cluster().zoneOf(gone).stream().filter(staying::contains).count() < 2;
   }
 
   boolean hasRoomForNewcomer() {

@@ -25,6 +25,7 @@ public final class SimFaults {
           FaultKind.LOST_JOURNAL_TAIL,
           FaultKind.LOST_BROKER,
           FaultKind.NEW_BROKER,
+          FaultKind.DRAIN,
           FaultKind.PAUSE,
           FaultKind.SUSPENSION,
           FaultKind.STUTTER,

@@ -62,7 +62,10 @@ public final class SimNemesis {
   /** Ends every fault, and says when the last effects of them have passed. */
   public BooleanSupplier endFaults() {
     context.activeFaults().conclude();
-    return () -> context.activeFaults().havePassed() && !quietPeriod.isCalled();
+    return () ->
+        context.activeFaults().havePassed()
+            && !quietPeriod.isCalled()
+            && !faultDispatcher.isDraining();
   }
 
   /** Takes note that the cluster has healed. */
