@@ -22,6 +22,7 @@
     <module>microraft</module>
     <module>broker</module>
     <module>client</module>
+    <module>grpc-api</module>
     <module>gateway</module>
     <module>kafka</module>
     <module>cli</module>
@@ -33,6 +34,8 @@
     <maven.compiler.release>21</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--enable-native-access=ALL-UNNAMED -Dslf4j.internal.verbosity=ERROR</argLine>
+    <grpc.version>1.85.1</grpc.version>
+    <protobuf.version>4.36.2</protobuf.version>
     <kafka.version>4.4.0</kafka.version>
     <unit.forks>1</unit.forks>
     <process.forks>1</process.forks>
@@ -77,6 +80,11 @@
       </dependency>
       <dependency>
         <groupId>dev.keel</groupId>
+        <artifactId>keel-grpc-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.keel</groupId>
         <artifactId>keel-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -94,6 +102,13 @@
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
         <version>4.2.21.Final</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.grpc</groupId>
+        <artifactId>grpc-bom</artifactId>
+        <version>${grpc.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -128,7 +143,7 @@
       <dependency>
         <groupId>com.google.protobuf</groupId>
         <artifactId>protobuf-java</artifactId>
-        <version>4.36.2</version>
+        <version>${protobuf.version}</version>
       </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>

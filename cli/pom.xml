@@ -116,7 +116,7 @@
                   <archives>
                     <zips>
                       <fileset dir="${out}" includes="keel-cli.jar lib/*.jar"
-                               excludes="lib/kafka-* lib/snappy-* lib/hash4j-* lib/netty-codec-compression-* lib/netty-handler-*"/>
+                               excludes="lib/grpc-* lib/guava-* lib/proto-* lib/protobuf-java-util-* lib/kafka-* lib/snappy-* lib/hash4j-* lib/netty-codec-compression-* lib/netty-handler-*"/>
                     </zips>
                   </archives>
                   <regexpmapper from=":([^-:]+)\.class$" to="\1"/>

@@ -8,12 +8,24 @@
   </parent>
 
   <artifactId>keel-gateway</artifactId>
-  <description>The HTTP API, built on the client.</description>
+  <description>The HTTP and gRPC APIs, built on the client.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.keel</groupId>
       <artifactId>keel-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.keel</groupId>
+      <artifactId>keel-grpc-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-netty</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-services</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -1,4 +1,6 @@
-/** The HTTP API that every broker serves. It knows the cluster only through the Java client. */
+/**
+ * The HTTP and gRPC APIs that a broker serves. They know the cluster only through the Java client.
+ */
 @NullMarked
 package dev.keel.gateway;
 

@@ -10,6 +10,7 @@ import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Done;
 import dev.keel.gateway.Gateway;
+import dev.keel.gateway.grpc.GrpcGateway;
 import dev.keel.kafka.KafkaListener;
 import dev.keel.kafka.KafkaListenerSettings;
 import dev.keel.protocol.cluster.Address;
@@ -92,6 +93,9 @@ public final class BrokerCommand implements Runnable {
       description = "HOST:PORT for HTTP. Default: the port after that of --listen.")
   @Nullable Address http;
 
+  @Option(names = "--grpc", paramLabel = "ADDR", description = "HOST:PORT for gRPC. Default: none.")
+  @Nullable Address grpc;
+
   @Mixin KafkaFlags kafka = new KafkaFlags();
 
   @Option(
@@ -141,6 +145,9 @@ public final class BrokerCommand implements Runnable {
     // A new directory takes its broker's id for good, and that id may be made of the address.
     PortCheck.requireFree(at.listen(), "choose another with --listen");
     PortCheck.requireFree(at.http(), "choose another with --http");
+    if (grpc != null) {
+      PortCheck.requireFree(grpc, "choose another with --grpc");
+    }
     Optional<KafkaListenerSettings> kafkaSettings = kafka.settings(at);
 
     CompletableFuture<Done> stop = SignalHandler.watch();
@@ -170,6 +177,9 @@ public final class BrokerCommand implements Runnable {
         client,
         () -> broker.node().inMinority(),
         metrics.route(data, done -> broker.node().sampleMetrics(done)));
+    if (grpc != null) {
+      GrpcGateway.start(grpc, client, () -> broker.node().inMinority());
+    }
     LOG.info(
         "Broker {} {} {}, with HTTP at {}. It runs Keel {}.",
         name,

@@ -38,6 +38,7 @@ final class BrokerProcess {
         process.pid(),
         layout.address(index).toString(),
         layout.http(index).toString(),
+        layout.grpc(index).toString(),
         layout.kafka(index).toString(),
         layout.data(index).toString(),
         layout.log(index).toString(),

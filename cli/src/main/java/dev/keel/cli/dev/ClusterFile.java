@@ -17,6 +17,7 @@ public record ClusterFile(List<ClusterFile.Entry> brokers) {
       long pid,
       String address,
       String http,
+      String grpc,
       String kafka,
       String data,
       String log,

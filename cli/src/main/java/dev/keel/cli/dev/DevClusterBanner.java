@@ -9,10 +9,13 @@ final class DevClusterBanner {
   private DevClusterBanner() {}
 
   static String to(DevClusterLayout layout, ClusterFile cluster) {
-    TextTable brokers = new TextTable().row("BROKER", "PID", "ADDRESS", "HTTP", "KAFKA");
+    TextTable brokers = new TextTable().row("BROKER", "PID", "ADDRESS", "HTTP", "GRPC", "KAFKA");
     cluster
         .brokers()
-        .forEach(b -> brokers.row(b.id(), b.pid(), b.address(), "http://" + b.http(), b.kafka()));
+        .forEach(
+            b ->
+                brokers.row(
+                    b.id(), b.pid(), b.address(), "http://" + b.http(), b.grpc(), b.kafka()));
     String export =
         layout.address(0).port() == ServerOption.DEV_PORT
             ? ""

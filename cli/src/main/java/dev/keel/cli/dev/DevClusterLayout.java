@@ -28,6 +28,10 @@ record DevClusterLayout(Path launcher, Path directory, int firstPort, int broker
     return new Address(LOOPBACK, firstPort + 2 * broker + 1);
   }
 
+  Address grpc(int broker) {
+    return new Address(LOOPBACK, address(broker).port() + NEXT_HUNDRED);
+  }
+
   Address kafka(int broker) {
     return new Address(LOOPBACK, http(broker).port() + NEXT_HUNDRED);
   }
@@ -59,6 +63,7 @@ record DevClusterLayout(Path launcher, Path directory, int firstPort, int broker
             List.of("--listen", address(broker)),
             List.of("--advertise", address(broker)),
             List.of("--http", http(broker)),
+            List.of("--grpc", grpc(broker)),
             List.of("--kafka", kafka(broker)),
             List.of("--kafka-advertise", kafka(broker)),
             List.of("--kafka-seeds", all(this::kafka)),

@@ -48,7 +48,7 @@ public final class DevCommand implements Runnable {
       names = "--port",
       paramLabel = "PORT",
       description =
-          "Broker i, from 0, has PORT+2i, PORT+2i+1 for HTTP, and PORT+2i+101 for Kafka. Default: ${DEFAULT-VALUE}.")
+          "Broker i, from 0, has PORT+2i, PORT+2i+1 for HTTP, PORT+2i+100 for gRPC, and PORT+2i+101 for Kafka. Default: ${DEFAULT-VALUE}.")
   int port = ServerOption.DEV_PORT;
 
   @Override
@@ -89,6 +89,7 @@ public final class DevCommand implements Runnable {
     for (int i = 0; i < layout.brokers(); i++) {
       PortCheck.requireFree(layout.address(i), advice);
       PortCheck.requireFree(layout.http(i), advice);
+      PortCheck.requireFree(layout.grpc(i), advice);
       PortCheck.requireFree(layout.kafka(i), advice);
     }
     try {

@@ -1,13 +1,17 @@
 package dev.keel.gateway.api;
 
+import dev.keel.client.Page;
+import dev.keel.client.Reader;
+import dev.keel.common.Done;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The record count and wait of a read or a fetch. Excessive values are clamped rather than refused,
- * since the HTTP client must be ready for fewer records, or none, in any case.
+ * since the caller must be ready for fewer records, or none, in any case.
  */
-record FetchLimits(int max, Duration maxWait, boolean skipExpired) {
-  private static final long DEFAULT_RECORDS = 500;
+public record FetchLimits(int max, Duration maxWait, boolean skipExpired) {
+  public static final long DEFAULT_RECORDS = 500;
   private static final long MAX_RECORDS = 10_000;
   private static final long MAX_WAIT_MILLIS = 60_000;
 
@@ -16,9 +20,19 @@ record FetchLimits(int max, Duration maxWait, boolean skipExpired) {
     if (max == 0) {
       throw fields.bad("max", "must be at least 1");
     }
+    return clamped(max, fields.number("waitMs").orElse(0L), fields.flag("skipExpired"));
+  }
+
+  public static FetchLimits clamped(long max, long waitMillis, boolean skipExpired) {
     return new FetchLimits(
         (int) Math.min(max, MAX_RECORDS),
-        Duration.ofMillis(Math.min(fields.number("waitMs").orElse(0L), MAX_WAIT_MILLIS)),
-        fields.flag("skipExpired"));
+        Duration.ofMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)),
+        skipExpired);
+  }
+
+  public CompletableFuture<Page> poll(Reader reader) {
+    CompletableFuture<Done> placed =
+        skipExpired ? reader.skipExpired() : CompletableFuture.completedFuture(Done.DONE);
+    return placed.thenCompose(done -> reader.poll(max, maxWait));
   }
 }

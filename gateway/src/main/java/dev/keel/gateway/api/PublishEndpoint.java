@@ -11,44 +11,27 @@ import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.result.Failure;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/**
- * Publishes records. Requests that name no producer share one, so they are batched together, and
- * cost each range one entry in its table of producers rather than one for each request.
- */
+/** Publishes records. */
 final class PublishEndpoint {
-  /**
-   * The buffer is unbounded, since a full one could refuse half of a request. The memory budget
-   * refuses whole requests.
-   */
-  private static final ProducerOptions OPTIONS =
-      ProducerOptions.DEFAULT.withTimeout(Duration.ofSeconds(8)).withBufferBytes(Long.MAX_VALUE);
-
   private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
-
-  /** A producer remembers each topic name that it has tried, so it is replaced after this many. */
-  private static final int MAX_TOPICS_TRIED = 50_000;
 
   private final InternalClient client;
   private final Executor thread;
   private final MemoryBudget inFlight = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
-  private final Set<String> topicsTried = new HashSet<>();
-  private Producer shared;
+  private final SharedProducer shared;
 
   PublishEndpoint(InternalClient client, Executor thread) {
     this.client = client;
     this.thread = thread;
-    this.shared = client.producer(OPTIONS);
+    this.shared = new SharedProducer(client);
   }
 
   PendingResponse publish(RoutedRequest request) {
-    PublishRequest publishRequest = PublishRequest.in(request, OPTIONS);
+    PublishRequest publishRequest = PublishRequest.in(request, SharedProducer.OPTIONS);
     MemoryBudget.Share share = inFlight.share();
     if (!share.resize(publishRequest.memoryBytes())) {
       throw MemoryBudget.EXHAUSTED.toException();
@@ -71,7 +54,7 @@ final class PublishEndpoint {
     publishRequest.requireRecordsWithin(maxRecordBytes);
     ProducerOptions idempotentOptions = publishRequest.idempotentOptions();
     if (idempotentOptions == null) {
-      return sendWith(sharedFor(publishRequest.topic()), publishRequest);
+      return sendWith(shared.forTopic(publishRequest.topic()), publishRequest);
     }
     try (Producer named = client.producer(idempotentOptions)) {
       return sendWith(named, publishRequest);
@@ -84,15 +67,5 @@ final class PublishEndpoint {
         publishRequest.records().stream()
             .map(record -> producer.send(publishRequest.topic(), record))
             .toList());
-  }
-
-  private Producer sharedFor(String topic) {
-    if (topicsTried.size() == MAX_TOPICS_TRIED) {
-      topicsTried.clear();
-      shared.close();
-      shared = client.producer(OPTIONS);
-    }
-    topicsTried.add(topic);
-    return shared;
   }
 }

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Combines the results of a request's records into the request's outcome. */
-final class PublishOutcome {
+public final class PublishOutcome {
   private PublishOutcome() {}
 
   /** Waits for all, since a request is refused only if every one of its records was. */
-  static CompletableFuture<Done> on(List<? extends CompletableFuture<?>> sends) {
+  public static CompletableFuture<Done> on(List<? extends CompletableFuture<?>> sends) {
     return CompletableFuture.allOf(sends.toArray(CompletableFuture<?>[]::new))
         .handle((all, thrown) -> combine(sends));
   }

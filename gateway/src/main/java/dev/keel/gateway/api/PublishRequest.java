@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotentOptions set if the request names a producer and a sequence, so that a retry is
  *     deduplicated
  */
-record PublishRequest(
+public record PublishRequest(
     String topic, List<NewRecord> records, @Nullable ProducerOptions idempotentOptions) {
   /** About how much memory a record in flight takes, beyond its own bytes. */
   private static final int OVERHEAD_BYTES = 400;
@@ -45,7 +45,7 @@ record PublishRequest(
         producer.map(name -> options.named(name, sequence.orElseThrow())).orElse(null));
   }
 
-  void requireRecordsWithin(int maxRecordBytes) {
+  public void requireRecordsWithin(int maxRecordBytes) {
     for (int i = 0; i < records.size(); i++) {
       long size = RecordPacker.sizeOf(records.get(i));
       if (size > maxRecordBytes) {
@@ -57,7 +57,7 @@ record PublishRequest(
     }
   }
 
-  long memoryBytes() {
+  public long memoryBytes() {
     return records.stream().mapToLong(record -> RecordPacker.sizeOf(record) + OVERHEAD_BYTES).sum();
   }
 }

@@ -4,7 +4,6 @@ import dev.keel.client.Page;
 import dev.keel.client.Reader;
 import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
-import dev.keel.common.Done;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.RecordJson;
@@ -25,7 +24,7 @@ record ReadEndpoint(InternalClient client) {
     FetchLimits fetchLimits = FetchLimits.in(query);
     CompletableFuture<Reader> opened = client.read(TopicEndpoints.nameIn(request), startIn(query));
     return PendingResponse.waiting(
-        opened.thenCompose(reader -> poll(reader, fetchLimits)).thenApply(ReadResponse::of),
+        opened.thenCompose(fetchLimits::poll).thenApply(ReadResponse::of),
         fetchLimits.maxWait(),
         () -> {
           var unused = opened.thenAccept(Reader::close);
@@ -34,13 +33,5 @@ record ReadEndpoint(InternalClient client) {
 
   static Start startIn(RequestFields fields) {
     return fields.text("from").map(Start::parse).orElse(Start.EARLIEST);
-  }
-
-  private static CompletableFuture<Page> poll(Reader reader, FetchLimits fetchLimits) {
-    CompletableFuture<Done> placed =
-        fetchLimits.skipExpired()
-            ? reader.skipExpired()
-            : CompletableFuture.completedFuture(Done.DONE);
-    return placed.thenCompose(done -> reader.poll(fetchLimits.max(), fetchLimits.maxWait()));
   }
 }

@@ -24,7 +24,7 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
       String type, String title, int status, String detail, ErrorCode code, String outcome) {}
 
   static HttpProblem of(Failure failure) {
-    return new HttpProblem(statusOf(failure.code()), forHttpClient(failure), null);
+    return new HttpProblem(statusOf(failure.code()), RemoteFailures.of(failure), null);
   }
 
   static HttpProblem of(Throwable thrown) {
@@ -55,19 +55,6 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
         failure.message(),
         failure.code(),
         failure.outcome().name().toLowerCase(Locale.ROOT));
-  }
-
-  /** Some codes tell a library what to do next, and would mean nothing to its caller. */
-  private static Failure forHttpClient(Failure failure) {
-    return switch (failure.code()) {
-      case NOT_LEADER, MOVED, OUT_OF_ORDER, CLOSED ->
-          new Failure(
-              ErrorCode.UNAVAILABLE,
-              failure.outcome(),
-              "No broker could serve the request just now: try again.",
-              null);
-      default -> failure;
-    };
   }
 
   private static HttpResponseStatus statusOf(ErrorCode code) {

@@ -1,0 +1,101 @@
+package dev.keel.gateway.grpc;
+
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.GroupStatus;
+import dev.keel.common.Done;
+import dev.keel.common.TopicSettings;
+import dev.keel.gateway.json.GroupJson;
+import dev.keel.protocol.topic.TopicDescription;
+import io.grpc.ServerServiceDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keel.v1.AdminGrpc;
+import keel.v1.Empty;
+import keel.v1.Group;
+import keel.v1.Name;
+import keel.v1.Names;
+import keel.v1.Topic;
+
+/** The {@code Admin} service. */
+record AdminService(ClusterAdmin admin) {
+  ServerServiceDefinition bind(CallResources resources) {
+    return new ServiceBinder(AdminGrpc.getServiceDescriptor(), resources)
+        .changing(AdminGrpc.getCreateTopicMethod(), Topic.parser(), this::create)
+        .changing(AdminGrpc.getAlterTopicMethod(), Topic.parser(), this::alter)
+        .reading(
+            AdminGrpc.getDescribeTopicMethod(),
+            Name.parser(),
+            () -> name -> admin.describeTopic(name.getName()).thenApply(AdminService::topicOf))
+        .changing(
+            AdminGrpc.getDeleteTopicMethod(),
+            Name.parser(),
+            name -> empty(admin.deleteTopic(name.getName())))
+        .reading(
+            AdminGrpc.getListTopicsMethod(), Empty.parser(), () -> all -> names(admin.listTopics()))
+        .reading(
+            AdminGrpc.getDescribeGroupMethod(),
+            Name.parser(),
+            () -> name -> admin.describeGroup(name.getName()).thenApply(AdminService::groupOf))
+        .changing(
+            AdminGrpc.getDeleteGroupMethod(),
+            Name.parser(),
+            name -> empty(admin.deleteGroup(name.getName())))
+        .reading(
+            AdminGrpc.getListGroupsMethod(), Empty.parser(), () -> all -> names(admin.listGroups()))
+        .build();
+  }
+
+  private CompletableFuture<Topic> create(Topic topic) {
+    return admin
+        .createTopic(topic.getName(), changed(TopicSettings.DEFAULT, topic))
+        .thenApply(AdminService::topicOf);
+  }
+
+  private CompletableFuture<Topic> alter(Topic topic) {
+    changed(TopicSettings.DEFAULT, topic); // Refuses a bad setting here, not on the client's loop.
+    return admin
+        .alterTopic(topic.getName(), old -> changed(old, topic))
+        .thenApply(AdminService::topicOf);
+  }
+
+  private static TopicSettings changed(TopicSettings old, Topic given) {
+    return new TopicSettings(
+        given.hasMinRanges() ? given.getMinRanges() : old.minRanges(),
+        given.hasRetentionMs() ? given.getRetentionMs() : old.retentionMillis(),
+        given.hasRetentionBytes() ? given.getRetentionBytes() : old.retentionBytes(),
+        given.hasSegmentBytes() ? given.getSegmentBytes() : old.segmentBytes(),
+        given.hasSegmentMs() ? given.getSegmentMs() : old.segmentMillis());
+  }
+
+  private static Topic topicOf(TopicDescription topic) {
+    TopicSettings settings = topic.settings();
+    return Topic.newBuilder()
+        .setName(topic.name().value())
+        .setMinRanges(settings.minRanges())
+        .setRetentionMs(settings.retentionMillis())
+        .setRetentionBytes(settings.retentionBytes())
+        .setSegmentBytes(settings.segmentBytes())
+        .setSegmentMs(settings.segmentMillis())
+        .build();
+  }
+
+  private static Group groupOf(GroupStatus status) {
+    GroupJson group = GroupJson.of(status);
+    return Group.newBuilder()
+        .setName(group.name())
+        .addAllTopics(group.topics())
+        .addAllMembers(group.members().stream().map(GroupJson.MemberJson::id).toList())
+        .setCursor(group.cursor())
+        .setLagRecords(status.lag().records())
+        .setLagMs(status.lag().millis())
+        .build();
+  }
+
+  private static CompletableFuture<Empty> empty(CompletableFuture<Done> done) {
+    return done.thenApply(any -> Empty.getDefaultInstance());
+  }
+
+  private static CompletableFuture<Names> names(CompletableFuture<List<String>> listed) {
+    return listed.thenApply(names -> Names.newBuilder().addAllNames(names).build());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.keel.gateway.grpc;
+
+import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.protocol.result.Failure;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all of a gateway's calls share.
+ *
+ * @param inFlight the memory of records being published, and of responses not yet read
+ * @param permits one for each open call
+ */
+record CallResources(
+    ScheduledExecutorService thread,
+    BooleanSupplier inMinority,
+    MemoryBudget inFlight,
+    Semaphore permits) {
+  private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
+  private static final int MAX_CALLS = 4096;
+
+  CallResources(ScheduledExecutorService thread, BooleanSupplier inMinority) {
+    this(thread, inMinority, new MemoryBudget(MAX_IN_FLIGHT_BYTES), new Semaphore(MAX_CALLS));
+  }
+
+  /** Refuses at once in a minority, so that the caller can try another broker. */
+  void requireMajority() {
+    if (inMinority.getAsBoolean()) {
+      throw Failure.MINORITY.toException();
+    }
+  }
+
+  <T> void whenDone(CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> action) {
+    var unused = future.whenCompleteAsync(action, thread);
+  }
+}

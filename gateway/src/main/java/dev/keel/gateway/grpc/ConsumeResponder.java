@@ -1,0 +1,54 @@
+package dev.keel.gateway.grpc;
+
+import dev.keel.client.Delivery;
+import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.common.Cursor;
+import dev.keel.gateway.api.FetchLimits;
+import java.util.concurrent.CompletableFuture;
+import keel.v1.ConsumeRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deliveries of one Consume call. Each waits for a request, and is not pushed, because a fetch
+ * counts as a heartbeat: a frozen member must stop fetching, so that it loses its keys.
+ */
+final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delivery> {
+  private final GroupCalls calls;
+  private @Nullable CompletableFuture<Delivery> last;
+
+  ConsumeResponder(GroupCalls calls) {
+    this.calls = calls;
+  }
+
+  @Override
+  public CompletableFuture<keel.v1.Delivery> respond(ConsumeRequest request) {
+    Cursor cursor = KeelService.cursorOf(request.getCursor());
+    FetchLimits limits =
+        RecordMessages.limitsOf(
+            request.getMaxRecords(), request.getWaitMs(), request.getSkipExpired());
+    last =
+        calls.fetch(
+            new FetchRequest(
+                KeelService.memberOf(request.getMember()),
+                KeelService.tokenOf(request.getToken()),
+                cursor == null && last != null ? last.join().cursor() : cursor,
+                limits.max(),
+                limits.maxWait(),
+                limits.skipExpired()));
+    return last.thenApply(
+        delivery ->
+            keel.v1.Delivery.newBuilder()
+                .addAllRecords(RecordMessages.messagesOf(delivery.records()))
+                .setCursor(delivery.cursor().toString())
+                .setRevoking(delivery.revoking())
+                .build());
+  }
+
+  @Override
+  public void close() {
+    if (last != null) {
+      last.cancel(false);
+    }
+  }
+}
