@@ -86,6 +86,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Subscriptions](subscriptions.md): a handler for each record, with commits that follow what is done.
 - [The Kafka listener](kafka-listener.md): one partition, led by node 0, so that resends stay in order.
 - [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
+- [The gRPC API](grpc-api.md): callers keep the state, deliveries are pulled, and a stream reads ahead.
 - [Class data sharing](classes-archived-at-build.md): classes are archived at build time, for a quick start.
 - [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.
 - [Logs and metrics](logs-and-metrics.md): state is read when scraped, lag is sampled, and an operator's trial.

@@ -2,6 +2,7 @@ package dev.keel.gateway.grpc;
 
 import dev.keel.client.Delivery;
 import dev.keel.client.internal.group.FetchRequest;
+import dev.keel.client.internal.group.FetchSession;
 import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.common.Cursor;
 import dev.keel.gateway.api.FetchLimits;
@@ -14,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * counts as a heartbeat: a frozen member must stop fetching, so that it loses its keys.
  */
 final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delivery> {
-  private final GroupCalls calls;
-  private @Nullable CompletableFuture<Delivery> last;
+  private final FetchSession session;
+  private volatile @Nullable Cursor lastCursor;
 
   ConsumeResponder(GroupCalls calls) {
-    this.calls = calls;
+    this.session = calls.openFetchSession();
   }
 
   @Override
@@ -27,28 +28,28 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
     FetchLimits limits =
         RecordMessages.limitsOf(
             request.getMaxRecords(), request.getWaitMs(), request.getSkipExpired());
-    last =
-        calls.fetch(
+    CompletableFuture<Delivery> fetched =
+        session.fetch(
             new FetchRequest(
                 KeelService.memberOf(request.getMember()),
                 KeelService.tokenOf(request.getToken()),
-                cursor == null && last != null ? last.join().cursor() : cursor,
+                cursor == null ? lastCursor : cursor,
                 limits.max(),
                 limits.maxWait(),
                 limits.skipExpired()));
-    return last.thenApply(
-        delivery ->
-            keel.v1.Delivery.newBuilder()
-                .addAllRecords(RecordMessages.messagesOf(delivery.records()))
-                .setCursor(delivery.cursor().toString())
-                .setRevoking(delivery.revoking())
-                .build());
+    return fetched.thenApply(
+        delivery -> {
+          lastCursor = delivery.cursor();
+          return keel.v1.Delivery.newBuilder()
+              .addAllRecords(RecordMessages.messagesOf(delivery.records()))
+              .setCursor(delivery.cursor().toString())
+              .setRevoking(delivery.revoking())
+              .build();
+        });
   }
 
   @Override
   public void close() {
-    if (last != null) {
-      last.cancel(false);
-    }
+    session.close();
   }
 }

@@ -18,10 +18,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import keel.v1.AdminGrpc;
 import keel.v1.KeelGrpc;
 
@@ -34,7 +34,9 @@ public final class GrpcGateway {
 
   private static final long MAX_ARRIVING_BYTES = 128 << 20;
 
-  /** gRPC warns, with a stack trace, of each stream that a caller breaks. Loggers are held weakly. */
+  /**
+   * gRPC warns, with a stack trace, of each stream that a caller breaks. Loggers are held weakly.
+   */
   private static final Logger GRPC_LOG = Logger.getLogger("io.grpc");
 
   private GrpcGateway() {}

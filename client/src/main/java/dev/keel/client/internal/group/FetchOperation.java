@@ -17,6 +17,7 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.GroupRequest.CheckCoverage;
 import dev.keel.protocol.wire.GroupRequest.ReportLag;
@@ -25,6 +26,7 @@ import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +34,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries out one {@link FetchRequest}. The brokers that serve records have the coordinator confirm
  * the token for each batch. For an empty response the token is checked here, by one more sync at
- * the end.
+ * the end. The streams stay open after a delivery, until it is cancelled or the next fetch takes
+ * them over. That fetch checks the token first, so a batch that was read ahead is fenced like any
+ * other.
  */
-final class FetchOperation implements PollDispatcher.Owner {
+final class FetchOperation {
   /** How often a waiting fetch sends a heartbeat, and checks for a new generation. */
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
 
@@ -42,7 +46,10 @@ final class FetchOperation implements PollDispatcher.Owner {
   private final AcknowledgedPositions acknowledged;
   private final FetchRequest fetch;
   private final Callback<Delivery> done;
+  private final StreamOwner owner;
   private final PollDispatcher dispatcher;
+  private final boolean continues;
+  private @Nullable Delivery delivered;
   private @Nullable Timer nextCheck;
   private boolean finished;
 
@@ -51,15 +58,28 @@ final class FetchOperation implements PollDispatcher.Owner {
       RecordStreams streams,
       AcknowledgedPositions acknowledged,
       FetchRequest fetch,
+      @Nullable FetchOperation previous,
       Callback<Delivery> done) {
     this.session = session;
     this.acknowledged = acknowledged;
     this.fetch = fetch;
-    this.dispatcher = new PollDispatcher(session, streams, this);
+    if (previous != null && previous.isContinuedBy(fetch)) {
+      this.continues = true;
+      this.owner = previous.owner;
+      this.dispatcher = previous.dispatcher;
+      owner.current = this;
+    } else {
+      if (previous != null) {
+        previous.cancel();
+      }
+      this.continues = false;
+      this.owner = new StreamOwner(this);
+      this.dispatcher = new PollDispatcher(session, streams, owner);
+    }
     this.done =
         result -> {
           if (!finished) {
-            finish();
+            finish(result instanceof Result.Ok<Delivery>(var delivery) ? delivery : null);
             done.complete(result);
           }
         };
@@ -70,7 +90,10 @@ final class FetchOperation implements PollDispatcher.Owner {
         false,
         assignment -> {
           Cursor given = fetch.cursor();
-          if (given == null) {
+          if (continues) {
+            checkLater();
+            poll(assignment);
+          } else if (given == null) {
             read(assignment, Map.of(), Generation.NONE);
           } else {
             DecodedCursor cursor = DecodedCursor.of(given);
@@ -83,16 +106,22 @@ final class FetchOperation implements PollDispatcher.Owner {
 
   void cancel() {
     done.fail(ClientSession.CLOSED);
+    delivered = null;
+    dispatcher.close();
   }
 
-  @Override
-  public Notice.Subscribe.MemberToken memberToken() {
-    return new Notice.Subscribe.MemberToken(fetch.memberRef(), fetch.token());
+  /** Without a revocation, one token always stands for the same keys. */
+  private boolean isContinuedBy(FetchRequest next) {
+    return delivered != null
+        && !delivered.revoking()
+        && !next.skipExpired()
+        && next.memberRef().equals(fetch.memberRef())
+        && next.token().equals(fetch.token())
+        && delivered.cursor().equals(next.cursor());
   }
 
-  @Override
-  public void halted(PollDispatcher from, Failure failure) {
-    if (failure.code() == ErrorCode.INVALID_CURSOR) {
+  private void halted(Failure failure) {
+    if (!finished && failure.code() == ErrorCode.INVALID_CURSOR) {
       checkToken(
           true, assignment -> dispatcher.report(failure)); // A recreated topic is a new generation.
     } else {
@@ -209,11 +238,34 @@ final class FetchOperation implements PollDispatcher.Owner {
             done::fail));
   }
 
-  private void finish() {
+  private void finish(@Nullable Delivery delivery) {
     finished = true;
-    dispatcher.close();
+    if (delivery == null) {
+      dispatcher.close();
+    } else {
+      delivered = new Delivery(List.of(), delivery.cursor(), delivery.revoking(), false);
+    }
     if (nextCheck != null) {
       nextCheck.cancel();
+    }
+  }
+
+  /** Passes the streams' events to whichever fetch has taken the streams over. */
+  private static final class StreamOwner implements PollDispatcher.Owner {
+    FetchOperation current;
+
+    StreamOwner(FetchOperation first) {
+      current = first;
+    }
+
+    @Override
+    public Notice.Subscribe.MemberToken memberToken() {
+      return new Notice.Subscribe.MemberToken(current.fetch.memberRef(), current.fetch.token());
+    }
+
+    @Override
+    public void halted(PollDispatcher from, Failure failure) {
+      current.halted(failure);
     }
   }
 }

@@ -63,24 +63,14 @@ public final class GroupCalls {
    * once the member has gone.
    */
   public CompletableFuture<Delivery> fetch(FetchRequest fetch) {
-    requireNonNull(fetch);
-    CompletableFuture<Done> cancelled = new CompletableFuture<>();
-    CompletableFuture<Delivery> delivery =
-        session.submit(
-            done -> {
-              FetchOperation fetchOperation =
-                  new FetchOperation(session, streams, acknowledged, fetch, done);
-              var unused = cancelled.thenRun(fetchOperation::cancel);
-              fetchOperation.start();
-            });
-    var unused =
-        delivery.whenComplete(
-            (records, thrown) -> {
-              if (delivery.isCancelled()) {
-                session.execute(cancelled, () -> cancelled.complete(Done.DONE));
-              }
-            });
+    FetchSession once = openFetchSession();
+    CompletableFuture<Delivery> delivery = once.fetch(fetch);
+    var unused = delivery.whenComplete((records, thrown) -> once.close());
     return delivery;
+  }
+
+  public FetchSession openFetchSession() {
+    return new FetchSession(session, streams, acknowledged);
   }
 
   /**

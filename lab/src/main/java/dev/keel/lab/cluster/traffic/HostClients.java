@@ -4,6 +4,7 @@ import dev.keel.client.ProducerOptions;
 import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.checker.recording.MemberCalls;
 import dev.keel.lab.checker.recording.RecordedMember;
+import dev.keel.lab.checker.recording.StreamingMemberCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +71,7 @@ public final class HostClients {
               context,
               group,
               clientProcess.recorder,
-              new MemberCalls.Native(clientProcess.keel.groupCalls()));
+              new StreamingMemberCalls(clientProcess.keel.groupCalls()));
       case ClientRole.BillingThrough(int group, MemberCalls calls) ->
           bill(context, group, clientProcess.probes, calls);
       case ClientRole.Browsing() -> {
