@@ -1,0 +1,94 @@
+import os
+import weakref
+from contextlib import ExitStack
+from typing import Iterator, Optional
+
+import grpc
+
+from . import keel_pb2
+from .brokers import Brokers
+from .consumer import Consumer
+from .errors import from_rpc
+from .producer import Producer
+from .records import Batch
+
+_DEV_CLUSTER = "127.0.0.1:7500,127.0.0.1:7502,127.0.0.1:7504"
+
+
+class Client:
+    """A connection to a cluster, which threads may share.
+
+    `servers` lists brokers' gRPC addresses, as "HOST:PORT,...". The default is the variable
+    KEEL_GRPC, or else the dev cluster. A call is retried for `timeout` seconds.
+    """
+
+    def __init__(self, servers: Optional[str] = None, timeout: float = 60):
+        servers = servers or os.environ.get("KEEL_GRPC") or _DEV_CLUSTER
+        self._brokers = Brokers([address.strip() for address in servers.split(",")], timeout)
+        self._opened = weakref.WeakSet()
+
+    def create_topic(self, name: str, **settings: int) -> None:
+        """Creates a topic, unless it exists with these settings, such as `retention_ms`."""
+        self._brokers.call("Admin.CreateTopic", keel_pb2.Topic(name=name, **settings))
+
+    def topics(self) -> list[str]:
+        return list(self._brokers.call("Admin.ListTopics", keel_pb2.Empty()).names)
+
+    def producer(self, topic: str) -> Producer:
+        producer = Producer(self._brokers, topic)
+        self._opened.add(producer)
+        return producer
+
+    def consumer(
+        self,
+        group: str,
+        topics: list[str],
+        start: str = "earliest",
+        max_poll_interval: float = 300,
+        skip_expired: bool = False,
+    ) -> Consumer:
+        """Joins a group. `start` is as in `read`, and counts only for topics new to the group.
+
+        A member that does not poll for `max_poll_interval` seconds loses its keys.
+        """
+        if isinstance(topics, str):
+            raise TypeError("Give a list of topics.")
+        join = keel_pb2.JoinRequest(group=group, topics=topics, start=start)
+        consumer = Consumer(self._brokers, join, max_poll_interval, skip_expired)
+        self._opened.add(consumer)
+        return consumer
+
+    def read(
+        self, topic: str, start: str = "earliest", skip_expired: bool = False
+    ) -> Iterator[Batch]:
+        """Reads a topic outside any group, for ever. A quiet second gives an empty batch.
+
+        `start` is "earliest", "latest", a time such as "2027-01-04T15:00:00Z", or a cursor.
+        """
+        request = keel_pb2.ReadRequest(topic=topic, start=start, skip_expired=skip_expired)
+        while True:
+            page, call = self._brokers.stream("Keel.Read", request)
+            try:
+                while True:
+                    request.start = page.cursor
+                    yield Batch(page.records, page.cursor)
+                    page = next(call)
+            except grpc.RpcError as failure:
+                error = from_rpc(failure)
+                if not error.transient and not (skip_expired and error.code == "CURSOR_EXPIRED"):
+                    raise error from None
+            finally:
+                call.cancel()
+
+    def close(self) -> None:
+        """Flushes the producers, has the consumers leave, and disconnects."""
+        with ExitStack() as closing:
+            closing.callback(self._brokers.close)
+            for opened in list(self._opened):
+                closing.callback(opened.close)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.close()

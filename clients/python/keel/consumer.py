@@ -1,0 +1,144 @@
+import threading
+import time
+from contextlib import suppress
+from functools import partial
+from typing import Iterator
+
+from . import keel_pb2
+from .brokers import ConsumeStream
+from .errors import KeelError
+from .records import Batch
+
+_STALE = ("STALE_TERM", "STALE_GENERATION")
+_LOST = ("NOT_OWNER", "UNKNOWN_MEMBER")
+_HEARTBEAT_PERIOD = 1
+# How long a poll waits when only a commit can let it go on.
+_COMMIT_PAUSE = 0.05
+
+
+class Consumer:
+    """One member of a group, for one thread. Poll or iterate, handle the records, and commit.
+
+    It sends heartbeats, follows the coordinator through failovers, and in a rebalance releases
+    keys once their records are committed. It never commits by itself.
+    """
+
+    def __init__(self, brokers, join, max_poll_interval: float, skip_expired: bool):
+        self._brokers = brokers
+        self._stream = ConsumeStream(brokers)
+        self._join = join
+        self._max_poll_interval = max_poll_interval
+        self._skip_expired = skip_expired
+        self._membership = brokers.call("Keel.Join", join)
+        self._cursor = ""
+        self._uncommitted = self._revoking = False
+        self._polled = time.monotonic()
+        self._closed = threading.Event()
+        threading.Thread(target=self._send_heartbeats, name="keel-heartbeat", daemon=True).start()
+
+    def poll(self, max_records: int = 500, wait: float = 1) -> Batch:
+        """Gives records as soon as there are any, or none after `wait` seconds.
+
+        It also gives none, early, when the member must commit before it can go on.
+        """
+        request = keel_pb2.ConsumeRequest(
+            max_records=max_records, wait_ms=int(1000 * wait), skip_expired=self._skip_expired
+        )
+        while True:
+            self._polled = time.monotonic() + wait
+            if not self._membership:
+                self._membership = self._brokers.call("Keel.Join", self._join)
+            try:
+                delivery = self._call(self._stream.fetch, request)
+                break
+            except KeelError as error:
+                if error.code not in _LOST:
+                    raise
+                if self._uncommitted:
+                    time.sleep(_COMMIT_PAUSE)
+                    return Batch([], self._cursor)
+                self._restart(error)
+        self._cursor, self._revoking = delivery.cursor, delivery.revoking
+        self._uncommitted |= bool(delivery.records)
+        if self._revoking and not self._uncommitted:
+            self.commit()
+        elif self._revoking and not delivery.records:
+            time.sleep(_COMMIT_PAUSE)
+        return Batch(delivery.records, delivery.cursor)
+
+    def commit(self) -> bool:
+        """Commits all records polled since the last commit.
+
+        True means that they are this member's to bill, and nobody else's. False means that the
+        member has lost its keys, and the records will be delivered again. It raises if it cannot
+        tell.
+        """
+        if not self._uncommitted and not self._revoking:
+            return True
+        try:
+            request = keel_pb2.CommitRequest(release=self._revoking)
+            self._call(partial(self._brokers.call, "Keel.Commit"), request)
+        except KeelError as error:
+            if error.code not in _LOST:
+                raise
+            had_records = self._uncommitted
+            self._restart(error)
+            if had_records and error.outcome == "unknown":
+                raise
+            return not had_records
+        self._uncommitted = self._revoking = False
+        return True
+
+    def close(self) -> None:
+        """Leaves the group, so that others get its keys at once. Commit first."""
+        membership = None if self._closed.is_set() else self._membership
+        self._closed.set()
+        self._stream.close()
+        if membership:
+            with suppress(KeelError):  # The member is expelled soon in any case.
+                self._brokers.call("Keel.Leave", membership.member)
+
+    def __iter__(self) -> Iterator[Batch]:
+        """Polls until closed. A batch is empty only if earlier records await a commit."""
+        while not self._closed.is_set():
+            batch = self.poll()
+            if self._uncommitted:
+                yield batch
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        self.close()
+
+    def _call(self, send, request):
+        request.member.CopyFrom(self._membership.member)
+        request.cursor = self._cursor
+        while True:
+            if self._closed.is_set():
+                raise KeelError("CLOSED", "unknown", "The consumer is closed.")
+            request.token.CopyFrom(self._membership.token)
+            try:
+                return send(request)
+            except KeelError as error:
+                if error.code not in _STALE:
+                    raise
+            try:
+                self._membership = self._brokers.call("Keel.Heartbeat", request.member)
+            except KeelError as error:
+                # If the member is gone, only the call itself can say whether a copy took effect.
+                if error.code != "UNKNOWN_MEMBER":
+                    raise KeelError(error.code, "unknown", error.message) from None
+
+    def _restart(self, error):
+        self._cursor = ""
+        self._uncommitted = self._revoking = False
+        if error.code == "UNKNOWN_MEMBER":
+            self._membership = None
+
+    def _send_heartbeats(self):
+        while not self._closed.wait(_HEARTBEAT_PERIOD):
+            membership = self._membership
+            if membership and time.monotonic() - self._polled < self._max_poll_interval:
+                with suppress(KeelError):  # The next poll or commit meets any lasting failure.
+                    self._brokers.call("Keel.Heartbeat", membership.member)
