@@ -73,7 +73,7 @@
 | A start waited for a majority of the whole roster. If a second broker of four went after the first was rebuilt but before it was dropped, one that restarted never served again, nor did the root. | `simulate`, seeds 6189 and 16293 | `VnodeRepairTest.aBrokerThatIsRebuiltButNotYetDroppedHoldsUpNoStartAfterTheNextLoss` |
 | A wiped broker, which has no reserve yet, crashed if there was no room for its identity or the map. | `simulate`, seeds 1008515, 1009236 and 1012039 | `FullDiskClusterTest.aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome` |
 | Peers ask an overloaded broker again sooner than clients do, so they took each bit of room, and its own producers waited for seconds. | `simulate`, seed 1008627 | `AppendAdmissionTest` |
-| The check of minorities counted a newcomer that had not yet joined, and so took three brokers of six for three of seven. | `simulate`, seed 1006544 | `FailedSeedsTest` |
+| The check of minorities counted a newcomer that had not yet joined, and so took three brokers of six for three of seven. | `simulate`, seed 1006544 | None: the seed is in `FailedSeedsTest`, but gives another run now |
 | At a cut-off broker, a batch that waited behind two questions at the gate then waited out the limit again, 2 s in all. | `simulate`, seed 39594 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
 | When a connection to a sound leader broke, calls waited for a look-up that was stuck at a dead replica, though the leader had been dialled again at once. | `simulate`, seed 56577 | `BrokenConnectionTest` |
 | Not the broker's: chaos demanded that a topic never gain a record after its audit. But when cut-off clients were reconnected, the network delivered eight produces that they had given up as unknown, 1.3 s after the last record, as P3 allows. | `chaos`, seed 11; the kept disks were read | `EarlierRoundsTest` |
@@ -85,7 +85,7 @@
 | With permits, a coordinator that was cut off during a revocation kept its callers for 4 s. | `simulate`, seed 10636 | `PermitTest.aCoordinatorThatIsCutOffWhileItRevokesSendsItsCallersOn` |
 | A broker whose tasks were slow took 6 s to find that it was in a minority, since it measured its grace in rounds. | `simulate`, seed 53552 | `MinorityDetectorTest.aSlowBrokerKnowsItInTimeToo` |
 | A producer whose timeout was shorter than a look-up gave each look-up up with its records, and never learnt the way. | Histories of `chaos` on a loaded machine | `ProducerTest.aProducerWhoseTimeoutIsShorterThanALookUpStillLearnsTheWay` |
-| A client's lanes tried an overloaded broker in rotation, so one could miss each bit of room while younger records got in. | `simulate`, seed 1008627 again, at 96a38b0 | `FailedSeedsTest` |
+| A client's lanes tried an overloaded broker in rotation, so one could miss each bit of room while younger records got in. | `simulate`, seed 1008627 again, at 96a38b0 | None: the seed is in `FailedSeedsTest`, but gives another run now |
 | A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `VnodeRepairTest.replicasAreRebuiltOnADegradedBrokerIfThereIsNoOther` |
 | A leader whose Raft link had given a dead writer up waited out the same silence again on its link to that data plane, after the client had too. | `simulate`, seed 33315 | `SilentWriterTest` |
 | Most likely not the broker's: a story waited for ever for its members to bill certain records, though a probe's commit can cover one for a member that then leaves. This was inferred by reading; the run kept no history. | `CrashIT`, once | none |

@@ -6,8 +6,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Every seed that has found a bug. Any change of timing gives a seed another run, so each bug also
- * has a story of its own, which journal/bugs.md names.
+ * Seeds that once found a bug. Any change of timing or workload gives a seed another run, so a pass
+ * here shows only that today's run keeps the promises, not that the bug is still mended. For that,
+ * journal/bugs.md names each bug's own test, or says that it has none.
  */
 class FailedSeedsTest {
   @ParameterizedTest(name = "{0}: {1}")
