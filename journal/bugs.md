@@ -156,3 +156,6 @@
 | A voter with a slow disk, always a second behind, kept its vnode under-replicated for ever. | The status waited half a second for it, and in the one story with such a disk it sometimes got there. | It counts if its lag is as bounded as a learner's must be for promotion. | `VnodeRepairTest` |
 | In a cluster of over 97 brokers, one whose sample wrongly showed a minority refused everything until the partition healed, since it counted again only when a missing broker answered. | No story had a partition large enough to be sampled and nearly even. | It samples again while gossip holds half of the roster alive. When a side of 70 in 200 grows to 101, its last broker still takes 9 to 12 s to serve again. | `MinorityDetectorTest` |
 | As a zone failed, new segments left their copysets for brokers of that zone that had not yet been noticed to be down. | It needs a leader that has a connection to a writer's partners, and none to the next broker of their zone. | A follower that is merely down is no reason to leave a copyset. | `ZoneTest` |
+| A new leader took any election that beat its connection's timeout for a handover, and so cut its members' grace short. | It needed the new failure detector's timings, in which a watcher's report can start an election first. | The new leader asks its predecessor (395d438b). | The stories of session timeouts |
+| A slow dial to a watcher made a client dial that one's watcher, and so on round the roster. | Simulated dials were quick. It took 400 real brokers that were all warming up. | [Watchers are dialled one at a time](failure-detector.md#what-real-machines-showed-that-the-simulator-had-not), and none for a watcher. | `WatcherTest` |
+| A broker that returned after days discarded a copy that might be the last, and the tail of a segment that was sealed empty if another range's records had expired. | Found by review. The stories of such a return had one range, and every other broker up. | A copy is kept unless three complete replicas are up, and a tail until every key's floor has passed it. | `SurplusCopyTest` |

@@ -21,6 +21,6 @@ Discarding needed no new format: the copy starts an empty version, as a damaged 
 - An audit asks every vnode, since the store does not know a topic's name. So the audit of all copies runs only after a start or a return to the roster, at 500 copies every 10 s.
 - A replaced follower first completes its copy, since that is how a tail is found, and only then discards it.
 - A copy that reaches beyond its segment's sealed end is kept. If its disk had been forgotten, the tail is not listed in the cluster's status.
-- A forgotten disk can lose the tail of a segment that was sealed empty. The vnode no longer knows that segment's keys, so it compares the copy's end with the highest retention floor of any range.
-- A forgotten disk discards its copy even if all the segment's later replicas have been lost meanwhile.
+- The vnode does not know the keys of a segment that has expired or was sealed empty. So a forgotten disk keeps such a copy until every key's retention floor has passed its end, which a quiet key may never do.
+- A copy is kept if its segment lacks three complete replicas that are up, and is not audited again until its broker restarts. A copy that the vnode has forgotten is not used for a rebuild.
 - A discarded copy leaves an empty row in the broker's catalog.

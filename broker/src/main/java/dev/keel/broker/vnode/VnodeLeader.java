@@ -170,7 +170,7 @@ final class VnodeLeader {
               self.vnode(), done.delegateFailure(whole -> status(whole, inspect.replyTo(done))));
       case RevokePermits revoke -> topicLeader.revoke(revoke, revoke.replyTo(done));
       case VnodeRequest.FindNeededCopies find ->
-          read(find.replyTo(done), () -> NeededCopies.among(find, topics));
+          read(find.replyTo(done), () -> NeededCopies.among(find, topics, context.view().get()));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());

@@ -3,7 +3,9 @@ package dev.keel.broker.topic.repair;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicStateMachine;
+import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.ZoneRule;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import java.util.Map;
@@ -15,16 +17,18 @@ import java.util.Map;
 public final class NeededCopies {
   private NeededCopies() {}
 
-  public static FindNeededCopies.Needed among(FindNeededCopies request, TopicStateMachine topics) {
+  public static FindNeededCopies.Needed among(
+      FindNeededCopies request, TopicStateMachine topics, ClusterView view) {
     return new FindNeededCopies.Needed(
         request.ends().entrySet().stream()
-            .filter(copy -> isNeeded(request.holder(), copy.getKey(), copy.getValue(), topics))
+            .filter(
+                copy -> isNeeded(request.holder(), copy.getKey(), copy.getValue(), topics, view))
             .map(Map.Entry::getKey)
             .toList());
   }
 
   private static boolean isNeeded(
-      DiskId holder, SegmentId id, long copyEnd, TopicStateMachine topics) {
+      DiskId holder, SegmentId id, long copyEnd, TopicStateMachine topics, ClusterView view) {
     Topic topic = topics.find(id.topic());
     if (topic == null) {
       return false;
@@ -36,9 +40,21 @@ public final class NeededCopies {
     }
     SealedSegment sealed = topics.sealed(id);
     if (sealed != null) {
-      return sealed.replicas().contains(holder) || copyEnd > sealed.end();
+      return sealed.replicas().contains(holder)
+          || copyEnd > sealed.end()
+          || isUnderReplicated(sealed, topics, view);
     }
     // It has expired, or it was sealed empty and the whole copy is a tail.
     return !topic.hasExpiredBeyond(id, copyEnd);
+  }
+
+  /** A copy that the vnode has forgotten may then be the last. */
+  private static boolean isUnderReplicated(
+      SealedSegment sealed, TopicStateMachine topics, ClusterView view) {
+    return sealed.replicas().stream()
+            .filter(
+                disk -> view.isUp(disk) && !topics.replicaTasks().isCompleting(disk, sealed.id()))
+            .count()
+        < ZoneRule.REPLICAS;
   }
 }

@@ -244,9 +244,12 @@ public final class Topic {
     return gone;
   }
 
-  /** Whether retention has deleted every segment up to this one, and records beyond a position. */
+  /**
+   * Whether retention has deleted every segment up to this one, and all keys' records up to a
+   * position.
+   */
   public boolean hasExpiredBeyond(SegmentId segment, long position) {
-    return segment.number() < lowestNumber() && position <= floor.highest();
+    return segment.number() < lowestNumber() && position <= floor.lowest();
   }
 
   /** The lowest number among the segments that the topic still has. */

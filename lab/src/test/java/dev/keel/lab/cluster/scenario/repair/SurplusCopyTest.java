@@ -9,6 +9,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.storage.StorageSettings;
@@ -113,6 +114,63 @@ class SurplusCopyTest {
     cluster.runFor(AN_AUDIT);
 
     assertThat(holds(writer, segment, acknowledged)).isTrue();
+  }
+
+  @Test
+  void aBrokerThatReturnsAfterDaysKeepsItsCopyWhileAReplicaIsDown() {
+    publishToAll("a1");
+    seal(TOPIC);
+    lose(follower);
+    letDaysPass();
+    writer.machine().kill();
+
+    follower.start();
+    for (int second = 0; second < AN_AUDIT.toSeconds(); second++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(holders(segment)).contains(follower);
+    }
+  }
+
+  @Test
+  void aTailIsKeptThoughAnotherRangesRecordsHaveExpired() {
+    String topic = "departures";
+    var ranges =
+        cluster
+            .createTopic(
+                topic,
+                TopicSettings.DEFAULT
+                    .withMinRanges(2)
+                    .withRetention(Duration.ofDays(1).toMillis(), 0))
+            .ranges();
+    Segment quiet =
+        ranges.stream()
+            .filter(range -> range.keys().contains(KeyRange.hash(Bytes.utf8("a"))))
+            .findFirst()
+            .orElseThrow();
+    String busy =
+        IntStream.range(0, 26)
+            .mapToObj(i -> Character.toString('b' + i))
+            .filter(key -> !quiet.keys().contains(KeyRange.hash(Bytes.utf8(key))))
+            .findFirst()
+            .orElseThrow();
+    SimBroker holder = cluster.withDisk(quiet.placement().writer());
+    cluster.publish(topic, busy + 1, busy + 2);
+    cluster.readValues(topic, Start.EARLIEST);
+    cluster.isolate(holder);
+    var unused = probe.produce(quiet, 0, 1, "a1");
+    cluster.runFor(Duration.ofMillis(100));
+    holder.machine().cutPower();
+    cluster.world().heal();
+    lose(holder);
+    cluster.await(cluster.admin().split(topic, Bytes.utf8("a")));
+    cluster.await(cluster.admin().split(topic, Bytes.utf8(busy)));
+    letDaysPass();
+    assertThat(cluster.readValues(topic, Start.EARLIEST)).isEmpty();
+
+    holder.start();
+    cluster.runFor(AN_AUDIT);
+
+    assertThat(holds(holder, quiet, 0)).isTrue();
   }
 
   private void publishToAll(String value) {
