@@ -72,7 +72,7 @@ class DevCommandIT {
     Files.write(cluster.brokers().get(1).data().resolve("identity"), fileOfALaterVersion());
 
     assertThat(cluster.launchDev().finish().sentence(1))
-        .contains("has a format that this version of Keel cannot read", "broker-1");
+        .contains("has format version 99, which this version of Keel cannot read", "broker-1");
     assertThat(cluster.directory().resolve("cluster.json")).doesNotExist();
     for (int i = 0; i < 6; i++) {
       PortBlock.listen(cluster.sandbox().ports().port(i)).close();
