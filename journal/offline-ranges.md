@@ -38,7 +38,7 @@ Acknowledgments still need only a majority. With all three replicas lost there i
 
 ## The cost
 
-A writer tells its streams of a record once both followers have it, or after 10 to 20 ms (`AnnouncementTimer`), or at once if one is down or full. In the
+A writer tells its streams of a record once both followers have it, or after 10 to 20 ms, and longer when both are slow (`AnnouncementTimer`), or at once if one is down or full. In the
 last two cases the batch is asked for. It was [timed later](cost-of-the-safety-fixes.md), together with other changes. [The second tuning](second-tuning.md) timed its two parts: waiting for all three replicas was no
 slower while all was well, on one shared disk; and asking for every batch added 8 ms to the median and a quarter to the cost, with a like stall. The second is now paid by the segments
 that a failed broker followed, until it returns or is replaced. In a cluster of three that is all of them.

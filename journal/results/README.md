@@ -16,6 +16,19 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `vnode-split-60-brokers.csv`, `vnode-split-400-brokers.csv` | [`keel-lab scale --disturbance VNODE_SPLIT`](../splitting-vnodes.md), just after 8d54b15c and before sealed segments were paged. The run of 400 was stopped early |
 | `simulate-after-admission-queue.txt` | `simulate --seed 1 --runs 2500`, at e470320 with the admission queue and the proof of majority |
 
+## Scale
+
+`scale/machines.jsonl` has the figures of each `bench` run on separate machines, with its commit, each second's p50, p99 and longest wait, and the brokers' use of their machines. Faults were applied from outside, so the scores count them as steady time:
+
+| Run | Faults, by the second at which each began |
+|---|---|
+| `100-faults` | 78 a machine paused for 8 s; 99 six machines' brokers killed, and 119 started again; 154 six machines cut off for 10 s |
+| `400-first-faults` | 73 a machine paused; 92 25 machines cut off for 10 s; 125 100 brokers killed |
+| `400-second-faults` | 74 one broker killed; 95 a machine paused; 114 100 brokers killed, and 135 started again; 182 25 machines cut off for 10 s |
+
+`scale/simulated-400-*.csv` are runs of `keel-lab scale --topics 10 --rate 37.5`, [before and after](../failure-detector.md) the new failure detector. `scale/simulated-1000-*.csv` have `--brokers 1000 --topics 5 --rate 75`, at 9df3b8a7.
+A file without `drain` rows is of a run that was stopped early, before its deliveries were checked.
+
 ## The cost of the safety fixes
 
 `cost-of-the-safety-fixes.jsonl` has the main figures of each run of `bin/keel-lab bench workloads/WORKLOAD.json --seed SEED --time-factor 0.5 --json`, to two decimals, in the order run, with none discarded.
