@@ -3,15 +3,26 @@ package dev.keel.lab.cluster.simulation.faults;
 import dev.keel.client.DrainProgress;
 import dev.keel.client.DrainProgress.State;
 import dev.keel.client.internal.admin.BrokerDrains;
+import dev.keel.client.internal.admin.ClusterAdmin;
+import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.topic.OrphanedTail;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * An operator who drains one broker at a time, among the other faults, and then cancels the drain
  * or removes the broker. A run does not end until that is done.
+ *
+ * <p>Once the faults are over, the operator also discards the broker's reported orphaned tails,
+ * which a drain waits for, and accepts that it was dropped as lost before the drain ended.
  */
 final class SimDrains {
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
@@ -19,15 +30,18 @@ final class SimDrains {
   private final FaultContext context;
   private final SimDiskFaults disks;
   private final SimNetworkFaults network;
+  private final ClusterAdmin admin;
   private final BrokerDrains drains;
   private boolean underWay;
+  private boolean ordered;
   private boolean removing;
 
   SimDrains(FaultContext context, SimDiskFaults disks, SimNetworkFaults network) {
     this.context = context;
     this.disks = disks;
     this.network = network;
-    this.drains = context.cluster().admin().drains();
+    this.admin = context.cluster().admin();
+    this.drains = admin.drains();
   }
 
   boolean isUnderWay() {
@@ -48,19 +62,63 @@ final class SimDrains {
     disks.addSuccessorIfNeeded(victim);
     if (context.random().oneIn(3)) {
       repeat(
-          () -> drains.drain(name),
+          () -> drain(name),
           any -> true,
-          () -> context.world().after(context.random().millis(10, 5_000), () -> cancel(name)));
+          any -> context.world().after(context.random().millis(10, 5_000), () -> cancel(victim)));
     } else {
       repeat(
-          () -> drains.drain(name),
-          progress -> progress.state() == State.DRAINED,
-          () -> context.when(() -> !network.isPartitioned(), () -> remove(victim)));
+          () -> describeIfRefused(name, drain(name)).thenCompose(this::discardOrphansIfWaiting),
+          progress -> progress.state() == State.DRAINED || progress.state() == State.ABSENT,
+          any -> context.when(() -> !network.isPartitioned(), () -> remove(victim)));
     }
   }
 
-  private void cancel(String name) {
-    repeat(() -> drains.cancel(name), any -> true, () -> end(DrainEnd.CANCELLED));
+  private CompletableFuture<DrainProgress> drain(String name) {
+    return drains.drain(name).whenComplete((progress, failure) -> ordered |= failure == null);
+  }
+
+  private void cancel(SimBroker victim) {
+    String name = victim.toString();
+    repeat(
+        () -> describeIfRefused(name, drains.cancel(name)),
+        progress -> progress.state() == State.SERVING || progress.state() == State.ABSENT,
+        progress -> {
+          if (progress.state() == State.SERVING) {
+            end(DrainEnd.CANCELLED);
+          } else {
+            context.when(() -> !network.isPartitioned(), () -> remove(victim));
+          }
+        });
+  }
+
+  /** A broker that is dropped while it is draining stays out, and orders for it are refused. */
+  private CompletableFuture<DrainProgress> describeIfRefused(
+      String name, CompletableFuture<DrainProgress> order) {
+    return order.exceptionallyCompose(
+        failure ->
+            ordered && context.activeFaults().areOver()
+                ? drains.describe(name)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<DrainProgress> discardOrphansIfWaiting(DrainProgress progress) {
+    if (progress.segments() == 0 || !context.activeFaults().areOver()) {
+      return CompletableFuture.completedFuture(progress);
+    }
+    return admin
+        .clusterStatus()
+        .thenCompose(status -> discardOrphans(progress.broker(), status))
+        .thenApply(discarded -> progress);
+  }
+
+  private CompletableFuture<Void> discardOrphans(String name, ClusterStatus status) {
+    DiskId disk =
+        status.view().map().brokerNamed(new BrokerId(name)).map(Broker::disk).orElse(null);
+    List<OrphanedTail> held =
+        status.orphanedTails().stream().filter(tail -> tail.holder().equals(disk)).toList();
+    held.forEach(tail -> context.runLog().note("discard the orphaned tail " + tail.name()));
+    return CompletableFuture.allOf(
+        held.stream().map(admin::discardOrphans).toArray(CompletableFuture<?>[]::new));
   }
 
   private void remove(SimBroker victim) {
@@ -70,19 +128,20 @@ final class SimDrains {
     repeat(
         () -> drains.remove(name).exceptionallyCompose(offTheRoster -> drains.describe(name)),
         progress -> progress.state() == State.ABSENT,
-        () -> disks.retire(victim, () -> end(DrainEnd.REMOVED)));
+        any -> disks.retire(victim, () -> end(DrainEnd.REMOVED)));
   }
 
   private void end(DrainEnd how) {
     context.runLog().count("drains", how, 1);
     underWay = false;
+    ordered = false;
     removing = false;
   }
 
   private void repeat(
       Supplier<CompletableFuture<DrainProgress>> call,
       Predicate<DrainProgress> isEnough,
-      Runnable next) {
+      Consumer<DrainProgress> next) {
     var unused =
         call.get()
             .whenComplete(
@@ -92,7 +151,7 @@ final class SimDrains {
                         .after(
                             RETRY_DELAY,
                             progress != null && isEnough.test(progress)
-                                ? next
+                                ? () -> next.accept(progress)
                                 : () -> repeat(call, isEnough, next)));
   }
 }

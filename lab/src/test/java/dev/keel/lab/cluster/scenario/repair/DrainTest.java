@@ -78,6 +78,18 @@ class DrainTest {
   }
 
   @Test
+  void aDrainedBrokerThatStaysDownIsDroppedAndFurtherOrdersAreRefused() {
+    cluster.await(admin.drainBroker(first));
+    await(first, State.DRAINED);
+    leaving.getFirst().machine().cutPower();
+
+    await(first, State.ABSENT);
+    assertThat(cluster.awaitFailure(admin.drainBroker(first)).code())
+        .isEqualTo(ErrorCode.BAD_REQUEST);
+    load.audit();
+  }
+
+  @Test
   void theLastBrokerOfAZoneIsRefusedUntilTheOthersDrainIsCancelled() {
     String sameZone = cluster.zoneOf(leaving.getFirst()).getLast().toString();
     cluster.await(admin.drainBroker(first));

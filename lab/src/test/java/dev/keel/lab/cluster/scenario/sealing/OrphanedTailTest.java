@@ -2,6 +2,8 @@ package dev.keel.lab.cluster.scenario.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.DrainProgress;
+import dev.keel.client.DrainProgress.State;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.ErrorCode;
@@ -69,6 +71,25 @@ class OrphanedTailTest {
     assertThat(export(tail)).containsExactly("a2");
     cluster.await(cluster.admin().discardOrphans(tail));
     assertWriterDeletesItsCopy();
+  }
+
+  @Test
+  void aDrainOfTheirHolderWaitsUntilTheyAreDiscarded() {
+    OrphanedTail tail = sealOutByRollback("a2");
+    cluster.addBroker();
+    cluster.awaitStatus(status -> status.view().map().serving().size() == 4);
+    String holder = writer.toString();
+
+    cluster.await(cluster.admin().drains().drain(holder));
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.await(cluster.admin().drains().describe(holder)))
+        .isEqualTo(new DrainProgress(holder, State.DRAINING, 0, 1));
+    assertThat(export(tail)).containsExactly("a2");
+    cluster.await(cluster.admin().discardOrphans(tail));
+    cluster.awaitAnswer(
+        () -> cluster.admin().drains().describe(holder),
+        progress -> progress.state() == State.DRAINED);
   }
 
   @Test
