@@ -22,5 +22,5 @@ Discarding needed no new format: the copy starts an empty version, as a damaged 
 - A replaced follower first completes its copy, since that is how a tail is found, and only then discards it.
 - A copy that reaches beyond its segment's sealed end is kept. If its disk had been forgotten, the tail is not listed in the cluster's status.
 - The vnode does not know the keys of a segment that has expired or was sealed empty. So a forgotten disk keeps such a copy until every key's retention floor has passed its end, which a quiet key may never do.
-- A copy is kept if its segment lacks three complete replicas that are up, and is not audited again until its broker restarts. A copy that the vnode has forgotten is not used for a rebuild.
+- A copy is kept if its segment lacks three complete replicas that are up, and is not audited again until its broker restarts. Gossip says which are up, so three that all fail within its few seconds of delay are missed. A copy that the vnode has forgotten is not used for a rebuild.
 - A discarded copy leaves an empty row in the broker's catalog.
