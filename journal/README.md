@@ -113,6 +113,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Fair chaos](chaos-within-the-promise.md): faults on real processes stay within what is promised.
 - [Faults during repairs](faults-during-repairs.md): faults aimed at re-replication.
 - [Separate machines](on-separate-machines.md): real power cuts, lost machines and partitions.
+- [An independent check](independent-check.md): a separate client and checker, on real processes under faults.
 - [Partitions](partitions-are-cut-at-a-router.md): a router between network namespaces drops the packets.
 - [Checking by generation](checking-by-generation.md): the checker orders a key's holders by generation, not by time.
 - [Checking expired records](checking-expired-records.md): deleted records are checked without positions.
