@@ -8,6 +8,7 @@ import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.topic.OrphanedTail;
 import java.time.Duration;
@@ -35,6 +36,7 @@ final class SimDrains {
   private boolean underWay;
   private boolean ordered;
   private boolean removing;
+  private boolean impaired;
 
   SimDrains(FaultContext context, SimDiskFaults disks, SimNetworkFaults network) {
     this.context = context;
@@ -57,6 +59,7 @@ final class SimDrains {
 
   void begin(SimBroker victim) {
     underWay = true;
+    noteIfImpaired(victim);
     String name = victim.toString();
     context.runLog().note("drain " + name);
     disks.addSuccessorIfNeeded(victim);
@@ -67,8 +70,8 @@ final class SimDrains {
           any -> context.world().after(context.random().millis(10, 5_000), () -> cancel(victim)));
     } else {
       repeat(
-          () -> describeIfRefused(name, drain(name)).thenCompose(this::discardOrphansIfWaiting),
-          progress -> progress.state() == State.DRAINED || progress.state() == State.ABSENT,
+          () -> describeIfRefused(victim, drain(name)).thenCompose(this::discardOrphansIfWaiting),
+          progress -> progress.state() == State.DRAINED || wasDroppedAsLost(progress),
           any -> context.when(() -> !network.isPartitioned(), () -> remove(victim)));
     }
   }
@@ -80,8 +83,8 @@ final class SimDrains {
   private void cancel(SimBroker victim) {
     String name = victim.toString();
     repeat(
-        () -> describeIfRefused(name, drains.cancel(name)),
-        progress -> progress.state() == State.SERVING || progress.state() == State.ABSENT,
+        () -> describeIfRefused(victim, drains.cancel(name)),
+        progress -> progress.state() == State.SERVING || wasDroppedAsLost(progress),
         progress -> {
           if (progress.state() == State.SERVING) {
             end(DrainEnd.CANCELLED);
@@ -93,12 +96,30 @@ final class SimDrains {
 
   /** A broker that is dropped while it is draining stays out, and orders for it are refused. */
   private CompletableFuture<DrainProgress> describeIfRefused(
-      String name, CompletableFuture<DrainProgress> order) {
+      SimBroker victim, CompletableFuture<DrainProgress> order) {
+    noteIfImpaired(victim);
     return order.exceptionallyCompose(
         failure ->
             ordered && context.activeFaults().areOver()
-                ? drains.describe(name)
+                ? drains.describe(victim.toString())
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  private void noteIfImpaired(SimBroker victim) {
+    impaired |=
+        !victim.machine().isRunning() || victim.machine().isPaused() || network.isPartitioned();
+  }
+
+  /** Dropping a broker that was in reach throughout its drain is a fault of the system. */
+  private boolean wasDroppedAsLost(DrainProgress progress) {
+    return impaired && progress.state() == State.ABSENT;
+  }
+
+  /** Only then can a tail have been acknowledged. A drain that waits for any other is stuck. */
+  private static boolean isRevivedOrLacksAPeer(OrphanedTail tail, ClusterMap map) {
+    return tail.revived()
+        || tail.peers().stream()
+            .anyMatch(peer -> map.broker(peer).isEmpty() || map.lost().contains(peer));
   }
 
   private CompletableFuture<DrainProgress> discardOrphansIfWaiting(DrainProgress progress) {
@@ -115,7 +136,10 @@ final class SimDrains {
     DiskId disk =
         status.view().map().brokerNamed(new BrokerId(name)).map(Broker::disk).orElse(null);
     List<OrphanedTail> held =
-        status.orphanedTails().stream().filter(tail -> tail.holder().equals(disk)).toList();
+        status.orphanedTails().stream()
+            .filter(tail -> tail.holder().equals(disk))
+            .filter(tail -> isRevivedOrLacksAPeer(tail, status.view().map()))
+            .toList();
     held.forEach(tail -> context.runLog().note("discard the orphaned tail " + tail.name()));
     return CompletableFuture.allOf(
         held.stream().map(admin::discardOrphans).toArray(CompletableFuture<?>[]::new));
@@ -135,6 +159,7 @@ final class SimDrains {
     context.runLog().count("drains", how, 1);
     underWay = false;
     ordered = false;
+    impaired = false;
     removing = false;
   }
 
