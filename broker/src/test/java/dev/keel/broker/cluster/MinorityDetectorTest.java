@@ -115,7 +115,7 @@ class MinorityDetectorTest {
 
     world.runUntil(
         () -> nodes.subList(0, 101).stream().noneMatch(MinorityDetectorTest::inMinority),
-        Duration.ofSeconds(20));
+        Duration.ofSeconds(10));
   }
 
   @SeededTest

@@ -41,20 +41,12 @@ class OverloadTest {
   /** How many records were stored when far too many were offered, and what was refused. */
   private record Outcome(long stored, Set<String> refusals) {}
 
-  /**
-   * The sorter flushes four times for each sort, and so falls behind the journal. In about a third
-   * of runs the feed's window shrinks to fit the admission queue, and nothing need be refused.
-   * Every run must keep the limits, and two must do so with refusals.
-   */
-  @Test
-  void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain() {
+  /** The sorter flushes four times for each sort, and so falls behind the journal. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain(long seed) {
     StorageSettings settings = sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() / 4);
-    int refusedRuns = 0;
-    for (long seed = 1; seed <= 8 && refusedRuns < 2; seed++) {
-      refusedRuns += overloadSlowDisks(seed, settings).refusals().contains("OVERLOADED") ? 1 : 0;
-    }
-
-    assertThat(refusedRuns).isEqualTo(2);
+    assertThat(overloadSlowDisks(seed, settings).refusals()).contains("OVERLOADED");
   }
 
   /** Each sort is twice as large and is flushed in one step, so the sorter has time to spare. */
