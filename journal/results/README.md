@@ -5,6 +5,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 
 | File | What ran |
 |---|---|
+| `simulate.jsonl`, `chaos.jsonl` | The totals of `simulate --runs 1120` from each of 18 first seeds at 2b4c0f43, and of `chaos --brokers 5 --seconds 600` at 83427df0 |
 | `age.jsonl` | [`keel-lab age`](../storage-after-a-year.md) at 6b6d0d9d, one line for each age, on a busy machine |
 | `compression.csv` | [`CompressionCosts.java`](../compression/CompressionCosts.java), on a busy machine |
 | `bytes-written.txt` | [A quarter of `tidewater-one-machine`](../bytes-written.md), with a counter on each write |
