@@ -159,3 +159,4 @@
 | A new leader took any election that beat its connection's timeout for a handover, and so cut its members' grace short. | It needed the new failure detector's timings, in which a watcher's report can start an election first. | The new leader asks its predecessor (395d438b). | The stories of session timeouts |
 | A slow dial to a watcher made a client dial that one's watcher, and so on round the roster. | Simulated dials were quick. It took 400 real brokers that were all warming up. | [Watchers are dialled one at a time](failure-detector.md#what-real-machines-showed-that-the-simulator-had-not), and none for a watcher. | `WatcherTest` |
 | A broker that returned after days discarded a copy that might be the last, and the tail of a segment that was sealed empty if another range's records had expired. | Found by review. The stories of such a return had one range, and every other broker up. | A copy is kept unless three complete replicas are up, and a tail until every key's floor has passed it. | `SurplusCopyTest` |
+| A forgotten disk discarded the last copy of a segment if its three replicas died within gossip's delay. A last copy that it did keep could not be read. | Found by review. It needs a return after days, and three deaths at that moment. | Three replicas must confirm their copies during the audit, or the holder becomes a replica again. | `SurplusCopyTest` |

@@ -16,11 +16,22 @@ over a day, so a broker that returned later kept its files for ever.
 
 Discarding needed no new format: the copy starts an empty version, as a damaged one does, and drops the old version at once.
 
+## What shows that a copy is surplus
+
+At first the metadata did, and then the metadata together with gossip. Both describe the past. If all three replicas lost power as a forgotten disk's audit began, gossip still held them up, and the last copy was
+discarded. The same could happen between `DiscardSurplus` and the audit that it orders.
+
+| Option | Why not |
+|---|---|
+| Wait for longer than gossip's delay | The three can die at the end of any wait |
+| Keep the copy, and leave the metadata alone | No reader and no rebuild finds a copy that the metadata does not name, and nothing audits it again until a restart |
+| **Ask the replicas during the audit, and add the holder as a replica unless three confirm** | Chosen. The added copy is read and rebuilt from like any other, and `SurplusCopyRemover` takes a fourth copy out again later |
+
 ## What it costs, and what it leaves
 
 - An audit asks every vnode, since the store does not know a topic's name. So the audit of all copies runs only after a start or a return to the roster, at 500 copies every 10 s.
 - A replaced follower first completes its copy, since that is how a tail is found, and only then discards it.
 - A copy that reaches beyond its segment's sealed end is kept. If its disk had been forgotten, the tail is not listed in the cluster's status.
 - The vnode does not know the keys of a segment that has expired or was sealed empty. So a forgotten disk keeps such a copy until every key's retention floor has passed its end, which a quiet key may never do.
-- A copy is kept if its segment lacks three complete replicas that are up, and is not audited again until its broker restarts. Gossip says which are up, so three that all fail within its few seconds of delay are missed. A copy that the vnode has forgotten is not used for a rebuild.
+- An audit of copies that the metadata does not name costs one more request for each replica concerned. Three replicas that all die after they have confirmed take the segment with them, as they would if the fourth copy had gone a moment earlier.
 - A discarded copy leaves an empty row in the broker's catalog.

@@ -210,6 +210,8 @@ final class DataPlane implements RpcHandler {
                       audit
                           .replyTo(done)
                           .ok(new DataRequest.ReplicaTask.CopyEnd(store.end(audit.id())))));
+      case DataRequest.ConfirmCopies confirm ->
+          replicaHandler.confirmCopies(confirm, confirm.replyTo(done));
       case DeleteCopy deleteCopy -> replicaHandler.deleteCopy(deleteCopy, deleteCopy.replyTo(done));
       case ReadCopy readCopy -> replicaHandler.readCopy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));

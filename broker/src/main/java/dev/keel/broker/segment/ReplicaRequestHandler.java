@@ -8,6 +8,7 @@ import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
+import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
 import dev.keel.protocol.wire.DataRequest.FillCopy;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
@@ -128,6 +129,16 @@ public final class ReplicaRequestHandler {
       store.deleteBelow(lowestKept);
     }
     reportEnd(request.id(), done);
+  }
+
+  /** A copy that was found damaged has restarted empty, so it is not confirmed. */
+  public void confirmCopies(ConfirmCopies request, Callback<ConfirmCopies.Complete> done) {
+    List<SegmentId> complete =
+        request.ends().entrySet().stream()
+            .filter(copy -> store.end(copy.getKey()) >= copy.getValue())
+            .map(Map.Entry::getKey)
+            .toList();
+    store.afterFlush(() -> done.ok(new ConfirmCopies.Complete(complete)));
   }
 
   public void readCopy(ReadCopy request, Callback<ReadCopy.Batches> done) {

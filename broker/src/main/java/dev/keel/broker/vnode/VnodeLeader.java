@@ -7,7 +7,6 @@ import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.leader.TopicLeader;
-import dev.keel.broker.topic.repair.NeededCopies;
 import dev.keel.broker.topic.repair.ReplicationStatus;
 import dev.keel.broker.topic.state.TopicStateMachine;
 import dev.keel.common.Done;
@@ -170,7 +169,7 @@ final class VnodeLeader {
               self.vnode(), done.delegateFailure(whole -> status(whole, inspect.replyTo(done))));
       case RevokePermits revoke -> topicLeader.revoke(revoke, revoke.replyTo(done));
       case VnodeRequest.FindNeededCopies find ->
-          read(find.replyTo(done), () -> NeededCopies.among(find, topics, context.view().get()));
+          topicLeader.findNeededCopies(find, find.replyTo(done));
       case ReportDamage report -> topicLeader.reportDamage(report, report.replyTo(done));
       case ReportLoad report -> {
         topicLeader.reportLoad(report.loads());

@@ -211,4 +211,11 @@ public sealed interface DataRequest<R> extends Request<R> {
    */
   @Tag(130)
   record AuditCopy(SegmentId id) implements DataRequest<ReplicaTask.CopyEnd>, ReplicaTask {}
+
+  /** Asks which of a replica's copies have been flushed up to these sealed ends. */
+  @Tag(137)
+  record ConfirmCopies(Map<SegmentId, Long> ends)
+      implements DataRequest<ConfirmCopies.Complete>, BetweenBrokers {
+    public record Complete(List<SegmentId> segments) {}
+  }
 }

@@ -10,6 +10,7 @@ import dev.keel.broker.topic.placement.SegmentPlacer;
 import dev.keel.broker.topic.repair.DamagedCopyRepair;
 import dev.keel.broker.topic.repair.FollowerReplacement;
 import dev.keel.broker.topic.repair.IdleSegmentBalancer;
+import dev.keel.broker.topic.repair.NeededCopies;
 import dev.keel.broker.topic.repair.OrphanAudit;
 import dev.keel.broker.topic.repair.RemovedDiskCleanup;
 import dev.keel.broker.topic.repair.ReplicaCensus;
@@ -64,6 +65,7 @@ import dev.keel.protocol.wire.TopicRequest.Resolve;
 import dev.keel.protocol.wire.TopicRequest.Revive;
 import dev.keel.protocol.wire.TopicRequest.Roll;
 import dev.keel.protocol.wire.TopicRequest.Split;
+import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
 import dev.keel.runtime.Timer;
@@ -173,6 +175,12 @@ public final class TopicLeader {
                   ::onWriterSuspected); // A failover only proposes, so it needs no ReadIndex round.
     }
     context.leadership().readIndex(done.delegateFailure(term -> serve(request, done)));
+  }
+
+  public void findNeededCopies(FindNeededCopies request, Callback<FindNeededCopies.Needed> done) {
+    context
+        .leadership()
+        .readIndex(done.delegateFailure(term -> new NeededCopies(context, request).find(done)));
   }
 
   public void reportDamage(ReportDamage report, Callback<ReportDamage.Accepted> done) {

@@ -1,60 +1,144 @@
 package dev.keel.broker.topic.repair;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.SealedSegment;
 import dev.keel.broker.topic.state.Topic;
+import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.broker.topic.state.TopicStateMachine;
-import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.common.Done;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ZoneRule;
+import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.wire.DataRequest.ConfirmCopies;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
+import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies.Needed;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Decides which of a broker's copies a vnode needs. A copy that may hold an orphaned tail is
- * needed, whether or not the tail is recorded.
+ * Decides, for one audit, which of a broker's copies a vnode needs. A copy that may hold an
+ * orphaned tail is needed, whether or not the tail is recorded.
+ *
+ * <p>A copy of a retained segment is surplus only once three replicas have confirmed complete
+ * copies during this audit. Neither the metadata nor gossip can show that those copies still exist.
+ * Without three confirmations the holder becomes a replica again, since its copy may be the last.
  */
 public final class NeededCopies {
-  private NeededCopies() {}
+  private final TopicContext context;
+  private final TopicStateMachine topics;
+  private final DiskId holder;
+  private final Map<SegmentId, Long> copyEnds;
+  private final Set<SegmentId> needed = new LinkedHashSet<>();
 
-  public static FindNeededCopies.Needed among(
-      FindNeededCopies request, TopicStateMachine topics, ClusterView view) {
-    return new FindNeededCopies.Needed(
-        request.ends().entrySet().stream()
-            .filter(
-                copy -> isNeeded(request.holder(), copy.getKey(), copy.getValue(), topics, view))
-            .map(Map.Entry::getKey)
-            .toList());
+  /** The retained segments whose metadata does not name the holder. */
+  private final List<SealedSegment> unlisted = new ArrayList<>();
+
+  private final Map<SegmentId, Set<DiskId>> confirmedBy = new HashMap<>();
+
+  public NeededCopies(TopicContext context, FindNeededCopies request) {
+    this.context = context;
+    this.topics = context.topics();
+    this.holder = request.holder();
+    this.copyEnds = request.ends();
   }
 
-  private static boolean isNeeded(
-      DiskId holder, SegmentId id, long copyEnd, TopicStateMachine topics, ClusterView view) {
+  /** Must follow a ReadIndex round. */
+  public void find(Callback<Needed> done) {
+    copyEnds.forEach(this::checkMetadata);
+    Map<DiskId, Map<SegmentId, Long>> questions = new LinkedHashMap<>();
+    for (SealedSegment segment : unlisted) {
+      segment.replicas().stream()
+          .filter(context::isUsable)
+          .forEach(
+              replica ->
+                  questions
+                      .computeIfAbsent(replica, absent -> new LinkedHashMap<>())
+                      .put(segment.id(), segment.end()));
+    }
+    Gather.<DiskId, Done>each(
+        List.copyOf(questions.keySet()),
+        (replica, answered) -> confirm(replica, requireNonNull(questions.get(replica)), answered),
+        answers -> keepUnconfirmed(done));
+  }
+
+  private void checkMetadata(SegmentId id, long copyEnd) {
     Topic topic = topics.find(id.topic());
     if (topic == null) {
-      return false;
-    }
-    if (topic.rangeOf(id).isPresent()
-        || topics.orphans().isHeldBy(holder, id)
-        || topics.replicaTasks().isCompleting(holder, id)) {
-      return true;
+      return;
     }
     SealedSegment sealed = topics.sealed(id);
-    if (sealed != null) {
-      return sealed.replicas().contains(holder)
-          || copyEnd > sealed.end()
-          || isUnderReplicated(sealed, topics, view);
+    if (sealed != null && !sealed.replicas().contains(holder)) {
+      unlisted.add(sealed);
     }
-    // It has expired, or it was sealed empty and the whole copy is a tail.
-    return !topic.hasExpiredBeyond(id, copyEnd);
+    // A segment with no record has expired, or was sealed empty so that the whole copy is a tail.
+    boolean hasWantedRecords =
+        sealed == null
+            ? !topic.hasExpiredBeyond(id, copyEnd)
+            : sealed.replicas().contains(holder) || copyEnd > sealed.end();
+    if (hasWantedRecords
+        || topic.rangeOf(id).isPresent()
+        || topics.orphans().isHeldBy(holder, id)
+        || topics.replicaTasks().isCompleting(holder, id)) {
+      needed.add(id);
+    }
   }
 
-  /** A copy that the vnode has forgotten may then be the last. */
-  private static boolean isUnderReplicated(
-      SealedSegment sealed, TopicStateMachine topics, ClusterView view) {
-    return sealed.replicas().stream()
-            .filter(
-                disk -> view.isUp(disk) && !topics.replicaTasks().isCompleting(disk, sealed.id()))
-            .count()
-        < ZoneRule.REPLICAS;
+  /** A replica that lacks a copy is given the task of completing it. */
+  private void confirm(DiskId replica, Map<SegmentId, Long> ends, Callback<Done> done) {
+    context
+        .replicas()
+        .call(
+            replica,
+            new ConfirmCopies(ends),
+            done.delegateFailure(
+                complete -> {
+                  Set<SegmentId> lacking = new LinkedHashSet<>(ends.keySet());
+                  for (SegmentId id : complete.segments()) {
+                    confirmedBy.computeIfAbsent(id, absent -> new LinkedHashSet<>()).add(replica);
+                    lacking.remove(id);
+                  }
+                  if (lacking.isEmpty()) {
+                    done.ok(Done.DONE);
+                  } else {
+                    context
+                        .leadership()
+                        .propose(
+                            new TopicCommand.MarkCopyIncomplete(replica, List.copyOf(lacking)),
+                            done);
+                  }
+                }));
+  }
+
+  private void keepUnconfirmed(Callback<Needed> done) {
+    List<TopicCommand.AddReplicas.Addition> additions =
+        unlisted.stream()
+            .filter(segment -> !isConfirmed(segment.id()))
+            .map(segment -> new TopicCommand.AddReplicas.Addition(segment.id(), holder))
+            .toList();
+    additions.forEach(addition -> needed.add(addition.segment()));
+    Needed answer = new Needed(List.copyOf(needed));
+    if (additions.isEmpty()) {
+      done.ok(answer);
+    } else {
+      context
+          .leadership()
+          .propose(
+              new TopicCommand.AddReplicas(additions),
+              done.delegateFailure(added -> done.ok(answer)));
+    }
+  }
+
+  private boolean isConfirmed(SegmentId id) {
+    return context.map().zoneRule().countSpread(confirmedBy.getOrDefault(id, Set.of()).stream())
+        == ZoneRule.REPLICAS;
   }
 }

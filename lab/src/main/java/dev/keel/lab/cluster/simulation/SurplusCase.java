@@ -7,9 +7,12 @@ import dev.keel.simulator.World;
 
 /** Shows that a run reached the removal of surplus copies. */
 enum SurplusCase {
-  COPY_AUDIT_ORDERED;
+  COPY_AUDIT_ORDERED,
+  COPIES_CONFIRMED;
 
-  /** Decoding every frame would be costly, and this call is no longer. */
+  /**
+   * Decoding every frame would be costly, and these calls are no longer when they name one segment.
+   */
   private static final int LONGEST_FRAME_BYTES = 32;
 
   static void count(World world, RunLog runLog) {
@@ -17,9 +20,12 @@ enum SurplusCase {
         sent -> {
           if (sent.frame().length() <= LONGEST_FRAME_BYTES
               && Frame.CODEC.kindOf(sent.frame()) == Frame.Call.class
-              && ((Frame.Call) Frame.CODEC.decode(sent.frame())).request()
-                  instanceof DataRequest.AuditCopy) {
-            runLog.count("surplus", COPY_AUDIT_ORDERED, 1);
+              && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call) {
+            if (call.request() instanceof DataRequest.AuditCopy) {
+              runLog.count("surplus", COPY_AUDIT_ORDERED, 1);
+            } else if (call.request() instanceof DataRequest.ConfirmCopies) {
+              runLog.count("surplus", COPIES_CONFIRMED, 1);
+            }
           }
         });
   }

@@ -12,6 +12,9 @@ import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.wire.DataRequest;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
+import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
@@ -131,6 +134,81 @@ class SurplusCopyTest {
     }
   }
 
+  /**
+   * The replicas lose power as the audit begins, so gossip and the vnode's connections hold them
+   * up.
+   */
+  @Test
+  void aForgottenCopyIsKeptAndReadIfAllThreeReplicasDieDuringItsAudit() {
+    var large = new SimCluster(new World(1), 12, 1, StorageSettings.TINY);
+    Segment only = large.createTopic(TOPIC).ranges().getFirst();
+    SimBroker forgotten = large.withDisk(only.placement().followers().getFirst());
+    var reader = RawClient.posingAsBroker(large);
+    large.publish(TOPIC, "a1");
+    large.await(large.admin().split(TOPIC, Bytes.utf8("a")));
+    large.awaitStatus(status -> status.underReplicated() == 0);
+    forgotten.machine().kill();
+    large.awaitStatus(
+        status -> status.view().map().roster().size() == 11 && status.underReplicated() == 0);
+    letDaysPass(large);
+    List<SimBroker> replicas =
+        large.othersThan(forgotten).stream()
+            .filter(broker -> holds(large, reader, broker, only, 0))
+            .toList();
+    assertThat(replicas).hasSize(3).doesNotContain(large.leaderFor(TOPIC));
+
+    large
+        .world()
+        .tap(
+            sent -> {
+              if (Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof FindNeededCopies find
+                  && find.ends().containsKey(only.id())
+                  && only.placement().followers().getFirst().equals(find.holder())
+                  && replicas.getFirst().machine().isRunning()) {
+                replicas.forEach(broker -> broker.machine().cutPower());
+              }
+            });
+    forgotten.start();
+    large.runFor(AN_AUDIT);
+
+    assertThat(replicas).noneMatch(broker -> broker.machine().isRunning());
+    assertThat(holds(large, reader, forgotten, only, 0)).isTrue();
+    var copy = large.await(large.client().read(TOPIC, Start.EARLIEST));
+    assertThat(SimCluster.valuesOf(large.await(copy.poll(1, AN_AUDIT)).records()))
+        .containsExactly("a1");
+  }
+
+  @Test
+  void aForgottenCopyThatWasKeptForAReplicaThatWasDownIsDiscardedOnceThatIsBack() {
+    publishToAll("a1");
+    seal(TOPIC);
+    lose(follower);
+    letDaysPass();
+    follower.start();
+    cluster.runFor(Duration.ofSeconds(5));
+    writer.machine().kill();
+    cluster.runFor(Duration.ofSeconds(12));
+
+    writer.start();
+    cluster.runFor(AN_AUDIT);
+
+    assertThat(holders(segment)).hasSize(3);
+  }
+
+  @Test
+  void aCopyIsKeptIfAReplicaLacksWhatTheMetadataSaysThatItHas() {
+    publishToAll("a1");
+    seal(TOPIC);
+    lose(follower);
+    cluster.await(probe.sendAfresh(writer, new DataRequest.DeleteCopy(segment.id(), 0)));
+
+    follower.start();
+    cluster.runFor(AN_AUDIT);
+
+    assertThat(holders(segment)).isEqualTo(cluster.othersThan(writer));
+  }
+
   @Test
   void aTailIsKeptThoughAnotherRangesRecordsHaveExpired() {
     String topic = "departures";
@@ -191,6 +269,10 @@ class SurplusCopyTest {
 
   /** Long enough for the vnodes to forget a disk that is off the roster. */
   private void letDaysPass() {
+    letDaysPass(cluster);
+  }
+
+  private static void letDaysPass(SimCluster cluster) {
     cluster.runFor(Duration.ofSeconds(10));
     for (int day = 0; day < 3; day++) {
       cluster.brokers().forEach(broker -> broker.machine().clock().jump(Duration.ofDays(1)));
@@ -205,6 +287,11 @@ class SurplusCopyTest {
   }
 
   private boolean holds(SimBroker broker, Segment of, long position) {
+    return holds(cluster, probe, broker, of, position);
+  }
+
+  private static boolean holds(
+      SimCluster cluster, RawClient probe, SimBroker broker, Segment of, long position) {
     var read =
         probe.sendAfresh(
             broker, new DataRequest.ReadCopy(of.id(), position, position + 1, 1, true));
