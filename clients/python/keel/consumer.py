@@ -114,6 +114,7 @@ class Consumer:
     def _call(self, send, request):
         request.member.CopyFrom(self._membership.member)
         request.cursor = self._cursor
+        resent = False
         while True:
             if self._closed.is_set():
                 raise KeelError("CLOSED", "unknown", "The consumer is closed.")
@@ -121,8 +122,12 @@ class Consumer:
             try:
                 return send(request)
             except KeelError as error:
+                if resent and error.code not in _STALE + _LOST:
+                    # A copy that was sent under the earlier token may have taken effect.
+                    raise KeelError(error.code, "unknown", error.message) from None
                 if error.code not in _STALE:
                     raise
+            resent = True
             try:
                 self._membership = self._brokers.call("Keel.Heartbeat", request.member)
             except KeelError as error:
