@@ -1,52 +1,15 @@
 package dev.keel.lab.cluster.process.grpc;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
-import dev.keel.common.Outcome;
-import dev.keel.lab.cluster.process.fixture.Unchecked;
-import java.io.BufferedReader;
-import java.io.PrintStream;
-import java.util.Locale;
 
-/** A process that makes one call at a time with a language's client, as told by lines of JSON. */
-final class ClientDriver implements AutoCloseable {
-  private static final ObjectMapper JSON = new ObjectMapper();
-
-  private final Process process;
-  private final PrintStream calls;
-  private final BufferedReader answers;
-
-  ClientDriver(ClientLanguage language, String servers) {
-    var builder =
-        new ProcessBuilder(language.driver()).redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().putAll(language.environment(servers));
-    process = Unchecked.get(builder::start);
-    calls = new PrintStream(process.getOutputStream(), true, UTF_8);
-    answers = process.inputReader(UTF_8);
-  }
-
+/**
+ * Makes one call at a time with one language's client. The calls are those of {@link JavaDriver}.
+ */
+interface ClientDriver extends AutoCloseable {
   /** Throws a {@link KeelException} if the client did. */
-  JsonNode call(Object... nameAndArguments) {
-    calls.println(Unchecked.get(() -> JSON.writeValueAsString(nameAndArguments)));
-    JsonNode answer =
-        Unchecked.get(
-            () -> JSON.readTree(requireNonNull(answers.readLine(), "The driver has ended.")));
-    if (answer.has("code")) {
-      throw new KeelException(
-          ErrorCode.valueOf(answer.get("code").asText()),
-          Outcome.valueOf(answer.get("outcome").asText().toUpperCase(Locale.ROOT)),
-          answer.get("message").asText());
-    }
-    return answer.get("ok");
-  }
+  JsonNode call(Object... nameAndArguments);
 
   @Override
-  public void close() {
-    process.destroyForcibly();
-  }
+  void close();
 }

@@ -1,6 +1,5 @@
 package dev.keel.lab.cluster.process.grpc;
 
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,30 +8,27 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import dev.keel.cli.admin.InitRetryLoop;
 import dev.keel.cli.terminal.Deadline;
-import dev.keel.client.Reader;
-import dev.keel.client.Start;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
-import dev.keel.lab.checker.FaultEffect;
-import dev.keel.lab.checker.Verdict;
-import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.HttpScript;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keel.v1.KeelProto;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -46,16 +42,28 @@ import org.junit.jupiter.params.provider.EnumSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ClientScenariosIT {
   @AutoClose private static final DevClusterFixture CLUSTER = DevClusterFixture.start();
-  private static final String SERVERS =
-      IntStream.range(0, 3).mapToObj(CLUSTER::grpc).collect(joining(","));
+  private static final String SERVERS = CLUSTER.grpcServers();
 
-  private final HistoryRecorder recorder = new HistoryRecorder(System::nanoTime);
+  @AutoClose("shutdownNow")
+  private final ExecutorService threads = Executors.newCachedThreadPool();
 
+  /** The samples find their packages as they would after {@code npm install}. */
+  @BeforeAll
+  static void installTheNodeClient() throws IOException {
+    Path build = ClientRuntime.HOME.resolve("bin/build-node-client");
+    assertSucceeds(CLUSTER.sandbox().start(Map.of(), List.of(build.toString())));
+    Path client = ClientRuntime.NODE.directory();
+    Path modules = Files.createDirectory(CLUSTER.sandbox().directory().resolve("node_modules"));
+    Files.createSymbolicLink(modules.resolve("keel-client"), client);
+    Files.createSymbolicLink(modules.resolve("libsql"), client.resolve("node_modules/libsql"));
+  }
+
+  /** {@code JavaSamplesIT} runs those of Java. */
   @ParameterizedTest
   @EnumSource
-  void theSamplesOnItsPageRun(ClientLanguage language) throws IOException {
+  void theSamplesOnItsPageRun(ClientRuntime language) throws IOException {
     String page =
-        Files.readString(ClientLanguage.HOME.resolve("docs/" + language.id() + "-client.md"));
+        Files.readString(ClientRuntime.HOME.resolve("docs/" + language.id() + "-client.md"));
     var samples =
         Pattern.compile("(?s)```" + language.fence() + "\n(.*?)```\n\n```text\n(.*?)```")
             .matcher(page)
@@ -68,6 +76,7 @@ class ClientScenariosIT {
       var program =
           sample
               .group(1)
+              .replace("bills.db", language.id() + ".db")
               .replace("billing", "billing-" + language.id())
               .replace("arrivals", "arrivals-" + language.id());
       var process =
@@ -80,7 +89,7 @@ class ClientScenariosIT {
   @EnumSource
   void failuresKeepTheirCodeAndSpareOtherRecords(ClientLanguage language) {
     String topic = "strict-" + language.id();
-    try (var client = new ClientDriver(language, SERVERS)) {
+    try (var client = language.connect(CLUSTER)) {
       List<String> small = List.of("key", "value");
       assertThat(client.call("send", topic, List.of(small)).get(0).toString())
           .contains("NO_SUCH_TOPIC", "refused");
@@ -106,121 +115,87 @@ class ClientScenariosIT {
   /** The languages run at once, since each must wait for a session to time out. */
   @Test
   void aMemberThatStopsPollingIsToldThatItMayNotBillAndJoinsAgain() {
-    Stream.of(ClientLanguage.values())
-        .parallel()
-        .forEach(
-            language -> {
-              String topic = "stalled-" + language.id();
-              try (var stalled = new ClientDriver(language, SERVERS);
-                  var other = new ClientDriver(language, SERVERS)) {
-                stalled.call("create", topic);
-                stalled.call("send", topic, List.of(List.of("ship-7", "docked")));
-                stalled.call("join", topic, topic, 1);
-                JsonNode docked = nextRecords(stalled);
-                var status = new HttpScript(CLUSTER.brokers());
-                assertThat(
-                        Deadline.after(TestProcess.PATIENCE)
-                            .await(
-                                () ->
-                                    status
-                                        .ask("GET /v1/groups/" + topic)
-                                        .ok()
-                                        .get("members")
-                                        .isEmpty()))
-                    .isTrue();
-                other.call("join", topic, topic, 300_000);
-                assertThat(nextRecords(other)).isEqualTo(docked);
-                assertThat(other.call("commit").asBoolean()).isTrue();
-                other.call("leave");
+    inParallel(
+        List.of(ClientLanguage.values()),
+        language -> {
+          String topic = "stalled-" + language.id();
+          try (var stalled = language.connect(CLUSTER);
+              var other = language.connect(CLUSTER)) {
+            stalled.call("create", topic);
+            stalled.call("send", topic, List.of(List.of("ship-7", "docked")));
+            stalled.call("join", topic, topic, 1);
+            JsonNode docked = nextRecords(stalled);
+            var status = new HttpScript(CLUSTER.brokers());
+            assertThat(
+                    Deadline.after(TestProcess.PATIENCE)
+                        .await(
+                            () ->
+                                status
+                                    .ask("GET /v1/groups/" + topic)
+                                    .ok()
+                                    .get("members")
+                                    .isEmpty()))
+                .isTrue();
+            other.call("join", topic, topic, 300_000);
+            assertThat(nextRecords(other)).isEqualTo(docked);
+            assertThat(other.call("commit").asBoolean()).isTrue();
+            other.call("leave");
 
-                assertThat(stalled.call("poll").get("records")).isEmpty();
-                assertThat(stalled.call("commit").asBoolean()).isFalse();
+            assertThat(stalled.call("poll").get("records")).isEmpty();
+            assertThat(stalled.call("commit").asBoolean()).isFalse();
 
-                stalled.call("send", topic, List.of(List.of("ship-7", "sailed")));
-                assertThat(nextRecords(stalled))
-                    .map(record -> record.get(3).asText())
-                    .containsExactly("sailed");
-              }
-            });
+            stalled.call("send", topic, List.of(List.of("ship-7", "sailed")));
+            assertThat(nextRecords(stalled))
+                .map(record -> record.get(3).asText())
+                .containsExactly("sailed");
+          }
+        });
   }
 
-  /** Each broker is killed in turn, so every client loses its gateway, writers and coordinator. */
-  @ParameterizedTest
-  @EnumSource
+  /**
+   * Each broker is killed in turn, so every client loses its gateway, writers and coordinator. The
+   * languages run at once, through the same kills.
+   */
+  @Test
   @Order(Integer.MAX_VALUE)
-  void everyRecordIsStoredOnceAndBilledOnceThroughKillsAndRebalances(ClientLanguage language)
-      throws Exception {
-    String topic = "load-" + language.id();
-    try (var admin = new ClientDriver(language, SERVERS)) {
-      admin.call("create", topic);
-    }
-    var sent = new AtomicInteger();
-    var billed = new AtomicInteger();
-    var healed = new AtomicBoolean();
-    var threads = Executors.newCachedThreadPool();
-    try (var feed = recorded(language, topic, "feed");
-        var reader = recorded(language, topic, "reader");
-        var steady = recorded(language, topic, "steady")) {
-      Future<?> feeding =
-          threads.submit(
-              () -> {
-                while (!healed.get()) {
-                  feed.send(sent.get(), sent.get() + 20);
-                  sent.addAndGet(20);
-                }
-              });
-      Future<?> billing =
-          threads.submit(
-              () -> {
-                steady.join();
-                while (!feeding.isDone() || billed.get() < sent.get()) {
-                  billed.addAndGet(steady.bill());
-                }
-                steady.leave();
-              });
-      for (int broker = 0; broker < 3; broker++) {
-        try (var visitor = recorded(language, topic, "visitor-" + broker)) {
-          visitor.join();
-          billSome(visitor, billed);
-          reader.readUpTo(sent.get());
-          Future<?> visiting =
-              threads.submit(() -> IntStream.range(0, 20).forEach(i -> billSome(visitor, billed)));
-          var down =
-              recorder
-                  .faults()
-                  .begin(FaultEffect.DOWN, List.of(CLUSTER.brokers().get(broker).id()));
-          CLUSTER.kill(broker);
-          visiting.get();
-          visitor.leave();
-          reader.readUpTo(sent.get());
-          CLUSTER.restart(broker);
-          awaitReplicated();
-          down.end();
-        }
+  void everyRecordIsStoredOnceAndBilledOnceThroughKillsAndRebalances() {
+    List<BillingLoad> loads = new CopyOnWriteArrayList<>();
+    try {
+      inParallel(
+          List.of(ClientLanguage.values()),
+          language -> loads.add(new BillingLoad(language, CLUSTER, threads)));
+      for (int i = 0; i < 3; i++) {
+        int broker = i;
+        inParallel(loads, load -> load.addMember(broker));
+        var billing = loads.stream().map(BillingLoad::keepBilling).toList();
+        List<Runnable> recordUp = loads.stream().map(load -> load.recordDown(broker)).toList();
+        CLUSTER.kill(broker);
+        billing.forEach(CompletableFuture::join);
+        inParallel(loads, BillingLoad::removeMember);
+        CLUSTER.restart(broker);
+        awaitReplicated();
+        recordUp.forEach(Runnable::run);
       }
-      recorder.faults().healed(List.of(topic));
-      healed.set(true);
-      feeding.get();
-      billing.get();
-      reader.readUpTo(sent.get());
-      reader.finishReading();
+      inParallel(loads, BillingLoad::finishAndCheck);
     } finally {
-      threads.shutdownNow();
+      loads.forEach(BillingLoad::close);
     }
+  }
 
-    audit(topic);
-    Verdict verdict = recorder.history().check();
-    System.out.println(
-        language + " billed " + billed + " records, and reached " + verdict.reached());
-    assertThat(verdict.violations()).isEmpty();
-    assertThat(billed).hasValue(sent.get());
+  @Test
+  void theNodeClientsOwnTestsPass() {
+    var node = ClientRuntime.NODE;
+    Path tests = node.directory().resolve("tests/client.test.js");
+
+    assertSucceeds(
+        CLUSTER.sandbox().start(node.environment(SERVERS), List.of("node", tests.toString())));
   }
 
   @Test
   void pythonsGeneratedModuleIsThatOfTheProtoFile() throws IOException {
     String program =
         "import sys, keel; sys.stdout.write(keel.keel_pb2.DESCRIPTOR.serialized_pb.hex())";
-    var python = ClientLanguage.PYTHON;
+    var python = ClientRuntime.PYTHON;
     var process = CLUSTER.sandbox().start(python.environment(SERVERS), python.commandFor(program));
     process.finish();
     FileDescriptorProto expected = KeelProto.getDescriptor().toProto();
@@ -233,16 +208,15 @@ class ClientScenariosIT {
         .isEqualTo(expected);
   }
 
-  private RecordedDriver recorded(ClientLanguage language, String topic, String role) {
-    return new RecordedDriver(new ClientDriver(language, SERVERS), recorder, topic, role);
+  private <T> void inParallel(List<T> subjects, Consumer<T> step) {
+    subjects.stream()
+        .map(subject -> CompletableFuture.runAsync(() -> step.accept(subject), threads))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
-  private static void billSome(RecordedDriver member, AtomicInteger billed) {
-    int count;
-    do {
-      count = member.bill();
-    } while (count == 0);
-    billed.addAndGet(count);
+  private static void assertSucceeds(TestProcess process) {
+    assertThat(process.finish().status()).as(process.printed()).isZero();
   }
 
   private static JsonNode nextRecords(ClientDriver member) {
@@ -262,18 +236,6 @@ class ClientScenariosIT {
                               && client.clusterAdmin().clusterStatus().join().underReplicated()
                                   == 0))
           .isTrue();
-    }
-  }
-
-  /** Through the Java client, so that no bug of the client under test can hide another. */
-  private void audit(String topic) {
-    try (InternalClient client = InternalClient.connect(CLUSTER.servers());
-        Reader reader = client.read(topic, Start.EARLIEST).join()) {
-      recorder.audit(
-          Stream.generate(() -> reader.poll(10_000, Duration.ofSeconds(1)).join().records())
-              .takeWhile(records -> !records.isEmpty())
-              .flatMap(List::stream)
-              .toList());
     }
   }
 }

@@ -1,0 +1,92 @@
+import { randomInt } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client as Channel, connectivityState, credentials } from "@grpc/grpc-js";
+import { Call, type Method } from "./call.js";
+import { afterUnknownAttempt, KeelError, type Outcome } from "./errors.js";
+
+/** A frozen broker accepts a connection, and never completes the HTTP/2 handshake. */
+const CONNECT_TIMEOUT_MS = 3000;
+
+const CHANNEL_OPTIONS = {
+  "grpc.max_receive_message_length": 32 << 20,
+  "grpc.max_reconnect_backoff_ms": 1000,
+  // Pings end the calls to a broker that is frozen or cut off, well within a member's session.
+  "grpc.keepalive_time_ms": 2000,
+  "grpc.keepalive_timeout_ms": 3000,
+  "grpc-node.flow_control_window": 4 << 20,
+};
+
+/** Sends all calls to one broker, and moves to the next when that one fails. */
+export class Brokers {
+  readonly #channels: Channel[];
+  readonly #timeoutMs: number;
+  #current: number;
+  #closed = false;
+
+  constructor(addresses: string[], timeoutMs: number) {
+    const plain = credentials.createInsecure();
+    this.#channels = addresses.map((address) => new Channel(address, plain, CHANNEL_OPTIONS));
+    this.#current = randomInt(addresses.length);
+    this.#timeoutMs = timeoutMs;
+  }
+
+  get closed(): boolean {
+    return this.#closed;
+  }
+
+  /** Gives the one response to a request. */
+  call<Request, Response>(
+    method: Method<Request, Response>,
+    request: Request,
+    stop?: AbortSignal,
+  ): Promise<Response> {
+    return this.retry((channel) => {
+      const call = new Call(channel, method);
+      call.send(request, true);
+      return call.next();
+    }, stop);
+  }
+
+  /** Calls `attempt` with a connected channel, until it meets no transient failure. */
+  async retry<T>(attempt: (channel: Channel) => Promise<T>, stop?: AbortSignal): Promise<T> {
+    const deadline = performance.now() + this.#timeoutMs;
+    const stopped = () => this.#closed || stop?.aborted;
+    let outcome: Outcome = "refused";
+    for (let pauseMs = 10; !stopped(); pauseMs = Math.min(2 * pauseMs, 500)) {
+      const index = this.#current;
+      try {
+        await connect(this.#channels[index]);
+        if (!stopped()) {
+          return await attempt(this.#channels[index]);
+        }
+      } catch (error) {
+        if (!(error instanceof KeelError && error.transient) || performance.now() > deadline) {
+          throw outcome === "unknown" ? afterUnknownAttempt(error) : error;
+        }
+        outcome = error.outcome === "unknown" ? "unknown" : outcome;
+        if (this.#current === index && !stopped()) {
+          this.#current = (index + 1) % this.#channels.length;
+        }
+        await sleep(Math.random() * pauseMs);
+      }
+    }
+    throw new KeelError("CLOSED", outcome, "The client or the consumer is closed.");
+  }
+
+  close(): void {
+    this.#closed = true;
+    this.#channels.forEach((channel) => channel.close());
+  }
+}
+
+async function connect(client: Channel): Promise<void> {
+  const { READY, IDLE, CONNECTING } = connectivityState;
+  const channel = client.getChannel();
+  const deadline = Date.now() + CONNECT_TIMEOUT_MS;
+  for (let state; (state = channel.getConnectivityState(true)) !== READY;) {
+    if ((state !== IDLE && state !== CONNECTING) || Date.now() >= deadline) {
+      throw new KeelError("UNAVAILABLE", "refused", `Cannot connect to ${channel.getTarget()}.`);
+    }
+    await new Promise((changed) => channel.watchConnectivityState(state!, deadline, changed));
+  }
+}

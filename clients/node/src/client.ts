@@ -1,0 +1,127 @@
+import { Brokers } from "./brokers.js";
+import { Call } from "./call.js";
+import { Consumer, type ConsumerOptions } from "./consumer.js";
+import { hasCode, KeelError } from "./errors.js";
+import { Membership } from "./membership.js";
+import { Admin, Keel } from "./methods.js";
+import { Producer } from "./producer.js";
+import { type Batch, batchOf } from "./records.js";
+
+const DEV_CLUSTER = "127.0.0.1:7500,127.0.0.1:7502,127.0.0.1:7504";
+
+export interface ClientOptions {
+  /** How long a call is retried. The default is a minute. */
+  timeoutMs?: number;
+}
+
+/** Those that are left out get their defaults. A retention of 0 is no limit. */
+export interface TopicSettings {
+  minRanges?: number;
+  retentionMs?: number;
+  retentionBytes?: number;
+  segmentBytes?: number;
+  segmentMs?: number;
+}
+
+export interface ReadOptions {
+  /** "earliest" (the default), "latest", a time, or a batch's cursor. */
+  start?: string | Date;
+  /** Goes on from the oldest record kept if retention overtakes it, in place of CURSOR_EXPIRED. */
+  skipExpired?: boolean;
+}
+
+/** A connection to a cluster. Make one for the process. */
+export class Client {
+  readonly #brokers: Brokers;
+  readonly #open = new Set<Producer | Consumer>();
+
+  /**
+   * @param servers brokers' gRPC addresses, as "HOST:PORT,...". The default is the variable
+   *   KEEL_GRPC, or else the dev cluster.
+   */
+  constructor(servers?: string, { timeoutMs = 60_000 }: ClientOptions = {}) {
+    const addresses = (servers || process.env.KEEL_GRPC || DEV_CLUSTER).trim().split(/\s*,\s*/);
+    this.#brokers = new Brokers(addresses, timeoutMs);
+  }
+
+  /** Creates a topic, unless it exists with these settings. */
+  async createTopic(name: string, settings: TopicSettings = {}): Promise<void> {
+    await this.#brokers.call(Admin.CreateTopic, { ...settings, name });
+  }
+
+  async topics(): Promise<string[]> {
+    return (await this.#brokers.call(Admin.ListTopics, {})).names;
+  }
+
+  producer(topic: string): Producer {
+    const producer: Producer = new Producer(this.#brokers, topic, () =>
+      this.#open.delete(producer),
+    );
+    this.#open.add(producer);
+    return producer;
+  }
+
+  /** Joins a group, and creates it if need be. */
+  async consumer(
+    group: string,
+    topics: string[],
+    options: ConsumerOptions = {},
+  ): Promise<Consumer> {
+    const settings = { ...options, maxPollIntervalMs: options.maxPollIntervalMs ?? 300_000 };
+    const membership = new Membership(this.#brokers, {
+      group,
+      topics,
+      start: textOf(options.start),
+    });
+    const consumer: Consumer = new Consumer(this.#brokers, membership, settings, () =>
+      this.#open.delete(consumer),
+    );
+    this.#open.add(consumer);
+    try {
+      await membership.keepFor(settings.maxPollIntervalMs);
+    } catch (error) {
+      await consumer.close();
+      throw error;
+    }
+    return consumer;
+  }
+
+  /** Reads a topic outside any group, until the loop is left. A quiet second gives an empty batch. */
+  async *read(topic: string, options: ReadOptions = {}): AsyncGenerator<Batch, void> {
+    const request = { topic, start: textOf(options.start), skipExpired: options.skipExpired };
+    for (;;) {
+      const { call, first } = await this.#brokers.retry(async (channel) => {
+        const call = new Call(channel, Keel.Read);
+        call.send(request, true);
+        return { call, first: await call.next() };
+      });
+      try {
+        for (let page = first; !this.#brokers.closed; page = await call.next()) {
+          request.start = page.cursor;
+          yield batchOf(page);
+        }
+      } catch (error) {
+        const skipped = request.skipExpired && hasCode(error, "CURSOR_EXPIRED");
+        if (!skipped && !(error instanceof KeelError && error.transient)) {
+          throw error;
+        }
+      } finally {
+        call.cancel();
+      }
+    }
+  }
+
+  /** Flushes the producers, has the consumers leave, and disconnects. */
+  async close(): Promise<void> {
+    await Promise.all([...this.#open].map((opened) => opened.close()));
+    this.#brokers.close();
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+}
+
+function textOf(start: string | Date = "earliest"): string {
+  return start instanceof Date ? start.toISOString() : start;
+}

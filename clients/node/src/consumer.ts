@@ -1,0 +1,180 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Brokers } from "./brokers.js";
+import { hasCode, type KeelError, KEYS_LOST } from "./errors.js";
+import type { Membership } from "./membership.js";
+import { Keel } from "./methods.js";
+import { type Batch, batchOf } from "./records.js";
+import { RequestStream } from "./request-stream.js";
+
+/** How long a poll waits when only a commit can let it go on. */
+const COMMIT_PAUSE_MS = 50;
+
+export interface ConsumerOptions {
+  /** As in `read`. It counts only for topics that are new to the group. */
+  start?: string | Date;
+  /** As in `read`. */
+  skipExpired?: boolean;
+  /** A member that does not poll for so long loses its keys. The default is five minutes. */
+  maxPollIntervalMs?: number;
+  /** Ends a `for await` loop after the batch in hand, which can still be committed. */
+  signal?: AbortSignal;
+}
+
+export interface PollOptions {
+  /** The default is 500. */
+  maxRecords?: number;
+  /** The default is 1,000. */
+  waitMs?: number;
+}
+
+/**
+ * One member of a group. Iterate or poll, handle the records, and commit. It sends heartbeats,
+ * follows the coordinator through failovers, and in a rebalance releases keys once their records
+ * are committed. It never commits by itself.
+ */
+export class Consumer implements AsyncIterable<Batch> {
+  readonly #brokers: Brokers;
+  readonly #membership: Membership;
+  readonly #options: ConsumerOptions & { maxPollIntervalMs: number };
+  readonly #stream;
+  readonly #onClose: () => void;
+  #cursor = "";
+  #uncommitted = false;
+  #revoking = false;
+  #busy = false;
+
+  /** @internal */
+  constructor(
+    brokers: Brokers,
+    membership: Membership,
+    options: ConsumerOptions & { maxPollIntervalMs: number },
+    onClose: () => void,
+  ) {
+    this.#brokers = brokers;
+    this.#membership = membership;
+    this.#options = options;
+    this.#stream = new RequestStream(brokers, Keel.Consume);
+    this.#onClose = onClose;
+  }
+
+  /**
+   * Gives records as soon as there are any, or none after `waitMs`. It also gives none, early, when
+   * the member must commit before it can go on.
+   */
+  poll({ maxRecords = 500, waitMs = 1000 }: PollOptions = {}): Promise<Batch> {
+    return this.#exclusively(() => this.#poll(maxRecords, waitMs));
+  }
+
+  /**
+   * Commits all records polled since the last commit. True means that no other member's commit
+   * covers them. False means that the member has lost its keys, and the records will be delivered
+   * again. It rejects if it cannot tell.
+   */
+  commit(): Promise<boolean> {
+    return this.#exclusively(() => this.#commit());
+  }
+
+  /** Leaves the group, so that others get its keys at once. Commit first. */
+  async close(): Promise<void> {
+    const left = this.#membership.leave();
+    this.#stream.endCall();
+    await left;
+    this.#onClose();
+  }
+
+  /**
+   * A batch is empty only if earlier records await a commit. Leaving the loop closes the consumer,
+   * so no later commit can cover a batch whose handling threw.
+   */
+  async *[Symbol.asyncIterator](): AsyncGenerator<Batch, void> {
+    try {
+      while (!this.#options.signal?.aborted) {
+        const batch = await this.poll();
+        if (this.#uncommitted) {
+          yield batch;
+        }
+      }
+    } catch (error) {
+      if (!hasCode(error, "CLOSED")) {
+        throw error;
+      }
+    } finally {
+      await this.close();
+    }
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  /** A commit that overlapped a poll could cover records that the application has not seen. */
+  async #exclusively<T>(operation: () => Promise<T>): Promise<T> {
+    if (this.#busy) {
+      throw new Error("Await each poll and commit before the next.");
+    }
+    this.#busy = true;
+    return operation().finally(() => (this.#busy = false));
+  }
+
+  async #poll(maxRecords: number, waitMs: number): Promise<Batch> {
+    const { skipExpired, maxPollIntervalMs } = this.#options;
+    const request = { cursor: this.#cursor, maxRecords, waitMs, skipExpired };
+    await this.#membership.keepFor(waitMs + maxPollIntervalMs);
+    let delivery;
+    try {
+      delivery = await this.#membership.withToken((identity) =>
+        this.#stream.exchange({ ...identity, ...request }, waitMs, this.#membership.left),
+      );
+    } catch (error) {
+      if (!hasCode(error, ...KEYS_LOST)) {
+        throw error;
+      } else if (this.#uncommitted) {
+        await sleep(COMMIT_PAUSE_MS);
+        return batchOf({ records: [], cursor: this.#cursor });
+      }
+      this.#restart(error);
+      return this.#poll(maxRecords, waitMs);
+    }
+    this.#cursor = delivery.cursor;
+    this.#revoking = delivery.revoking;
+    this.#uncommitted ||= delivery.records.length > 0;
+    if (this.#revoking && !this.#uncommitted) {
+      await this.#commit();
+    } else if (this.#revoking && delivery.records.length === 0) {
+      await sleep(COMMIT_PAUSE_MS);
+    }
+    return batchOf(delivery);
+  }
+
+  async #commit(): Promise<boolean> {
+    const hadRecords = this.#uncommitted;
+    if (!hadRecords && !this.#revoking) {
+      return true;
+    }
+    const request = { cursor: this.#cursor, release: this.#revoking };
+    try {
+      await this.#membership.withToken((identity) =>
+        this.#brokers.call(Keel.Commit, { ...identity, ...request }, this.#membership.left),
+      );
+    } catch (error) {
+      if (!hasCode(error, ...KEYS_LOST)) {
+        throw error;
+      }
+      this.#restart(error);
+      if (hadRecords && error.outcome === "unknown") {
+        throw error;
+      }
+      return !hadRecords;
+    }
+    this.#uncommitted = this.#revoking = false;
+    return true;
+  }
+
+  #restart(error: KeelError): void {
+    this.#cursor = "";
+    this.#uncommitted = this.#revoking = false;
+    if (error.code === "UNKNOWN_MEMBER") {
+      this.#membership.forget();
+    }
+  }
+}

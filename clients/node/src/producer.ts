@@ -1,0 +1,165 @@
+import { randomUUID } from "node:crypto";
+import { setImmediate as nextTurn } from "node:timers/promises";
+import type { Brokers } from "./brokers.js";
+import { hasCode, KeelError } from "./errors.js";
+import type { NewRecord } from "./generated/keel/v1/NewRecord.js";
+import { Keel } from "./methods.js";
+import { RequestStream } from "./request-stream.js";
+
+const MAX_RECORD_BYTES = 8 << 20;
+const BATCH_BYTES = 2 << 20;
+const BUFFER_BYTES = 64 << 20;
+/** About what a waiting record, or a header, takes beyond its own bytes. */
+const OVERHEAD_BYTES = 100;
+/** An open call keeps the process alive, and counts against the broker's limit. */
+const IDLE_CALL_MS = 1000;
+
+interface PendingRecord {
+  record: NewRecord;
+  resolve(id: string | undefined): void;
+  reject(error: unknown): void;
+}
+
+interface PendingBatch {
+  records: PendingRecord[];
+  bytes: number;
+}
+
+/**
+ * Publishes to one topic. It batches by itself, and retries through the failures of brokers without
+ * storing anything twice. Records of one key keep the order in which they were sent.
+ */
+export class Producer {
+  readonly #stream;
+  readonly #topic: string;
+  readonly #name = randomUUID();
+  readonly #onClose: () => void;
+  #sequence = 0;
+  #bufferedBytes = 0;
+  #closed = false;
+  #idleTimer?: NodeJS.Timeout;
+  /** The last batch, until it is sent. */
+  #filling?: PendingBatch;
+  /** For each batch that is not finished, oldest first. These never reject. */
+  readonly #completions: Promise<void>[] = [];
+
+  /** @internal */
+  constructor(brokers: Brokers, topic: string, onClose: () => void) {
+    this.#stream = new RequestStream(brokers, Keel.Produce);
+    this.#topic = topic;
+    this.#onClose = onClose;
+  }
+
+  /**
+   * Resolves once a majority of replicas has flushed the record. It gives the record's id, or
+   * undefined if a resend found that an earlier attempt had stored the record. With 64 MiB
+   * unacknowledged it rejects with OVERLOADED, so a fast sender awaits {@link ready}.
+   */
+  send(
+    key: string | Uint8Array,
+    value: string | Uint8Array,
+    headers: Record<string, string> = {},
+  ): Promise<string | undefined> {
+    return new Promise((resolve, reject) => {
+      const record = { key: copyOf(key), value: copyOf(value), headers: { ...headers } };
+      const payloadBytes = record.key.length + record.value.length;
+      const bytes = OVERHEAD_BYTES + payloadBytes + sizeOf(record.headers);
+      if (this.#closed) {
+        throw new KeelError("CLOSED", "refused", "The producer is closed.");
+      } else if (payloadBytes > MAX_RECORD_BYTES || bytes > MAX_RECORD_BYTES + (512 << 10)) {
+        throw new KeelError("TOO_LARGE", "refused", "No cluster takes a record of over 8 MiB.");
+      } else if (this.#bufferedBytes >= BUFFER_BYTES) {
+        throw new KeelError("OVERLOADED", "refused", "The buffer is full: await ready().");
+      }
+      const batch = this.#batchWithRoomFor(bytes);
+      batch.records.push({ record, resolve, reject });
+      batch.bytes += bytes;
+      this.#bufferedBytes += bytes;
+    });
+  }
+
+  /** Resolves once at least half of the buffer is free. */
+  async ready(): Promise<void> {
+    while (this.#bufferedBytes > BUFFER_BYTES / 2) {
+      await this.#completions[0];
+    }
+  }
+
+  /** Resolves once every record sent so far has succeeded or failed. Their promises say which. */
+  async flush(): Promise<void> {
+    await this.#completions.at(-1);
+  }
+
+  /** Takes no more records, and flushes. */
+  async close(): Promise<void> {
+    this.#closed = true;
+    await this.flush();
+    this.#stream.endCall();
+    this.#onClose();
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  #batchWithRoomFor(bytes: number): PendingBatch {
+    if (!this.#filling || this.#filling.bytes + bytes > BATCH_BYTES) {
+      this.#filling = { records: [], bytes: 0 };
+      this.#completions.push(this.#publishAfter(this.#completions.at(-1), this.#filling));
+    }
+    return this.#filling;
+  }
+
+  /** One batch is in flight at a time, so a resend never overtakes or follows a later batch. */
+  async #publishAfter(previous: Promise<void> | undefined, batch: PendingBatch): Promise<void> {
+    await (previous ?? nextTurn());
+    if (this.#filling === batch) {
+      this.#filling = undefined;
+    }
+    clearTimeout(this.#idleTimer);
+    await this.#publish(batch.records);
+    this.#idleTimer = setTimeout(() => this.#stream.endCall(), IDLE_CALL_MS).unref();
+    this.#bufferedBytes -= batch.bytes;
+    void this.#completions.shift();
+  }
+
+  async #publish(batch: PendingRecord[]): Promise<void> {
+    const records = batch.map((pending) => pending.record);
+    const request = { topic: this.#topic, producer: this.#name, sequence: this.#sequence, records };
+    // A failed batch may have been stored, so its numbers are never used again.
+    this.#sequence += batch.length;
+    try {
+      const { ids } = await this.#stream.exchange(request);
+      batch.forEach((pending, i) => pending.resolve(ids[i] || undefined));
+    } catch (error) {
+      this.#stream.endCall();
+      if (batch.length > 1 && hasCode(error, "TOO_LARGE")) {
+        // Nothing was stored. Halving finds the record at fault, and spares the others.
+        await this.#publish(batch.slice(0, batch.length >> 1));
+        await this.#publish(batch.slice(batch.length >> 1));
+      } else {
+        batch.forEach((pending) => pending.reject(error));
+      }
+    }
+  }
+}
+
+/** A copy, since the caller may reuse its array while the record waits. */
+function copyOf(data: string | Uint8Array): Buffer {
+  if (typeof data !== "string" && !(data instanceof Uint8Array)) {
+    throw new TypeError("A key or a value must be a string or a Uint8Array.");
+  }
+  return Buffer.from(data);
+}
+
+/** Checks them too, since a header that is not UTF-8 would fail its whole batch. */
+function sizeOf(headers: Record<string, string>): number {
+  let bytes = 0;
+  for (const [name, value] of Object.entries(headers)) {
+    if (typeof value !== "string" || /\p{Surrogate}/u.test(`${name} ${value}`)) {
+      throw new TypeError(`The header '${name}' must be a well-formed string.`);
+    }
+    bytes += OVERHEAD_BYTES + Buffer.byteLength(name) + Buffer.byteLength(value);
+  }
+  return bytes;
+}

@@ -1,0 +1,91 @@
+// What only this client has. The lab's ClientScenariosIT runs these against the cluster in KEEL_GRPC.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { Client } from "keel-client";
+
+const client = new Client();
+after(() => client.close());
+
+async function topicWith(...values) {
+  const topic = `node-${crypto.randomUUID()}`;
+  await client.createTopic(topic);
+  const producer = client.producer(topic);
+  await Promise.all(values.map((value) => producer.send("ship-7", value)));
+  return { topic, producer };
+}
+
+async function firstValueOf(batches) {
+  for await (const batch of batches) {
+    if (batch.length > 0) {
+      return `${batch[0].value}`;
+    }
+  }
+}
+
+test("a loop that throws leaves the group, and its batch is delivered again", async () => {
+  const { topic } = await topicWith("docked");
+  const failing = await client.consumer(topic, [topic]);
+
+  await assert.rejects(async () => {
+    for await (const batch of failing) {
+      throw new Error(`No tariff for ${batch[0].value}.`);
+    }
+  }, /No tariff for docked/);
+
+  await assert.rejects(failing.commit(), { code: "CLOSED" });
+  assert.equal(await firstValueOf(await client.consumer(topic, [topic])), "docked");
+});
+
+test("a signal ends the loop, and the batch in hand can still be committed", async () => {
+  const { topic, producer } = await topicWith("docked");
+  const stop = new AbortController();
+  const consumer = await client.consumer(topic, [topic], { signal: stop.signal });
+
+  for await (const _ of consumer) {
+    stop.abort();
+    assert.equal(await consumer.commit(), true);
+  }
+
+  await producer.send("ship-7", "sailed");
+  assert.equal(await firstValueOf(await client.consumer(topic, [topic])), "sailed");
+});
+
+test("a commit may not overlap a poll, and closing ends a waiting poll", async () => {
+  const { topic } = await topicWith();
+  const consumer = await client.consumer(topic, [topic]);
+  const polled = assert.rejects(consumer.poll({ waitMs: 60_000 }), { code: "CLOSED" });
+
+  await assert.rejects(consumer.commit(), /Await each poll/);
+
+  await consumer.close();
+  await polled;
+});
+
+test("a bad argument fails alone, and an array may be reused once it is sent", async () => {
+  const { topic, producer } = await topicWith();
+  const value = Buffer.from("docked");
+
+  const sent = producer.send("ship-7", value);
+  value.fill(0);
+  await assert.rejects(producer.send("ship-7", { port: "Leith" }), TypeError);
+  await assert.rejects(producer.send("ship-7", "sailed", { berth: 4 }), TypeError);
+  await assert.rejects(producer.send("ship-7", "sailed", { port: "\ud800" }), TypeError);
+
+  assert.ok(await sent);
+  assert.equal(await firstValueOf(client.read(topic, { start: new Date(0) })), "docked");
+});
+
+test("with no broker, a full buffer refuses more until its records have timed out", async () => {
+  const unconnected = new Client("127.0.0.1:1", { timeoutMs: 1 });
+  const producer = unconnected.producer("arrivals");
+  const send = () => producer.send("ship-7", Buffer.alloc(8_000_000));
+  const unavailable = { code: "UNAVAILABLE", outcome: "refused" };
+  const buffered = Array.from({ length: 9 }, () => assert.rejects(send(), unavailable));
+
+  await assert.rejects(send(), { code: "OVERLOADED", outcome: "refused" });
+  await producer.ready();
+  await assert.rejects(send(), unavailable);
+
+  await Promise.all(buffered);
+  await unconnected.close();
+});
