@@ -90,11 +90,10 @@ spec:
             httpGet: {path: /health/live, port: http}
             timeoutSeconds: 5
             failureThreshold: 6
-          # This asks every vnode's leader, so it is not asked often.
           readinessProbe:
             httpGet: {path: /health/ready, port: http}
-            periodSeconds: 30
-            timeoutSeconds: 10
+            periodSeconds: 2
+            timeoutSeconds: 5
           volumeMounts:
             - {name: data, mountPath: /var/lib/keel}
   volumeClaimTemplates:

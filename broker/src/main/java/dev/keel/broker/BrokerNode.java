@@ -11,8 +11,10 @@ import dev.keel.broker.liveness.MajorityProof;
 import dev.keel.broker.liveness.health.DataLoopStatus;
 import dev.keel.broker.liveness.health.HealthMonitor;
 import dev.keel.broker.monitoring.BrokerMetrics;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Host;
@@ -24,12 +26,19 @@ import dev.keel.storage.format.DamageException;
 import dev.keel.storage.space.DiskFullRetries;
 import dev.keel.storage.space.ReservedDisk;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Wires one broker together and starts it, on a real host or a simulated one. */
 public final class BrokerNode {
+  private static final Failure NO_VIEW =
+      Failure.refused(
+          ErrorCode.NOT_INITIALIZED,
+          "This broker has found no cluster yet: run 'keel cluster init' if there is none, or else check --seeds and that most brokers are up.");
+  private static final Failure STOPPING =
+      Failure.refused(ErrorCode.UNAVAILABLE, "This broker is stopping: try the others.");
 
   /** A value confined to one loop, and created on that loop at first use. */
   private static final class LoopLocal<T> {
@@ -55,7 +64,9 @@ public final class BrokerNode {
   private final LoopLocal<ControlPlane> control;
   private final LoopLocal<DataPlane> data;
   private final HealthMonitor healthMonitor;
+  private volatile boolean hasView;
   private volatile boolean inMinority;
+  private volatile boolean stopping;
 
   private BrokerNode(
       Host host,
@@ -165,6 +176,7 @@ public final class BrokerNode {
    * @param mayStop runs when ending the process would stall no client, or when waiting is futile
    */
   public void handOver(Runnable mayStop) {
+    stopping = true;
     healthMonitor.handOver(mayStop);
   }
 
@@ -184,6 +196,20 @@ public final class BrokerNode {
   /** Whether this broker can reach fewer than half of its cluster. Any thread may ask. */
   public boolean inMinority() {
     return inMinority;
+  }
+
+  /**
+   * Why a load balancer should send this broker no clients, or empty if it is ready. It asks no
+   * other broker, so probing a cluster costs one request for each broker. Any thread may ask.
+   */
+  public Optional<Failure> whyNotReady() {
+    if (stopping) {
+      return Optional.of(STOPPING);
+    }
+    if (!hasView) {
+      return Optional.of(NO_VIEW);
+    }
+    return inMinority ? Optional.of(Failure.MINORITY) : Optional.empty();
   }
 
   private Storage recover(Host host, Disk disk, BrokerSettings settings, RandomGenerator random) {
@@ -212,6 +238,7 @@ public final class BrokerNode {
 
   private void publishViewToDataPlane(ClusterView view) {
     inMinority = view.inMinority();
+    hasView = true;
     dataLoop.execute(() -> data.get().update(view));
   }
 }

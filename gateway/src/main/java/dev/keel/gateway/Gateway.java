@@ -6,13 +6,16 @@ import dev.keel.gateway.http.HttpLimits;
 import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.HttpServer;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.result.Failure;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Serves the HTTP API on one thread of its own, which never blocks. */
 public final class Gateway implements AutoCloseable {
@@ -26,6 +29,7 @@ public final class Gateway implements AutoCloseable {
    * Listens at once, whether or not the cluster has formed. The caller still owns the client.
    *
    * @param inMinority whether the broker that this gateway belongs to is in a minority
+   * @param whyNotReady that broker's answer to a readiness probe
    * @param brokerRoutes served beside the API, for what only that broker knows
    * @throws UncheckedIOException if it cannot listen at that address
    */
@@ -33,11 +37,13 @@ public final class Gateway implements AutoCloseable {
       Address listen,
       InternalClient client,
       BooleanSupplier inMinority,
+      Supplier<Optional<Failure>> whyNotReady,
       HttpRoute... brokerRoutes) {
     Gateway gateway = new Gateway();
     try {
       new HttpServer(
-              HttpApi.routes(client, inMinority, gateway.thread, brokerRoutes), HttpLimits.DEFAULT)
+              HttpApi.routes(client, inMinority, whyNotReady, gateway.thread, brokerRoutes),
+              HttpLimits.DEFAULT)
           .listen(gateway.thread, listen);
       return gateway;
     } catch (UncheckedIOException e) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.RawHttpClient;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.result.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -20,7 +22,9 @@ class GatewayTest {
   private final Address address = RawHttpClient.freeAddress();
   private final InternalClient client = InternalClient.connect("127.0.0.1:1");
   private final AtomicBoolean inMinority = new AtomicBoolean();
-  private final Gateway gateway = Gateway.start(address, client, inMinority::get);
+  private volatile Optional<Failure> whyNotReady = Optional.empty();
+  private final Gateway gateway =
+      Gateway.start(address, client, inMinority::get, () -> whyNotReady);
 
   @AfterEach
   void stop() {
@@ -92,10 +96,9 @@ class GatewayTest {
   }
 
   @Test
-  void withNoClusterItIsLiveButNotReadyAndRefusesRecords() throws IOException {
+  void withNoClusterItIsLiveButRefusesRecords() throws IOException {
     assertThat(ask("GET /health/live", "").status()).isEqualTo(200);
     assertThat(ask("GET /", "").body().path("calls").toString()).contains("PUT /v1/topics/{topic}");
-    assertThat(ask("GET /health/ready", "").problem()).isEqualTo("503 UNAVAILABLE refused");
     assertThat(
             ask("POST /v1/topics/t/records", "{\"records\":[{\"key\":\"k\",\"value\":\"v\"}]}")
                 .problem())
@@ -108,8 +111,7 @@ class GatewayTest {
         "POST /v1/topics/t/records",
         "POST /v1/groups/g/members",
         "POST /v1/groups/g/members/m/heartbeat",
-        "POST /v1/groups/g/members/m/commit",
-        "GET /health/ready"
+        "POST /v1/groups/g/members/m/commit"
       })
   void inAMinorityItSaysSoAtOnce(String call) throws IOException {
     inMinority.set(true);
@@ -118,15 +120,24 @@ class GatewayTest {
   }
 
   @Test
+  void readinessIsTheBrokersOwnAnswerAndNeedsNoOtherBroker() throws IOException {
+    assertThat(ask("GET /health/ready", "").status()).isEqualTo(200);
+
+    whyNotReady = Optional.of(Failure.MINORITY);
+
+    assertThat(ask("GET /health/ready", "").problem()).isEqualTo("503 MINORITY refused");
+  }
+
+  @Test
   void aPortIsRefusedWhileTakenAndFreeOnceClosed() throws IOException {
-    assertThatThrownBy(() -> Gateway.start(address, client, inMinority::get))
+    assertThatThrownBy(() -> Gateway.start(address, client, inMinority::get, () -> whyNotReady))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageStartingWith("Cannot serve HTTP at " + address + ": ");
 
     try (RawHttpClient lingering = new RawHttpClient(address)) {
       lingering.ask("GET /health/live", "");
       gateway.close();
-      Gateway.start(address, client, inMinority::get).close();
+      Gateway.start(address, client, inMinority::get, () -> whyNotReady).close();
     }
   }
 

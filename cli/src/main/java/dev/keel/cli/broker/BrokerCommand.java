@@ -176,6 +176,7 @@ public final class BrokerCommand implements Runnable {
         at.http(),
         client,
         () -> broker.node().inMinority(),
+        () -> broker.node().whyNotReady(),
         metrics.route(data, done -> broker.node().sampleMetrics(done)));
     if (grpc != null) {
       GrpcGateway.start(grpc, client, () -> broker.node().inMinority());

@@ -1,16 +1,17 @@
 package dev.keel.gateway.api;
 
 import dev.keel.client.internal.admin.ClusterAdmin;
-import dev.keel.common.ErrorCode;
-import dev.keel.common.KeelException;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.ClusterJson;
+import dev.keel.protocol.result.Failure;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The endpoints for cluster status and vnode splits, and for liveness and readiness probes. */
-record ClusterEndpoints(ClusterAdmin admin) {
+record ClusterEndpoints(ClusterAdmin admin, Supplier<Optional<Failure>> whyNotReady) {
   PendingResponse describe() {
     return PendingResponse.reading(admin.clusterStatus().thenApply(ClusterJson::of));
   }
@@ -26,15 +27,10 @@ record ClusterEndpoints(ClusterAdmin admin) {
   }
 
   PendingResponse ready() {
-    return PendingResponse.reading(admin.isServing().thenApply(ClusterEndpoints::readiness));
-  }
-
-  private static Map<String, Boolean> readiness(boolean serving) {
-    if (!serving) {
-      throw KeelException.refused(
-          ErrorCode.UNAVAILABLE,
-          "Some vnodes have no leader: check that a majority of brokers is up.");
+    Optional<Failure> obstacle = whyNotReady.get();
+    if (obstacle.isPresent()) {
+      throw obstacle.get().toException();
     }
-    return Map.of("ready", true);
+    return PendingResponse.reading(CompletableFuture.completedFuture(Map.of("ready", true)));
   }
 }

@@ -7,10 +7,12 @@ import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.result.Failure;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The route table of the HTTP API. */
@@ -26,6 +28,7 @@ public final class HttpApi {
   public static List<HttpRoute> routes(
       InternalClient client,
       BooleanSupplier inMinority,
+      Supplier<Optional<Failure>> whyNotReady,
       Executor thread,
       HttpRoute... brokerRoutes) {
     TopicEndpoints topics = new TopicEndpoints(client.clusterAdmin());
@@ -34,7 +37,7 @@ public final class HttpApi {
     GroupAdminEndpoints groups = new GroupAdminEndpoints(client.clusterAdmin());
     BrokerEndpoints brokers = new BrokerEndpoints(client.clusterAdmin().drains());
     MemberEndpoints members = new MemberEndpoints(client.groupCalls());
-    ClusterEndpoints cluster = new ClusterEndpoints(client.clusterAdmin());
+    ClusterEndpoints cluster = new ClusterEndpoints(client.clusterAdmin(), whyNotReady);
     return indexed(
         brokerRoutes,
         List.of(
@@ -65,8 +68,7 @@ public final class HttpApi {
             refuseInMinority(
                 inMinority, withBody("POST", "/v1/cluster/split-vnode", cluster::splitVnode)),
             new HttpRoute("GET", "/health/live", request -> cluster.live()),
-            refuseInMinority(
-                inMinority, new HttpRoute("GET", "/health/ready", request -> cluster.ready()))));
+            new HttpRoute("GET", "/health/ready", request -> cluster.ready())));
   }
 
   /** A call that takes its fields from the body, and so none from the query. */

@@ -148,23 +148,6 @@ public final class ClusterAdmin {
                     view -> new ClusterStatusQuery(view, done).begin(session.router()))));
   }
 
-  /**
-   * Whether every vnode has a leader. Unlike {@link #clusterStatus} it leaves out the root, which
-   * would ping every broker, and which the cluster can serve without.
-   */
-  public CompletableFuture<Boolean> isServing() {
-    return session.submit(
-        done ->
-            session.freshView(
-                done.delegateFailure(
-                    view ->
-                        ClusterStatusQuery.inspectVnodes(
-                            view,
-                            session.router(),
-                            vnodes ->
-                                done.ok(new ClusterStatus(view, null, vnodes).isServing())))));
-  }
-
   /** Halves the vnode with the most topics and groups, and gives the new number of vnodes. */
   public CompletableFuture<Integer> splitFullestVnode() {
     return clusterStatus()

@@ -13,7 +13,6 @@ import dev.keel.protocol.wire.VnodeStatus;
 import dev.keel.runtime.rpc.VnodeRouter;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,16 +34,10 @@ final class ClusterStatusQuery {
 
   void begin(VnodeRouter router) {
     router.call(VnodeId.ROOT, new Request.InspectRoot(), TIMEOUT, this::rootAnswered);
-    inspectVnodes(view, router, this::vnodesAnswered);
-  }
-
-  /** Gives the status of each vnode whose leader answers in time. */
-  static void inspectVnodes(
-      ClusterView view, VnodeRouter router, Consumer<List<VnodeStatus>> done) {
     Gather.<Vnode, VnodeStatus>each(
         view.map().ring().vnodes(),
         (vnode, inspected) -> router.call(new VnodeRequest.Inspect(vnode.id()), TIMEOUT, inspected),
-        results -> done.accept(Gather.values(results)));
+        results -> vnodesAnswered(Gather.values(results)));
   }
 
   private void rootAnswered(Result<RootStatus> result) {

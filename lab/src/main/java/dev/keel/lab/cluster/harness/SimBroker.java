@@ -8,10 +8,12 @@ import dev.keel.broker.ProcessSupervisor;
 import dev.keel.broker.identity.DiskQuarantinedException;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.monitoring.BrokerMetrics;
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
+import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
@@ -21,6 +23,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +136,11 @@ public final class SimBroker {
     requireNonNull(node).sampleMetrics(() -> {});
     world.runFor(Duration.ofMillis(200));
     return registry.scrape();
+  }
+
+  /** Does as a readiness probe does. The broker must be running. */
+  public Optional<ErrorCode> whyNotReady() {
+    return requireNonNull(node).whyNotReady().map(Failure::code);
   }
 
   /** Does as SIGTERM does: the process ends by itself, once it has handed its work over. */

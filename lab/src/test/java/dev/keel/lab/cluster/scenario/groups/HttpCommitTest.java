@@ -16,6 +16,7 @@ import dev.keel.protocol.group.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +30,7 @@ class HttpCommitTest {
 
   private final SimCluster cluster = new SimCluster(3);
   private final List<HttpRoute> routes =
-      HttpApi.routes(cluster.client(), () -> false, Runnable::run);
+      HttpApi.routes(cluster.client(), () -> false, Optional::empty, Runnable::run);
   private final List<String> bills = new ArrayList<>();
 
   @BeforeEach

@@ -19,6 +19,7 @@ import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,7 +75,7 @@ class AlterTopicTest {
     SimClient gateway = cluster.newClient();
     cluster.awaitFailure(gateway.keel().clusterAdmin().describeTopic("arrivals"));
     HttpRoute put =
-        HttpApi.routes(gateway.keel(), () -> true, Runnable::run).stream()
+        HttpApi.routes(gateway.keel(), () -> true, Optional::empty, Runnable::run).stream()
             .filter(route -> route.method().equals("PUT"))
             .findFirst()
             .orElseThrow();

@@ -25,6 +25,7 @@ import dev.keel.simulator.Transmission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -68,7 +69,7 @@ class ResentAdminCallsTest {
   @Test
   void anHttpPutThatCreated() {
     HttpRoute put =
-        HttpApi.routes(first.keel(), () -> true, Runnable::run).stream()
+        HttpApi.routes(first.keel(), () -> true, Optional::empty, Runnable::run).stream()
             .filter(route -> route.method().equals("PUT"))
             .findFirst()
             .orElseThrow();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.broker.raft.message.RaftEnvelope;
 import dev.keel.broker.raft.message.RaftRpc;
 import dev.keel.client.Start;
-import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -85,16 +84,8 @@ class RootLossTest {
   void aReadinessProbeDoesNotWaitForTheRoot() {
     loseRootMajority();
     cluster.runFor(Duration.ofSeconds(5));
-    ClusterAdmin admin =
-        cluster
-            .newClient(List.of(cluster.withDisk(vnodeReplicas.getFirst()).address()))
-            .keel()
-            .clusterAdmin();
 
-    var serving = admin.isServing();
-    cluster.runFor(Duration.ofMillis(500));
-
-    assertThat(serving).isCompletedWithValue(true);
+    assertThat(cluster.withDisk(vnodeReplicas.getFirst()).whyNotReady()).isEmpty();
   }
 
   @Test
