@@ -64,6 +64,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <classpathDependencyExcludes>org.slf4j:slf4j-simple</classpathDependencyExcludes>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>unit</runOrderStatisticsFileChecksum>
         </configuration>
       </plugin>
       <plugin>
@@ -110,6 +112,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <forkCount>${process.forks}</forkCount>
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>process</runOrderStatisticsFileChecksum>
           <systemPropertyVariables>
             <keel.home>${maven.multiModuleProjectDirectory}</keel.home>
             <keel.version>${project.version}</keel.version>
