@@ -6,6 +6,7 @@ import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.liveness.MinorityDetector;
 import dev.keel.broker.liveness.gossip.MemberList;
+import dev.keel.broker.liveness.gossip.MembershipCache;
 import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
@@ -30,6 +31,7 @@ final class ClusterViewPublisher {
   private final ClusterMapStore mapStore;
   private final MinorityDetector minorityDetector;
   private final StartupRollbackCheck rollbackCheck;
+  private final MembershipCache<Map<DiskId, BrokerLiveness>> liveness;
   private final Deferred announcement;
   private final List<Consumer<ClusterView>> listeners = new ArrayList<>();
   private @Nullable ClusterView cached;
@@ -45,6 +47,7 @@ final class ClusterViewPublisher {
     this.mapStore = mapStore;
     this.minorityDetector = minorityDetector;
     this.rollbackCheck = rollbackCheck;
+    this.liveness = new MembershipCache<>(members, mapStore, () -> livenessOf(members));
     this.announcement = new Deferred(loop, this::announce);
     members.onChange(this::invalidate);
     mapStore.onChange(this::invalidate);
@@ -55,18 +58,8 @@ final class ClusterViewPublisher {
   @Nullable ClusterView current() {
     ClusterMap map = mapStore.current();
     if (cached == null && map != null) {
-      Map<DiskId, BrokerLiveness> liveness = new LinkedHashMap<>();
-      members
-          .all()
-          .forEach(memberState -> liveness.put(memberState.disk(), memberState.liveness()));
-
-      ignoreSlownessIfWidespread(liveness);
       cached =
-          new ClusterView(
-              map,
-              Collections.unmodifiableMap(liveness),
-              members.leaders(),
-              minorityDetector.inMinority());
+          new ClusterView(map, liveness.get(), members.leaders(), minorityDetector.inMinority());
     }
     return cached;
   }
@@ -74,6 +67,13 @@ final class ClusterViewPublisher {
   void onChange(Consumer<ClusterView> listener) {
     check(announced == null, "listeners are added in the turn that starts the broker");
     listeners.add(listener);
+  }
+
+  private static Map<DiskId, BrokerLiveness> livenessOf(MemberList members) {
+    Map<DiskId, BrokerLiveness> liveness = new LinkedHashMap<>();
+    members.all().forEach(member -> liveness.put(member.disk(), member.liveness()));
+    ignoreSlownessIfWidespread(liveness);
+    return Collections.unmodifiableMap(liveness);
   }
 
   /**

@@ -257,7 +257,10 @@ public final class Membership {
               .replyTo(done)
               .complete(
                   initializedView()
-                      .map(view -> Routes.in(view, routes.hashes(), routes.brokers())));
+                      .map(
+                          view ->
+                              Routes.in(
+                                  view, members::leaderOf, routes.hashes(), routes.brokers())));
       case PullMap pull -> pull.replyTo(done).complete(initializedView().map(ClusterView::map));
       case ClusterRequest.RaiseFeatureLevel raise ->
           mapWriter.raiseFeatureLevel(raise.level(), raise.replyTo(done));

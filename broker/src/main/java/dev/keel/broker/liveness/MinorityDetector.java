@@ -157,21 +157,17 @@ public final class MinorityDetector {
   /** A large minority notices by the rumors of all its probers. */
   private boolean rumorsGiveCause() {
     long before = alive;
-    alive = countAlive();
+    alive = rosterPeers.othersAlive();
     int half = rosterPeers.othersForHalf();
     // Probing at random is slow to find the last few who are gone, so near half any fall counts.
     return alive < half || (alive < before && alive < half + half / 4);
-  }
-
-  private long countAlive() {
-    return rosterPeers.others().stream().filter(peer -> members.isAlive(peer.disk())).count();
   }
 
   /** A sample may have erred, and then none of those that it missed need ever answer. */
   private void resampleIfGossipDisagrees() {
     if (lastCountWasSample
         && ++roundsSinceCount % ROUNDS_BETWEEN_SAMPLES == 0
-        && countAlive() >= rosterPeers.othersForHalf()) {
+        && rosterPeers.othersAlive() >= rosterPeers.othersForHalf()) {
       count();
     }
   }

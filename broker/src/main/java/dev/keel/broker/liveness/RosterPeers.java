@@ -2,6 +2,7 @@ package dev.keel.broker.liveness;
 
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.liveness.gossip.MemberList;
+import dev.keel.broker.liveness.gossip.MembershipCache;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
@@ -18,10 +19,19 @@ import org.jspecify.annotations.Nullable;
 public final class RosterPeers {
   private final MemberList members;
   private final ClusterMapStore saved;
+  private final MembershipCache<Long> alive;
+  private final MembershipCache<Boolean> selfOnRoster;
 
   public RosterPeers(MemberList members, ClusterMapStore saved) {
     this.members = members;
     this.saved = saved;
+    this.alive =
+        new MembershipCache<>(
+            members,
+            saved,
+            () -> others().stream().filter(peer -> members.isAlive(peer.disk())).count());
+    this.selfOnRoster =
+        new MembershipCache<>(members, saved, () -> roster().stream().anyMatch(this::isSelf));
   }
 
   /** Each where it is most likely to be found. There are none until there is a cluster. */
@@ -29,10 +39,15 @@ public final class RosterPeers {
     return roster().stream().filter(entry -> !isSelf(entry)).map(this::whereabouts).toList();
   }
 
+  /** How many of the others gossip holds to be alive. */
+  long othersAlive() {
+    return alive.get();
+  }
+
   /** How many others make at least half of the roster, together with this broker. */
   int othersForHalf() {
     int half = (roster().size() + 1) / 2;
-    return roster().stream().anyMatch(this::isSelf) ? half - 1 : half;
+    return selfOnRoster.get() ? half - 1 : half;
   }
 
   /**

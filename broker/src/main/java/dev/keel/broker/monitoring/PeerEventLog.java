@@ -85,6 +85,9 @@ public final class PeerEventLog implements ConnectionPool.Listener {
     if (next.map().epoch() != before.map().epoch()) {
       logJoins(before.map(), next.map());
     }
+    if (next.liveness().equals(before.liveness())) {
+      return;
+    }
     for (BrokerLiveness now : next.liveness().values()) {
       BrokerLiveness was = before.liveness().get(now.disk());
       if (was != null

@@ -3,6 +3,7 @@ package dev.keel.protocol.cluster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,12 @@ public record Routes(
    * The routes to the vnodes that own some hashes, and to some brokers. A broker that is not known
    * is left out.
    */
-  public static Routes in(ClusterView view, List<Long> hashes, List<DiskId> disks) {
+  public static Routes in(
+      ClusterView view,
+      Function<VnodeId, @Nullable LeaderHint> leaderOf,
+      List<Long> hashes,
+      List<DiskId> disks) {
     ClusterMap map = view.map();
-    Map<VnodeId, LeaderHint> leaders = new HashMap<>();
-    view.leaders().forEach(hint -> leaders.put(hint.vnode(), hint));
     List<Arc> arcs =
         hashes.stream()
             .map(map.ring()::indexOf)
@@ -46,7 +49,7 @@ public record Routes(
                       vnode.start(),
                       map.ring().lastHashOf(index),
                       vnode.replicaSet().hosts().stream().map(ReplicaIncarnation::disk).toList(),
-                      leaders.get(vnode.id()));
+                      leaderOf.apply(vnode.id()));
                 })
             .toList();
     List<BrokerRoute> brokers =
@@ -67,8 +70,11 @@ public record Routes(
 
   /** The routes to every vnode and every broker. */
   public static Routes allIn(ClusterView view) {
+    Map<VnodeId, LeaderHint> leaders = new HashMap<>();
+    view.leaders().forEach(hint -> leaders.put(hint.vnode(), hint));
     return in(
         view,
+        leaders::get,
         view.map().ring().vnodes().stream().map(Vnode::start).toList(),
         view.map().roster().stream().map(Broker::disk).toList());
   }

@@ -29,6 +29,7 @@ public final class VnodeRouter {
   private final RetryBudget retries;
   private final Map<VnodeId, VnodeRoute> routes = new LinkedHashMap<>();
   private @Nullable ClusterMap map;
+  private List<LeaderHint> viewedLeaders = List.of();
   private Runnable onLost = () -> {};
   private Runnable onNewTerm = () -> {};
   private BiConsumer<DiskId, Request<?>> onOtherRing = (broker, request) -> {};
@@ -61,7 +62,14 @@ public final class VnodeRouter {
                       .setReplicas(
                           replicaSet.hosts().stream().map(ReplicaIncarnation::disk).toList()));
     }
-    view.leaders().forEach(this::learn);
+    // A view lists every vnode's leader in a stable order, and few of them are news.
+    for (int i = 0; i < view.leaders().size(); i++) {
+      LeaderHint hint = view.leaders().get(i);
+      if (i >= viewedLeaders.size() || !hint.equals(viewedLeaders.get(i))) {
+        learn(hint);
+      }
+    }
+    viewedLeaders = view.leaders();
   }
 
   /** Takes in the way to one vnode, for a process that has no view of the whole cluster. */

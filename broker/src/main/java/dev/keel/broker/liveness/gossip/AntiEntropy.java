@@ -38,6 +38,7 @@ public final class AntiEntropy {
   private final GossipMessenger gossipMessenger;
   private final List<Address> seeds;
   private final Consumer<Failure> onWrongCluster;
+  private final MembershipCache<List<Address>> strays;
   private @Nullable Address foreignSeed;
   private boolean introduced;
   private boolean metAnyone;
@@ -57,6 +58,7 @@ public final class AntiEntropy {
     this.gossipMessenger = gossipMessenger;
     this.seeds = seeds;
     this.onWrongCluster = onWrongCluster;
+    this.strays = new MembershipCache<>(members, saved, this::findStrays);
   }
 
   public void runRound() {
@@ -64,7 +66,7 @@ public final class AntiEntropy {
     if (!introduced) {
       introduce();
     } else if (round % ROUNDS_PER_HAIL == 0) {
-      hailAStray();
+      someOf(strays.get().stream(), 1).forEach(this::hail);
     }
     // An exchange grows with the cluster, so it grows rarer in step.
     if (round % Math.max(LEAST_ROUNDS_PER_EXCHANGE, members.up().size()) == 0) {
@@ -98,18 +100,18 @@ public final class AntiEntropy {
         && !reply.sender().disk().equals(members.self().disk());
   }
 
-  private void hailAStray() {
+  private List<Address> findStrays() {
     List<MemberState> known = members.all();
     Set<Address> live =
         known.stream()
             .filter(MemberState::isUp)
             .map(MemberState::address)
             .collect(Collectors.toSet());
-    Stream<Address> strays =
-        Stream.concat(
-                Stream.concat(seeds.stream(), roster()), known.stream().map(MemberState::address))
-            .filter(address -> !live.contains(address));
-    someOf(strays, 1).forEach(this::hail);
+    return Stream.concat(
+            Stream.concat(seeds.stream(), roster()), known.stream().map(MemberState::address))
+        .filter(address -> !live.contains(address))
+        .distinct()
+        .toList();
   }
 
   /** A seed that is just another name for a live broker stays a stray, and earns no exchange. */

@@ -2,6 +2,7 @@ package dev.keel.broker.liveness.gossip;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.DiskId;
@@ -31,6 +32,7 @@ public final class MemberList {
 
   private final Map<DiskId, MemberState> others = new LinkedHashMap<>();
   private final List<DiskId> up = new ArrayList<>();
+  private final Map<Address, List<DiskId>> upAt = new HashMap<>();
   private final Map<BrokerId, DiskId> lastAlive = new HashMap<>();
   private final Map<VnodeId, LeaderHint> leaders = new LinkedHashMap<>();
   private final BroadcastQueue<DiskId, MemberState> rumorNews = new BroadcastQueue<>();
@@ -41,8 +43,10 @@ public final class MemberList {
   private final LocalHealth doubt = new LocalHealth();
   private Runnable onOwnNews = () -> {};
   private @Nullable List<DiskId> neighbours;
+  private @Nullable List<LeaderHint> leaderList;
   private MemberState self;
   private long round;
+  private long version;
 
   public MemberList(MemberState self) {
     this.self = self;
@@ -56,6 +60,11 @@ public final class MemberList {
   /** Names who hears of news that begins at this broker, and is not passed on from another. */
   void onOwnNews(Runnable listener) {
     onOwnNews = listener;
+  }
+
+  /** Rises at least whenever a member's name, address or liveness changes. */
+  public long version() {
+    return version;
   }
 
   public MemberState self() {
@@ -108,7 +117,10 @@ public final class MemberList {
   }
 
   public List<LeaderHint> leaders() {
-    return List.copyOf(leaders.values());
+    if (leaderList == null) {
+      leaderList = List.copyOf(leaders.values());
+    }
+    return leaderList;
   }
 
   public @Nullable LeaderHint leaderOf(VnodeId vnode) {
@@ -145,6 +157,7 @@ public final class MemberList {
     LeaderHint known = leaders.get(hint.vnode());
     if (known == null || hint.term().isAfter(known.term())) {
       leaders.put(hint.vnode(), hint);
+      leaderList = null;
       leaderNews.add(hint.vnode(), hint);
       changed();
     }
@@ -153,12 +166,11 @@ public final class MemberList {
   /** A broker's own word. Any other disk that had its name and its address has evidently gone. */
   void meet(MemberState speaker) {
     hear(speaker);
-    up.stream()
+    upAt.getOrDefault(speaker.address(), List.of()).stream()
         .map(disk -> requireNonNull(others.get(disk)))
         .filter(
             known ->
                 known.broker().id().equals(speaker.broker().id())
-                    && known.address().equals(speaker.address())
                     && !known.disk().equals(speaker.disk()))
         .toList()
         .forEach(former -> believe(former.with(Health.DEAD)));
@@ -210,6 +222,7 @@ public final class MemberList {
       DiskId forgotten = deadSince.pollFirstEntry().getKey();
       others.remove(forgotten);
       lastAlive.values().remove(forgotten);
+      version++;
       changed();
     }
   }
@@ -226,6 +239,7 @@ public final class MemberList {
     self = newSelf;
     onOwnNews.run();
     rumorNews.add(self.disk(), self);
+    version++;
     changed();
   }
 
@@ -238,7 +252,8 @@ public final class MemberList {
         onOwnNews.run(); // A new neighbour must be introduced to the others.
       }
     }
-    others.put(disk, memberState);
+    MemberState before = others.put(disk, memberState);
+    indexByAddress(before, memberState);
     suspectSince.remove(disk);
     deadSince.remove(disk);
     if (memberState.health() == Health.SUSPECT) {
@@ -253,7 +268,26 @@ public final class MemberList {
       neighbours = null;
       deadSince.put(disk, round);
     }
+    // Every broker raises its incarnation at each new cluster map.
+    if (before == null
+        || !before.broker().equals(memberState.broker())
+        || !before.liveness().equals(memberState.liveness())) {
+      version++;
+    }
     changed();
+  }
+
+  private void indexByAddress(@Nullable MemberState before, MemberState after) {
+    if (before != null && before.isUp()) {
+      List<DiskId> disks = requireNonNull(upAt.get(before.address()));
+      disks.remove(before.disk());
+      if (disks.isEmpty()) {
+        upAt.remove(before.address());
+      }
+    }
+    if (after.isUp()) {
+      upAt.computeIfAbsent(after.address(), address -> new ArrayList<>(1)).add(after.disk());
+    }
   }
 
   private void changed() {
