@@ -2,22 +2,16 @@ package dev.keel.simulator;
 
 import static dev.keel.protocol.Invariant.check;
 
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The simulation's clock and event queue. Events run in order of time, and then of scheduling. */
 final class Timeline {
-  private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      return atNanos != other.atNanos
-          ? Long.compare(atNanos, other.atNanos)
-          : Long.compare(order, other.order);
-    }
-  }
+  /** Most events are due within this, and are kept apart from the far more numerous timers. */
+  private static final long SOON_NANOS = 3_000_000;
 
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final EventHeap soon = new EventHeap();
+  private final EventHeap later = new EventHeap();
   private final SplittableRandom random;
   private long nowNanos;
   private long planned;
@@ -38,20 +32,19 @@ final class Timeline {
 
   void at(long atNanos, Runnable action) {
     check(atNanos >= nowNanos, "nothing is planned for the past");
-    events.add(new Event(atNanos, planned++, action));
+    (atNanos - nowNanos < SOON_NANOS ? soon : later).add(atNanos, planned++, action);
   }
 
   /** Runs the next event, or moves on to the deadline and answers false if none comes by then. */
   boolean step(long deadlineNanos) {
     check(running == null, "a task does not run the world");
-    Event next = events.peek();
-    if (next == null || next.atNanos() > deadlineNanos) {
+    EventHeap next = soon.goesBefore(later) ? soon : later;
+    if (next.isEmpty() || next.firstNanos() > deadlineNanos) {
       nowNanos = deadlineNanos;
       return false;
     }
-    events.remove();
-    nowNanos = next.atNanos();
-    next.action().run();
+    nowNanos = next.firstNanos();
+    next.removeFirst().run();
     return true;
   }
 
