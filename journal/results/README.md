@@ -27,6 +27,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `400-first-faults` | 73 a machine paused; 92 25 machines cut off for 10 s; 125 100 brokers killed |
 | `400-second-faults` | 74 one broker killed; 95 a machine paused; 114 100 brokers killed, and 135 started again; 182 25 machines cut off for 10 s |
 
+In the files that have no `offered` column, "overload" is what is now `COSTLY_PACKETS`.
 `scale/simulated-400-*.csv` are runs of `keel-lab scale --topics 10 --rate 37.5`, [before and after](../failure-detector.md) the new failure detector. `scale/simulated-1000-*.csv` have `--brokers 1000 --topics 5 --rate 75`, at 9df3b8a7.
 A file without `drain` rows is of a run that was stopped early, before its deliveries were checked.
 

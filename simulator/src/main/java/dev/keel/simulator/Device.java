@@ -19,6 +19,7 @@ final class Device {
   private Latency usualFlush = Latency.micros(200, 2_000);
   private long busyUntilNanos;
   private long maxExtraFlushNanos;
+  private long writeBytesPerSecond = Long.MAX_VALUE;
   private boolean nextFlushFails;
 
   Device(Timeline timeline) {
@@ -37,6 +38,10 @@ final class Device {
     record(ACCESS, undo);
   }
 
+  void write(long bytes, Runnable undo) {
+    record(ACCESS.delayedBy(bytes * 1_000_000_000L / writeBytesPerSecond), undo);
+  }
+
   void flush(Runnable undo) {
     boolean slow = timeline.random().nextInt(FLUSHES_PER_SLOW_ONE) == 0;
     record((slow ? SLOW_FLUSH : usualFlush).stretchedBy(maxExtraFlushNanos), undo);
@@ -44,6 +49,10 @@ final class Device {
 
   void setUsualFlush(Latency latency) {
     usualFlush = latency;
+  }
+
+  void setWriteSpeed(long bytesPerSecond) {
+    writeBytesPerSecond = bytesPerSecond;
   }
 
   void slowFlushesBy(long mostNanos) {

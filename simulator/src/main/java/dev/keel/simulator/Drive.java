@@ -124,6 +124,11 @@ public final class Drive {
     device.setUsualFlush(new Latency(least.toNanos(), most.toNanos()));
   }
 
+  /** Caps how fast it writes, as a cloud volume does. There is no cap at first. */
+  public void setWriteSpeed(long bytesPerSecond) {
+    device.setWriteSpeed(bytesPerSecond);
+  }
+
   /** Adds up to this much to each flush. Zero ends the fault. */
   public void slowFlushesBy(Duration most) {
     device.slowFlushesBy(most.toNanos());

@@ -97,7 +97,7 @@ final class Inode {
     if (end > offset && end > size) {
       resize(end);
     }
-    device.change(() -> undoBackTo(before));
+    device.write(end - offset, () -> undoBackTo(before));
   }
 
   /** Like a real file's, this never makes the file longer. */

@@ -12,6 +12,10 @@ record Latency(long minNanos, long maxNanos) {
     return new Latency(minNanos, maxNanos + extraNanos);
   }
 
+  Latency delayedBy(long nanos) {
+    return new Latency(minNanos + nanos, maxNanos + nanos);
+  }
+
   long drawNanos(RandomGenerator random) {
     return random.nextLong(minNanos, maxNanos + 1);
   }

@@ -117,6 +117,19 @@ public record StorageSettings(
         readers);
   }
 
+  public StorageSettings withOverloadBytes(long bytes) {
+    return new StorageSettings(
+        journal,
+        sorted,
+        sortBytes,
+        sortPeriod,
+        cacheBytes,
+        bytes,
+        headroomBytes,
+        scrubBytesPerSecond,
+        readers);
+  }
+
   public StorageSettings withScrubBytesPerSecond(long bytesPerSecond) {
     return new StorageSettings(
         journal,

@@ -3,6 +3,7 @@ package dev.keel.lab.cli;
 import dev.keel.lab.cluster.scale.Disturbance;
 import dev.keel.lab.cluster.scale.ScaleRun;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,6 +35,15 @@ final class ScaleCommand implements Callable<Integer> {
   @Option(names = "--rate", paramLabel = "N", description = "Records a second in each topic.")
   double rate = 7.5;
 
+  @Option(names = "--padding", paramLabel = "BYTES", description = "Added to each record.")
+  int padding;
+
+  @Option(
+      names = "--disk-speed",
+      paramLabel = "BYTES",
+      description = "The most that a broker writes in a second. By default there is no limit.")
+  @Nullable Long diskSpeed;
+
   @Option(
       names = "--disturbance",
       paramLabel = "KIND",
@@ -48,7 +58,17 @@ final class ScaleCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return new ScaleRun(seed, brokers, topics, perClient, rate, disturbance, seconds, recovery)
+    return new ScaleRun(
+                seed,
+                brokers,
+                topics,
+                perClient,
+                rate,
+                padding,
+                diskSpeed,
+                disturbance,
+                seconds,
+                recovery)
             .run(System.out::println)
         ? 0
         : 1;

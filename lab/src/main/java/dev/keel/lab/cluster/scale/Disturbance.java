@@ -18,7 +18,12 @@ public enum Disturbance {
   ZONE_LOSS,
   /** A quarter of the brokers are cut off from the rest. Clients reach all of them. */
   PARTITION,
-  /** Every packet costs so much that brokers would need twice the CPU time that they have. */
+  /**
+   * Every packet costs so much that brokers would need twice the CPU time that they have. They keep
+   * up all the same, since more frames then share a packet.
+   */
+  COSTLY_PACKETS,
+  /** Producers send ten times the usual rate. Only disks of a limited speed make it too much. */
   OVERLOAD,
   /** A fifth of the packets between brokers are lost, and sent again. */
   PACKET_LOSS,
@@ -30,7 +35,7 @@ public enum Disturbance {
    *
    * @param cpuShare how much of its core the average broker used just before
    */
-  Runnable begin(ScaleCluster cluster, double cpuShare) {
+  Runnable begin(ScaleCluster cluster, ScaleLoad load, double cpuShare) {
     World world = cluster.world();
     List<Machine> all = cluster.brokers();
     return switch (this) {
@@ -48,7 +53,6 @@ public enum Disturbance {
         simulated.zoneOf(simulated.brokers().get(1)).forEach(broker -> broker.machine().cutPower());
         yield () -> {};
       }
-
       case VNODE_SPLIT -> {
         var doubled = cluster.cluster().admin().splitAllVnodes();
         yield () -> cluster.cluster().await(doubled);
@@ -59,6 +63,11 @@ public enum Disturbance {
         yield world::heal;
       }
       case OVERLOAD -> {
+        double usual = load.rate();
+        load.sendAt(10 * usual);
+        yield () -> load.sendAt(usual);
+      }
+      case COSTLY_PACKETS -> {
         all.forEach(
             machine -> machine.setNetworkCost(ScaleCluster.VIRTUAL_MACHINE.times(2 / cpuShare)));
         yield () -> all.forEach(machine -> machine.setNetworkCost(ScaleCluster.VIRTUAL_MACHINE));

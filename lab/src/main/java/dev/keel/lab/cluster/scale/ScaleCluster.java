@@ -45,9 +45,13 @@ public final class ScaleCluster {
   private final List<Machine> clients = new ArrayList<>();
 
   public ScaleCluster(long seed, int brokerCount) {
+    this(seed, brokerCount, StorageSettings.SMALL);
+  }
+
+  ScaleCluster(long seed, int brokerCount, StorageSettings storage) {
     World world = new World(seed);
     world.setUsualLatency(Duration.ofMillis(1), Duration.ofNanos(1_500_000));
-    cluster = new SimCluster(world, brokerCount, SEEDS, ZONES, brokerCount, StorageSettings.SMALL);
+    cluster = new SimCluster(world, brokerCount, SEEDS, ZONES, brokerCount, storage);
     brokers = cluster.brokers().stream().map(SimBroker::machine).toList();
     brokers.forEach(machine -> machine.setNetworkCost(VIRTUAL_MACHINE));
   }

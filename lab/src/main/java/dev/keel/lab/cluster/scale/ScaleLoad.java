@@ -37,6 +37,7 @@ public final class ScaleLoad {
   private final ScaleCluster cluster;
   private final int topics;
   private final int perClient;
+  private final String padding;
   private final List<Producer> producers = new ArrayList<>();
   private final long[] sentBy;
   private final Histogram waitsMillis = new Histogram(2);
@@ -50,8 +51,10 @@ public final class ScaleLoad {
 
   /**
    * @param perClient how many producers, or members, share a client
+   * @param paddingBytes added to each record's value
    */
-  public ScaleLoad(ScaleCluster cluster, int topics, int perClient) {
+  public ScaleLoad(ScaleCluster cluster, int topics, int perClient, int paddingBytes) {
+    this.padding = " " + "x".repeat(paddingBytes);
     this.cluster = cluster;
     this.world = cluster.world();
     this.topics = topics;
@@ -81,12 +84,22 @@ public final class ScaleLoad {
     recordsPerSecond = topics * recordsPerTopicPerSecond;
   }
 
+  /** Records a second in each topic. */
+  double rate() {
+    return recordsPerSecond / topics;
+  }
+
+  /** How many deliveries the records that were sent call for. */
+  public long offered() {
+    return GROUPS * sent;
+  }
+
   public long delivered() {
     return delivered;
   }
 
   public long undelivered() {
-    return GROUPS * sent - delivered;
+    return offered() - delivered;
   }
 
   /** Records that a member was given after a gap, or twice in one session. */
@@ -129,7 +142,7 @@ public final class ScaleLoad {
           .send(
               topic(producer % topics),
               "" + producer / topics,
-              sentBy[producer]++ + " " + world.now().toMillis());
+              sentBy[producer]++ + " " + world.now().toMillis() + padding);
     }
   }
 
@@ -181,7 +194,7 @@ public final class ScaleLoad {
       }
       for (ReadRecord record : delivery.records()) {
         int producer = Integer.parseInt(record.key().toUtf8());
-        String[] fields = record.value().toUtf8().split(" ", 2);
+        String[] fields = record.value().toUtf8().split(" ", 3);
         long number = Long.parseLong(fields[0]);
         if (number == next[producer]) {
           next[producer]++;

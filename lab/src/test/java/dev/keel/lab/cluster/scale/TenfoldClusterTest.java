@@ -37,7 +37,7 @@ class TenfoldClusterTest {
   /** Each suspect stalls for long enough that its peers and its clients all give it up. */
   private static Costs costsAt(int brokers) {
     ScaleCluster cluster = new ScaleCluster(1, brokers);
-    ScaleLoad load = new ScaleLoad(cluster, brokers, 1);
+    ScaleLoad load = new ScaleLoad(cluster, brokers, 1, 0);
     load.joinAll();
     cluster.cluster().runUntil(() -> load.unjoined() == 0);
     cluster.cluster().runFor(WINDOW.multipliedBy(2));
