@@ -144,8 +144,7 @@ public final class ClusterAdmin {
     return session.submit(
         done ->
             session.freshView(
-                done.delegateFailure(
-                    view -> new ClusterStatusQuery(view, done).begin(session.router()))));
+                done.delegateFailure(view -> new ClusterStatusQuery(session, view, done).begin())));
   }
 
   /** Halves the vnode with the most topics and groups, and gives the new number of vnodes. */

@@ -1,6 +1,8 @@
 package dev.keel.client.internal.admin;
 
+import dev.keel.client.internal.session.ClientSession;
 import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.RootStatus;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
@@ -13,26 +15,31 @@ import dev.keel.protocol.wire.VnodeStatus;
 import dev.keel.runtime.rpc.VnodeRouter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Queries the root and every vnode in parallel, so that leaderless vnodes cost one timeout in all.
+ * The client may reach both sides of a partition, and the status tells of only one.
  */
 final class ClusterStatusQuery {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  private final ClientSession session;
   private final ClusterView view;
   private final Callback<ClusterStatus> done;
   private @Nullable RootStatus root;
   private List<VnodeStatus> vnodes = List.of();
   private int partsAwaited = 2;
 
-  ClusterStatusQuery(ClusterView view, Callback<ClusterStatus> done) {
+  ClusterStatusQuery(ClientSession session, ClusterView view, Callback<ClusterStatus> done) {
+    this.session = session;
     this.view = view;
     this.done = done;
   }
 
-  void begin(VnodeRouter router) {
+  void begin() {
+    VnodeRouter router = session.router();
     router.call(VnodeId.ROOT, new Request.InspectRoot(), TIMEOUT, this::rootAnswered);
     Gather.<Vnode, VnodeStatus>each(
         view.map().ring().vnodes(),
@@ -51,8 +58,29 @@ final class ClusterStatusQuery {
   }
 
   private void partAnswered() {
-    if (--partsAwaited == 0) {
-      done.ok(new ClusterStatus(view, root, vnodes));
+    if (--partsAwaited > 0) {
+      return;
     }
+    Optional<DiskId> acrossPartition =
+        vnodes.stream()
+            .map(vnode -> vnode.leader().leader())
+            .filter(leader -> !view.isUp(leader))
+            .findFirst();
+    if (view.inMinority() && acrossPartition.isPresent()) {
+      session.freshViewFrom(acrossPartition.get(), done.delegateFailure(this::reportSideOf));
+    } else {
+      reportSideOf(view);
+    }
+  }
+
+  /**
+   * A leader that the view's broker cannot reach is on the other side, so its answer is left out.
+   */
+  private void reportSideOf(ClusterView side) {
+    done.ok(
+        new ClusterStatus(
+            side,
+            side.inMinority() ? null : root,
+            vnodes.stream().filter(vnode -> side.isUp(vnode.leader().leader())).toList()));
   }
 }

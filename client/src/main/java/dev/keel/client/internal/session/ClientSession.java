@@ -186,7 +186,12 @@ public final class ClientSession {
   }
 
   public void freshView(Callback<ClusterView> done) {
-    discovery.fetchView(done);
+    discovery.fetchView(List.of(), done);
+  }
+
+  /** A fresh view, from that broker if it answers and is in no minority. */
+  public void freshViewFrom(DiskId broker, Callback<ClusterView> done) {
+    discovery.fetchView(List.of(broker), done);
   }
 
   public void add(Resource resource) {

@@ -115,7 +115,7 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
     if (view != null) {
       done.ok(view);
     } else {
-      fetchView(done);
+      fetchView(List.of(), done);
     }
   }
 
@@ -124,7 +124,7 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
    * date, and would not fit the answers of the leaders beyond the partition, so it is taken only if
    * no other broker answers.
    */
-  void fetchView(Callback<ClusterView> done) {
+  void fetchView(List<DiskId> askFirst, Callback<ClusterView> done) {
     List<ClusterView> ofMinority = new ArrayList<>();
     Function<ClusterView, Result<ClusterView>> accept =
         fresh -> {
@@ -135,7 +135,7 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
           return Result.ok(fresh);
         };
     ask(
-        List.of(),
+        askFirst,
         seeds,
         new ClusterRequest.View(),
         accept,
