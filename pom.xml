@@ -37,6 +37,7 @@
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
     <kafka.version>4.4.0</kafka.version>
+    <errorprone.exclusions/>
     <unit.forks>1</unit.forks>
     <process.forks>1</process.forks>
   </properties>
@@ -248,6 +249,17 @@
   </build>
 
   <profiles>
+    <!-- An older javac leaves `var` in a record pattern without a type, on which this check crashes. -->
+    <profile>
+      <id>before-jdk-25</id>
+      <activation>
+        <jdk>[21,25)</jdk>
+      </activation>
+      <properties>
+        <errorprone.exclusions>-Xep:AlreadyChecked:OFF</errorprone.exclusions>
+      </properties>
+    </profile>
+
     <!-- What bin/test adds to a plain build: layout, warnings as errors, and null checks. -->
     <profile>
       <id>checks</id>
@@ -299,7 +311,7 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.keel -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</arg>
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.keel -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.* ${errorprone.exclusions}</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>
