@@ -5,7 +5,7 @@ if [[ -z ${JAVA_HOME:-} ]] && java=$(command -v java); then
 fi
 java_version=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "${JAVA_HOME:-}/release" 2>/dev/null) || true
 if [[ ! -x ${JAVA_HOME:-}/bin/java ]] || ((${java_version:-0} < 21)); then
-  echo "Keel needs Java 21 or newer: put it first on the path, or set JAVA_HOME to where it is." >&2
+  echo "Keel needs Java 21 or newer${java_version:+, and $JAVA_HOME is Java $java_version}: put such a Java first on the path, or set JAVA_HOME to where it is." >&2
   exit 1
 fi
 export JAVA_HOME

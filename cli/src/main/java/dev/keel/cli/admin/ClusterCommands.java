@@ -14,6 +14,7 @@ import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.gateway.json.ClusterJson;
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -75,8 +76,23 @@ public final class ClusterCommands {
   @Command(
       description = "Show the brokers, what is wrong, and what to do about it.",
       footer = "  keel cluster status --json")
-  void status() {
-    show(server.ask(ClusterAdmin::clusterStatus));
+  void status(
+      @Option(
+              names = "--wait",
+              paramLabel = "DURATION",
+              description = "Wait until there is no problem, and fail if there still is one then.")
+          @Nullable Duration wait) {
+    if (wait == null) {
+      show(server.ask(ClusterAdmin::clusterStatus));
+      return;
+    }
+    try (InternalClient client = server.connect()) {
+      ClusterStatus status = new HealthWatch(client.clusterAdmin()).await(Deadline.after(wait));
+      show(status);
+      if (!HealthWatch.problems(status).isEmpty()) {
+        throw new CommandException("The cluster still has problems: stop no other broker.");
+      }
+    }
   }
 
   @Command(

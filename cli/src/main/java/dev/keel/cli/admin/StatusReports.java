@@ -1,6 +1,8 @@
 package dev.keel.cli.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import dev.keel.cli.terminal.HumanUnit;
 import dev.keel.cli.terminal.ResultPrinter;
@@ -12,6 +14,7 @@ import dev.keel.gateway.json.ClusterJson;
 import dev.keel.gateway.json.ClusterProblem;
 import dev.keel.gateway.json.OrphanedTailJson;
 import dev.keel.gateway.json.RevivalJson;
+import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
@@ -28,11 +31,18 @@ import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.VnodeStatus;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** The cluster, a topic and a group, as a person reads them: some facts, and then a table. */
 final class StatusReports {
+  private static final ClusterProblem NO_MEMBERS =
+      new ClusterProblem(
+          "The group has records to read, and no members.",
+          "Start its consumers. If they are running, they have stalled: the coordinator's log says when each expired.");
+
   private StatusReports() {}
 
   static String cluster(ClusterStatus status) {
@@ -45,14 +55,20 @@ final class StatusReports {
             .row("Feature level", featureLevel(view.map()))
             .row("Vnodes with a leader", status.vnodes().size() + " of " + vnodes)
             .row("Under-replicated", status.underReplicated())
-            .row("Topics", status.vnodes().stream().mapToInt(VnodeStatus::topics).sum())
-            .row("Groups", status.vnodes().stream().mapToInt(VnodeStatus::groups).sum());
+            .row("Topics", total(status, VnodeStatus::topics))
+            .row("Groups", total(status, VnodeStatus::groups));
     TextTable brokers =
         new TextTable().row("BROKER", "STATE", "ADDRESS", "HTTP", "VNODES LED", "ZONE");
-    for (ClusterJson.BrokerJson broker : ClusterJson.of(status).brokers()) {
+    ClusterJson json = ClusterJson.of(status);
+    Map<String, String> conditions =
+        view.map().roster().stream()
+            .collect(
+                toMap(broker -> broker.id().value(), broker -> conditions(broker.disk(), view)));
+    for (ClusterJson.BrokerJson broker : json.brokers()) {
       String http = Objects.toString(broker.http(), "-");
       String state =
           (broker.up() ? "up" : broker.lost() ? "lost" : "down")
+              + conditions.get(broker.id())
               + (broker.draining() ? ", draining" : "");
       brokers.row(
           broker.id(),
@@ -62,13 +78,31 @@ final class StatusReports {
           broker.leads(),
           Objects.toString(broker.zone(), "-"));
     }
-    ClusterJson json = ClusterJson.of(status);
     return facts
         + "\n"
         + brokers
         + orphans(json.orphanedTails())
         + "\n"
         + problems(json.problems());
+  }
+
+  /** A vnode with no leader reports nothing, which must not read as if its topics were gone. */
+  private static String total(ClusterStatus status, ToIntFunction<VnodeStatus> count) {
+    if (status.vnodes().isEmpty()) {
+      return "unknown";
+    }
+    return (status.isServing() ? "" : "at least ") + status.vnodes().stream().mapToInt(count).sum();
+  }
+
+  /** What a broker that is up says is wrong with it, each after a comma. */
+  private static String conditions(DiskId disk, ClusterView view) {
+    if (!view.isUp(disk)) {
+      return "";
+    }
+    BrokerCondition condition = requireNonNull(view.liveness().get(disk)).condition();
+    return (condition.full() ? ", full" : "")
+        + (condition.degraded() && !view.inMinority() ? ", degraded" : "")
+        + (condition.stopping() ? ", stopping" : "");
   }
 
   /** These come last, where a long list of brokers does not scroll them away. */
@@ -109,8 +143,8 @@ final class StatusReports {
       ranges.row(
           segment.keys(),
           percent(KeySet.of(segment.keys())),
-          nameOf(placement.writer(), view),
-          commas(placement.followers().stream().map(disk -> nameOf(disk, view))));
+          replica(placement.writer(), view),
+          commas(placement.followers().stream().map(disk -> replica(disk, view))));
     }
     return facts + "\n" + ranges + offlineAdvice(topic, view);
   }
@@ -171,7 +205,15 @@ final class StatusReports {
         members.row(member.id(), held.topic(), percent(held.keys()), percent(held.revoking()));
       }
     }
-    return facts + (group.members().isEmpty() ? "" : "\n" + members);
+    if (!group.members().isEmpty()) {
+      return facts + "\n" + members;
+    }
+    return facts + (lag.records() == 0 ? "" : "\n" + problems(List.of(NO_MEMBERS)));
+  }
+
+  private static String replica(DiskId disk, ClusterView view) {
+    boolean isDown = view.nameOf(disk).isPresent() && !view.isUp(disk);
+    return nameOf(disk, view) + (isDown ? " (down)" : "");
   }
 
   private static String nameOf(DiskId disk, ClusterView view) {

@@ -1,5 +1,6 @@
 package dev.keel.cli.broker;
 
+import dev.keel.broker.BrokerNode;
 import dev.keel.broker.BrokerSettings;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.cli.logging.LogConfigurator;
@@ -9,6 +10,7 @@ import dev.keel.cli.terminal.KeelVersion;
 import dev.keel.cli.terminal.SignalHandler;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.gateway.Gateway;
 import dev.keel.gateway.grpc.GrpcGateway;
 import dev.keel.kafka.KafkaListener;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +47,7 @@ public final class BrokerCommand implements Runnable {
   /** A broker logs a line with these words once all of its ports are open. */
   public static final String LISTENING = "is listening at";
 
+  private static final int JOIN_PATIENCE_SECONDS = 10;
   private static final Logger LOG = LoggerFactory.getLogger(BrokerCommand.class);
 
   @Option(
@@ -188,6 +192,8 @@ public final class BrokerCommand implements Runnable {
         at.advertised(),
         at.advertisedHttp(),
         KeelVersion.current());
+    CompletableFuture.delayedExecutor(JOIN_PATIENCE_SECONDS, TimeUnit.SECONDS)
+        .execute(() -> explainIfNoCluster(broker.node()));
 
     stop.join();
     LOG.info("Asked to stop: handing this broker's work to the others.");
@@ -196,5 +202,12 @@ public final class BrokerCommand implements Runnable {
     broker.node().handOver(() -> handedOver.complete(Done.DONE));
     // Nothing is closed. All that was acknowledged is flushed, so every start is a recovery.
     handedOver.join();
+  }
+
+  /** Such a broker has no events to log, and its silence would look like health. */
+  private static void explainIfNoCluster(BrokerNode node) {
+    node.whyNotReady()
+        .filter(reason -> reason.code() == ErrorCode.NOT_INITIALIZED)
+        .ifPresent(reason -> LOG.warn("{}", reason.message()));
   }
 }

@@ -13,6 +13,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.record.Zstandard;
 import dev.keel.protocol.topic.TopicName;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,7 @@ public final class ConsumeCommand implements Runnable {
 
   @Override
   public void run() {
+    Zstandard.load();
     ArgumentConverters.require(max > 0, "Give --max a number above 0.");
     try (InternalClient client = server.connect()) {
       var interrupt = SignalHandler.watch();

@@ -9,6 +9,7 @@ import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.record.Zstandard;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
 import java.io.IOException;
@@ -48,6 +49,7 @@ public final class ProduceCommand implements Runnable {
 
   @Override
   public void run() {
+    Zstandard.load();
     var options = ProducerOptions.DEFAULT.withTimeout(timeout).withBufferBytes(BUFFER_BYTES);
     try (InternalClient client = server.connect()) {
       client.clusterAdmin().describeTopic(topic.value()).join(); // Fail now, not at the first line.

@@ -102,7 +102,7 @@ final class ClusterDiagnosis {
   private void checkReplication() {
     if (status.isServing() && status.underReplicated() > 0) {
       add(
-          "%d segments and Raft groups lack a complete replica."
+          "Segments and Raft groups that lack a complete replica: %d."
               .formatted(status.underReplicated()),
           "Stop no other broker until that is 0. It falls by itself once enough brokers are up and have space.");
     }

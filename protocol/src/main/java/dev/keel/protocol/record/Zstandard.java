@@ -4,6 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import dev.keel.common.Bytes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
@@ -27,9 +29,20 @@ public final class Zstandard {
 
   private Zstandard() {}
 
-  /** Loads the native library now, which is otherwise done at the first use. */
+  /**
+   * Loads the native library now, which is otherwise done at the first use.
+   *
+   * @throws UncheckedIOException with a plain sentence, if it cannot be unpacked or run
+   */
   public static void load() {
-    Native.load();
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new UncheckedIOException(
+          "The zstd library cannot be unpacked and run in %s, which may be full, read-only or mounted noexec: name another directory, as in KEEL_JAVA_OPTS=-Djava.io.tmpdir=DIR."
+              .formatted(System.getProperty("java.io.tmpdir")),
+          new IOException(e));
+    }
   }
 
   /** Empty if it would gain too little. A sample shows that of most such input, at a fixed cost. */

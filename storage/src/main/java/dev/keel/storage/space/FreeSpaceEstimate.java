@@ -46,7 +46,9 @@ public final class FreeSpaceEstimate {
     boolean wasFull = full;
     full = leftBytes() < usage.keptBytes() + (wasFull ? usage.marginBytes() : 0);
     if (full && !wasFull) {
-      LOG.warn("The disk is nearly full, so this broker takes no more records.");
+      LOG.warn(
+          "The disk is nearly full, so this broker takes no more records until {} MiB more are free.",
+          Math.ceilDiv(usage.keptBytes() + usage.marginBytes() - leftBytes(), 1 << 20));
     } else if (wasFull && !full) {
       LOG.info("The disk has room again.");
     }

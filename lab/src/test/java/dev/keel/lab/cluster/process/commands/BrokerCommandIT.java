@@ -10,6 +10,7 @@ import dev.keel.lab.cluster.process.fixture.Sandbox;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -121,6 +122,17 @@ class BrokerCommandIT {
 
     Files.writeString(sandbox.directory().resolve("f"), "lisen=" + address(0));
     assertThat(sandbox.keel("broker", "--config", "f").finish().sentence(2)).contains("'lisen'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"broker --data a --listen HERE --seeds HERE", "produce t", "consume t"})
+  void aTemporaryDirectoryThatCannotHoldTheZstdLibraryIsNamed(String line) {
+    List<String> command = new ArrayList<>(List.of(Sandbox.KEEL.toString()));
+    command.addAll(List.of(line.replace("HERE", address(0)).split(" ")));
+
+    TestProcess keel = sandbox.start(Map.of("KEEL_JAVA_OPTS", "-Djava.io.tmpdir=/proc"), command);
+
+    assertThat(keel.finish().sentence(1)).contains("in /proc", "-Djava.io.tmpdir");
   }
 
   private TestProcess broker(String data, String listen, String seeds) {

@@ -89,7 +89,9 @@ class CommandLineIT {
     assertThat(keel("consume shared --group team --max 4").lines()).isEqualTo(sent.subList(0, 4));
 
     assertThat(keel("group list").lines()).contains("team");
-    assertThat(keel("group describe team").stdout()).containsPattern("Lag +6 records");
+    assertThat(keel("group describe team").stdout())
+        .containsPattern("Lag +6 records")
+        .contains("! The group has records to read, and no members.");
     assertThat(keel("consume shared --group team --max 6").lines()).isEqualTo(sent.subList(4, 10));
 
     assertThat(keel("group delete team").lines()).containsExactly("Deleted group team.");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keel.cli.broker.BrokerCommand;
+import dev.keel.lab.architecture.MarkdownLink;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.Sandbox;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
@@ -31,6 +32,8 @@ class ReleaseIT {
   @Test
   void aClusterRunsFromTheTarballOnAJre() throws IOException {
     install();
+    assertThat(MarkdownLink.brokenAmong(MarkdownLink.documentsUnder(installed))).isEmpty();
+    assertThat(installed.resolve("grpc-api/src/main/proto/keel/v1/keel.proto")).exists();
     assertThat(keel(Map.of(), "--version").finish().stdout())
         .matches("keel \\d+\\.\\d+\\.\\d+\\S*\n");
     assertThat(keel(Map.of("JAVA_HOME", "/nowhere"), "--version").finish().sentence(1))
@@ -49,6 +52,9 @@ class ReleaseIT {
         .containsExactlyInAnyOrder("zone-0", "zone-1", "zone-2");
     assertThat(keel(Map.of(), "consume", "arrivals", "--max", "1").finish().lines())
         .containsExactly("ship-7\tdocked");
+
+    restartAsDocumented(brokers.getLast());
+
     CommandResult stopped = brokers.getFirst().stop("TERM");
     assertThat(stopped.status()).isZero();
     assertThat(
@@ -58,6 +64,19 @@ class ReleaseIT {
                 .readAll())
         .extracting(line -> line.path("formattedMessage").asText())
         .anyMatch(message -> message.startsWith("Asked to stop"));
+  }
+
+  private void restartAsDocumented(TestProcess last) {
+    last.stop("TERM");
+    CommandResult degraded = keel(Map.of(), "cluster", "status", "--wait", "1s").finish();
+    assertThat(degraded.status()).isOne();
+    assertThat(degraded.stdout()).contains("\n! ");
+    assertThat(degraded.stderr()).contains("still has problems");
+
+    startBroker(2);
+
+    assertThat(keel(Map.of(), "cluster", "status", "--wait", "3m").finish().lines())
+        .endsWith("No problems found.");
   }
 
   private void install() throws IOException {
