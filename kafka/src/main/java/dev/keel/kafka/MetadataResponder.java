@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -14,8 +15,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
- * Shows each topic as one partition, led by node 0, and always gives this listener's own address
- * for that node. The seeds are listed as nodes that lead nothing.
+ * Shows every partition as led by node 0, and always gives this listener's own address for that
+ * node. The seeds are listed as nodes that lead nothing.
  *
  * <p>A client has one connection to a node at a time. So it reaches another listener only after it
  * has given up the last connection, and then resends from its first unacknowledged batch. If the
@@ -41,12 +42,16 @@ final class MetadataResponder {
     if (request.isAllTopics()) {
       return admin
           .listTopics()
-          .thenApply(names -> response(names.stream().map(MetadataResponder::existing).toList()));
+          .thenApply(names -> response(names.stream().map(this::existing).toList()));
     }
     List<CompletableFuture<MetadataResponseTopic>> topics =
         request.topics().stream().distinct().map(this::lookUp).toList();
     return CompletableFuture.allOf(topics.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> response(topics.stream().map(CompletableFuture::join).toList()));
+  }
+
+  int partitionsOf(String topic) {
+    return settings.partitionsOf(topic);
   }
 
   /** A produce has found that the topic does not exist. */
@@ -74,13 +79,21 @@ final class MetadataResponder {
             });
   }
 
-  private static MetadataResponseTopic existing(String topic) {
-    var partition =
-        new MetadataResponsePartition()
-            .setLeaderId(LEADER)
-            .setReplicaNodes(List.of(LEADER))
-            .setIsrNodes(List.of(LEADER));
-    return new MetadataResponseTopic().setName(topic).setPartitions(List.of(partition));
+  private MetadataResponseTopic existing(String topic) {
+    return new MetadataResponseTopic()
+        .setName(topic)
+        .setPartitions(
+            IntStream.range(0, partitionsOf(topic))
+                .mapToObj(MetadataResponder::partition)
+                .toList());
+  }
+
+  private static MetadataResponsePartition partition(int index) {
+    return new MetadataResponsePartition()
+        .setPartitionIndex(index)
+        .setLeaderId(LEADER)
+        .setReplicaNodes(List.of(LEADER))
+        .setIsrNodes(List.of(LEADER));
   }
 
   private MetadataResponseData response(List<MetadataResponseTopic> topics) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
@@ -29,8 +30,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /**
- * Stores one connection's batches. An idempotent Kafka producer becomes a named Keel producer with
- * the same sequence numbers, so the writers drop its resends, whichever listener they come through.
+ * Stores one connection's batches. For each partition, an idempotent Kafka producer becomes a named
+ * Keel producer with the same sequence numbers, so the writers drop its resends, whichever listener
+ * they come through.
  *
  * <p>A writer drops every number below the highest that it has stored. So no batch may follow one
  * that failed: the connection closes after that response, and the producer resends in order.
@@ -42,8 +44,13 @@ final class ProduceResponder {
 
   private static final long HEAP_BYTES_PER_STREAM = 2 << 10;
 
-  /** All batches without a producer id, of one topic, are one stream too. */
-  private record StreamId(long producerId, short epoch, String topic) {}
+  /** All batches without a producer id, of one partition, are one stream too. */
+  private record StreamId(long producerId, short epoch, String topic, int partition) {
+    /** Kafka numbers each partition's records apart, as Keel does each topic's. */
+    String producerName() {
+      return "kafka/" + producerId + "/" + epoch + "/" + partition;
+    }
+  }
 
   private static final class SequencedStream {
     final Producer producer;
@@ -114,17 +121,24 @@ final class ProduceResponder {
     streamsShare.release();
   }
 
-  private static DecodedBatch decode(
+  private DecodedBatch decode(
       String topic, PartitionProduceData partition, BatchDecoder decoder, KafkaExchange exchange) {
     try {
       NameRules.require("topic", topic);
     } catch (KeelException badName) {
       throw new InvalidTopicException(badName.getMessage());
     }
-    if (partition.index() != 0) {
-      throw new UnknownTopicOrPartitionException("Keel shows each topic as partition 0 alone.");
+    if (partition.index() < 0 || partition.index() >= metadata.partitionsOf(topic)) {
+      throw new UnknownTopicOrPartitionException(
+          "The listener does not show that partition: see --kafka-partitions.");
     }
     DecodedBatch batch = decoder.decode((MemoryRecords) partition.records());
+    if (metadata.partitionsOf(topic) > 1
+        && batch.records().stream().anyMatch(record -> record.key().length() == 0)) {
+      // Producers spread such records over the partitions, and Keel would store them as one key.
+      throw new InvalidRecordException(
+          "A record needs a key to keep its order, since this topic shows several partitions.");
+    }
     if (!exchange.reserve(batch.heapBytes())) {
       throw new NotEnoughReplicasException(MemoryBudget.EXHAUSTED.message());
     }
@@ -133,7 +147,7 @@ final class ProduceResponder {
 
   private CompletableFuture<?> store(
       String topic, DecodedBatch batch, PartitionProduceResponse result, KafkaExchange exchange) {
-    Producer producer = producerFor(topic, batch);
+    Producer producer = producerFor(topic, result.index(), batch);
     boolean idempotent = batch.isIdempotent();
     CompletableFuture<?>[] sends = new CompletableFuture<?>[batch.records().size()];
     Arrays.setAll(sends, i -> producer.send(topic, batch.records().get(i)));
@@ -154,23 +168,21 @@ final class ProduceResponder {
             });
   }
 
-  private Producer producerFor(String topic, DecodedBatch batch) {
+  private Producer producerFor(String topic, int partition, DecodedBatch batch) {
     long end = (long) batch.baseSequence() + batch.records().size();
     if (batch.isIdempotent() && end > Integer.MAX_VALUE) {
       // Kafka's numbers would wrap to 0, and pass for duplicates. This error starts a new epoch.
       throw new UnknownProducerIdException(
           "The producer has used up this epoch's sequence numbers.");
     }
-    StreamId id = new StreamId(batch.producerId(), batch.epoch(), topic);
+    StreamId id = new StreamId(batch.producerId(), batch.epoch(), topic, partition);
     SequencedStream stream = streams.get(id);
     if (stream == null) {
       if (!streamsShare.resize((streams.size() + 1) * HEAP_BYTES_PER_STREAM)) {
         throw new NotEnoughReplicasException("The listener has too many producers and topics.");
       }
       ProducerOptions options =
-          batch.isIdempotent()
-              ? OPTIONS.named("kafka/" + id.producerId() + "/" + id.epoch(), batch.baseSequence())
-              : OPTIONS;
+          batch.isIdempotent() ? OPTIONS.named(id.producerName(), batch.baseSequence()) : OPTIONS;
       stream = new SequencedStream(client.producer(options), batch.baseSequence());
       streams.put(id, stream);
     }

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -121,6 +122,32 @@ class KafkaListenerIT {
     }
 
     assertThat(cluster.values(topic)).containsExactlyInAnyOrder("a1", "b1", "a2");
+  }
+
+  @Test
+  void eachPartitionHasItsOwnSequenceNumbersAndNeedsKeys() throws Exception {
+    String topic = cluster.createTopic(KafkaTestCluster.JAVA_PARTITIONED);
+    try (var producer = cluster.javaProducer(Map.of())) {
+      assertThat(producer.partitionsFor(topic)).hasSize(8);
+      assertThatThrownBy(producer.send(new ProducerRecord<>(topic, "keyless"))::get)
+          .hasMessageContaining("needs a key");
+    }
+    // Eight keys in four ranges: some writer gets two records with the sequence number 0.
+    List<PartitionProduceData> firstBatches =
+        IntStream.range(0, 8)
+            .mapToObj(i -> new PartitionProduceData().setIndex(i).setRecords(batch(11, 0, "" + i)))
+            .toList();
+    for (int listener = 0; listener < 2; listener++) {
+      try (var client = new RawKafkaClient(cluster.listener(listener))) {
+        assertThat(client.produce(topic, firstBatches).answer()).isEqualTo(Errors.NONE);
+        var ninth = new PartitionProduceData().setIndex(8).setRecords(batch(11, 0, "8"));
+        assertThat(client.produce(topic, List.of(ninth)).answer())
+            .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      }
+    }
+
+    assertThat(cluster.values(topic))
+        .containsExactlyInAnyOrder("0", "1", "2", "3", "4", "5", "6", "7");
   }
 
   @Test

@@ -20,7 +20,14 @@ final class KafkaTestCluster implements AutoCloseable {
   /** Debian's packages are seen only by Debian's interpreter. */
   static final String PYTHON = "/usr/bin/python3";
 
-  private final DevClusterFixture brokers = DevClusterFixture.start();
+  /** The topics that show eight partitions. */
+  static final String JAVA_PARTITIONED = "java-partitioned";
+
+  static final String PYTHON_PARTITIONED = "python-partitioned";
+
+  private final DevClusterFixture brokers =
+      DevClusterFixture.start(
+          3, Map.of("KEEL_KAFKA_PARTITIONS", JAVA_PARTITIONED + "=8," + PYTHON_PARTITIONED + "=8"));
   private final KeelClient keel = KeelClient.connect(brokers.servers());
 
   DevClusterFixture brokers() {
