@@ -8,10 +8,11 @@ COPY lib /opt/keel/lib
 ENV PATH=/opt/keel/bin:$PATH \
     KEEL_DATA=/var/lib/keel \
     KEEL_LISTEN=0.0.0.0:7400 \
+    KEEL_GRPC=0.0.0.0:7500 \
     KEEL_SERVER=127.0.0.1:7400
 USER 7400
 VOLUME /var/lib/keel
-EXPOSE 7400 7401
+EXPOSE 7400 7401 7500
 
 ENTRYPOINT ["keel"]
 CMD ["broker"]

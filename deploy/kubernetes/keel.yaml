@@ -13,6 +13,8 @@ spec:
   selector: {app: keel}
   ports:
     - {name: keel, port: 7400}
+    # Give the Python and Node.js clients several pods' names, as keel-0.keel:7500, so that they can leave one that has failed.
+    - {name: grpc, port: 7500}
 ---
 apiVersion: v1
 kind: Service
@@ -22,6 +24,15 @@ spec:
   selector: {app: keel}
   ports:
     - {name: http, port: 7401}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: keel-grpc
+spec:
+  selector: {app: keel}
+  ports:
+    - {name: grpc, port: 7500}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -78,6 +89,7 @@ spec:
           ports:
             - {name: keel, containerPort: 7400}
             - {name: http, containerPort: 7401}
+            - {name: grpc, containerPort: 7500}
           # No CPU limit: to its peers, a throttled broker looks paused.
           resources:
             requests: {cpu: "2", memory: 6Gi}

@@ -10,6 +10,9 @@ import dev.keel.lab.architecture.MarkdownLink;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.Sandbox;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keel.v1.AdminGrpc;
+import keel.v1.Empty;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +57,15 @@ class ReleaseIT {
         .containsExactlyInAnyOrder("zone-0", "zone-1", "zone-2");
     assertThat(keel(Map.of(), "consume", "arrivals", "--max", "1").finish().lines())
         .containsExactly("ship-7\tdocked");
+    ManagedChannel grpc =
+        Grpc.newChannelBuilder(grpcAddress(0), InsecureChannelCredentials.create()).build();
+    try {
+      assertThat(
+              AdminGrpc.newBlockingStub(grpc).listTopics(Empty.getDefaultInstance()).getNamesList())
+          .containsExactly("arrivals");
+    } finally {
+      grpc.shutdownNow();
+    }
 
     restartAsDocumented(brokers.getLast());
 
@@ -112,6 +126,8 @@ class ReleaseIT {
             "data-" + index,
             "KEEL_LISTEN",
             sandbox.ports().address(2 * index),
+            "KEEL_GRPC",
+            grpcAddress(index),
             "KEEL_SEEDS",
             sandbox.ports().address(0),
             "KEEL_LOG_FORMAT",
@@ -119,6 +135,10 @@ class ReleaseIT {
         "broker",
         "--config",
         installed.resolve("deploy/systemd/broker.conf").toString());
+  }
+
+  private String grpcAddress(int broker) {
+    return sandbox.ports().address(6 + broker);
   }
 
   private TestProcess keel(Map<String, String> more, String... arguments) {
