@@ -14,7 +14,7 @@ The other way, a durable last sequence number for each producer and topic, would
 A first version also listed the listener among the seeds. librdkafka then renumbered that one address on every refresh, and `kcat` was left without a leader.
 In `KafkaFailoverIT` it came back to an old connection with later numbers, and took the refusal for fatal. So addresses are listed once, and a gap gets an error that clients retry.
 
-**One partition.** More would each take a name in every range, and make batches smaller, and Keel spreads the keys anyway.
+**One partition, by default.** More would each take a name in every range, and make batches smaller, and Keel spreads the keys anyway.
 
 **Seeds are a flag.** A producer needs somewhere to ask when its listener fails. Listing all 400 brokers would put them in every metadata response, and their addresses in gossip.
 
@@ -25,3 +25,14 @@ and `BoundedDecompression` and `BatchDecoder` check each claimed size before any
 In the last 4 s of 16, two runs with `batch.size=262144` reached 328,000 and 459,000 records a second. Four runs with the default of 16 KiB reached 17,000 to 62,000, short of the goal of 100,000.
 A producer has five batches in flight for its one partition, so small batches are bound by the time of an acknowledgment.
 [The program](results/kafka-listener/OneProducer.java) and [its output](results/kafka-listener/one-producer.txt) are kept.
+
+On an idle machine the default gave [61,000 to 69,000](results/client-throughput.txt): five requests of 59 records for each round trip of 4.2 to 4.7 ms. The goal needs a round trip under 3 ms, or more in flight.
+
+- **A shorter round trip.** The topic splits into 12 ranges, so each batch becomes a dozen requests, and the loops on its way are busy enough to [linger](batching-on-each-connection.md).
+  I guessed that the gateway's client lingered most, since it counts each record as a frame. Without its linger nothing changed. With no linger anywhere, [one run](results/kafka-listener/without-linger.txt)
+  on a busy machine went from about 57,000 to 81,000-100,000. That would cost every workload CPU, and a network between zones would use up the gain.
+- **More in flight.** A request holds a batch for each partition, so 16 partitions gave 292,000 to 346,000 with the producer unchanged (767a0c98). All are led by node 0, so the argument above stands,
+  and each is a named producer of its own, since Kafka numbers each partition's records apart.
+
+`--kafka-partitions` is not the default, because producers spread records without a key over the partitions, and the listener cannot restore their order. On a topic with several partitions it refuses them.
+I also rejected showing `minRanges` partitions: altering that setting would move keys between partitions while their records were in flight. So with no setting changed on either side, the goal is still missed.

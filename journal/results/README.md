@@ -41,3 +41,8 @@ Each pair of commits ran in turn on its own otherwise idle virtual machine of 32
 `beside-kafka.jsonl` has one line for each run of `bin/keel-lab bench workloads/WORKLOAD.json --system SYSTEM --seed SEED --json` at 127a437, in the order run, on an otherwise idle
 virtual machine that each line describes. `jq` kept the scalar figures, to two decimals, and for the failover each second's p99, to a millisecond.
 The host's own count of the seconds that the virtual CPUs waited, in the same order: 225.94, 7.93, 44.26, 0.62, 16.68, 1.66, 260.98, 2.48, 54.63, 7.49, 134.94, 3.34.
+
+## Each client's throughput
+
+`client-throughput.txt` has six runs of `bin/client-throughput`, in the order run and with none discarded, on an otherwise idle virtual machine of 32 AMD EPYC cores, with JDK 25,
+Node.js 20.20 and Python 3.11. Its two commits have the same brokers and clients. `kafka-listener/without-linger.txt` says how it was made.
