@@ -4,6 +4,7 @@ import dev.keel.cli.terminal.ArgumentConverters;
 import dev.keel.cli.terminal.ByteSize;
 import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.cli.terminal.ProgressPrinter;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.client.DrainProgress;
@@ -14,6 +15,7 @@ import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.gateway.json.ClusterJson;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -102,7 +104,11 @@ public final class ClusterCommands {
   void splitVnode(
       @Option(names = "--all", description = "Halve every vnode, which doubles their number.")
           boolean all) {
-    int vnodes = server.ask(all ? ClusterAdmin::splitAllVnodes : ClusterAdmin::splitFullestVnode);
+    var progress = new ProgressPrinter();
+    IntConsumer showRemaining =
+        left -> progress.show("Splitting: " + ResultPrinter.count(left, "vnode") + " to go.");
+    int vnodes =
+        server.ask(admin -> all ? admin.splitAllVnodes(showRemaining) : admin.splitFullestVnode());
     output.print(Map.of("vnodes", vnodes), "The cluster now has " + vnodes + " vnodes.");
   }
 

@@ -1,6 +1,7 @@
 package dev.keel.cli.admin;
 
 import dev.keel.cli.terminal.CommandException;
+import dev.keel.cli.terminal.ProgressPrinter;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.client.DrainProgress;
 import dev.keel.client.DrainProgress.State;
@@ -18,13 +19,10 @@ record DrainWatch(BrokerDrains drains, ResultPrinter output) {
 
   /** Fails if the drain ends in any other state than the {@code goal}. */
   void follow(DrainProgress first, State goal) {
-    DrainProgress shown = null;
+    var progress = new ProgressPrinter();
     DrainProgress now = first;
     while (now.state() == State.DRAINING || now.state() == State.REMOVING) {
-      if (!now.equals(shown)) {
-        System.err.println(describe(now));
-        shown = now;
-      }
+      progress.show(describe(now));
       LockSupport.parkNanos(POLL_PERIOD.toNanos());
       now = poll(now);
     }

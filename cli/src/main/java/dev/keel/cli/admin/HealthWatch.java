@@ -1,6 +1,7 @@
 package dev.keel.cli.admin;
 
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.cli.terminal.ProgressPrinter;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.KeelException;
@@ -23,7 +24,7 @@ record HealthWatch(ClusterAdmin admin) {
 
   /** Gives the first status with no problem, or else the first after the deadline. */
   ClusterStatus await(Deadline deadline) {
-    String shown = "";
+    var progress = new ProgressPrinter();
     while (true) {
       String obstacles;
       try {
@@ -41,10 +42,7 @@ record HealthWatch(ClusterAdmin admin) {
         }
         obstacles = Failure.of(failed).message();
       }
-      if (!shown.equals(obstacles)) {
-        System.err.println("Waiting. " + obstacles);
-        shown = obstacles;
-      }
+      progress.show("Waiting. " + obstacles);
       LockSupport.parkNanos(POLL_PERIOD.toNanos());
     }
   }

@@ -1,6 +1,7 @@
 package dev.keel.cli.admin;
 
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.cli.terminal.ProgressPrinter;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.ErrorCode;
@@ -27,6 +28,7 @@ public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
 
   /** Tries until the cluster is initialized, the failure is permanent, or the deadline passes. */
   void complete(ClusterAdmin admin, Deadline deadline) {
+    var progress = new ProgressPrinter();
     Outcome soFar = Outcome.REFUSED;
     for (var result = attempt(admin); result.isPresent(); result = attempt(admin)) {
       Failure failure = result.get();
@@ -37,6 +39,7 @@ public record InitRetryLoop(int brokers, int vnodes, int maxRecordBytes) {
       if (!failure.isTransient() || deadline.hasPassed()) {
         throw failure.withOutcome(soFar).toException();
       }
+      progress.show("Waiting. " + failure.message());
       Deadline.pause();
     }
   }

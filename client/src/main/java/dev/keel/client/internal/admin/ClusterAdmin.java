@@ -59,6 +59,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -171,18 +172,25 @@ public final class ClusterAdmin {
         done ->
             session.view(
                 done.delegateFailure(
-                    view -> new VnodeSplitSeries(session, ring, List.of(parent), done).begin())));
+                    view ->
+                        new VnodeSplitSeries(session, ring, List.of(parent), left -> {}, done)
+                            .begin())));
   }
 
   /** Doubles the vnodes, and gives their new number. After a failure, some may have been split. */
   public CompletableFuture<Integer> splitAllVnodes() {
+    return splitAllVnodes(left -> {});
+  }
+
+  /** {@code onRemaining} is told, on the client's loop, how many vnodes are still to be split. */
+  public CompletableFuture<Integer> splitAllVnodes(IntConsumer onRemaining) {
     return session.submit(
         done ->
             session.freshView(
                 done.delegateFailure(
                     view -> {
                       Ring ring = view.map().ring();
-                      new VnodeSplitSeries(session, ring, ring.vnodes(), done).begin();
+                      new VnodeSplitSeries(session, ring, ring.vnodes(), onRemaining, done).begin();
                     })));
   }
 

@@ -12,6 +12,7 @@ import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.wire.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * Splits some vnodes of a ring, a few at a time: the groups of each change coordinator, and a whole
@@ -26,12 +27,19 @@ final class VnodeSplitSeries {
   private final ClientSession session;
   private final Ring ring;
   private final List<Vnode> parents;
+  private final IntConsumer onRemaining;
   private final Callback<Integer> done;
 
-  VnodeSplitSeries(ClientSession session, Ring ring, List<Vnode> parents, Callback<Integer> done) {
+  VnodeSplitSeries(
+      ClientSession session,
+      Ring ring,
+      List<Vnode> parents,
+      IntConsumer onRemaining,
+      Callback<Integer> done) {
     this.session = session;
     this.ring = ring;
     this.parents = parents;
+    this.onRemaining = onRemaining;
     this.done = done;
   }
 
@@ -48,6 +56,7 @@ final class VnodeSplitSeries {
       done.ok(ring.vnodes().size() + parents.size());
       return;
     }
+    onRemaining.accept(parents.size() - first);
     int next = Math.min(first + MAX_AT_ONCE, parents.size());
     Gather.<Vnode, Done>all(
         parents.subList(first, next),

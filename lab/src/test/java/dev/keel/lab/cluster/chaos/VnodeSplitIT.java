@@ -39,8 +39,9 @@ class VnodeSplitIT {
       Ring before = ringOf(play);
       int vnodes = before.vnodes().size();
 
-      assertThat(play.cluster.keel("cluster", "split-vnode", "--all").lines())
-          .containsExactly("The cluster now has " + 2 * vnodes + " vnodes.");
+      var split = play.cluster.keel("cluster", "split-vnode", "--all");
+      assertThat(split.lines()).containsExactly("The cluster now has " + 2 * vnodes + " vnodes.");
+      assertThat(split.stderr()).contains("Splitting: " + vnodes + " vnodes to go.");
       play.clients.awaitProgress();
       var answer =
           new HttpScript(play.cluster.brokers()).ask("POST /v1/cluster/split-vnode", Map.of());
