@@ -125,6 +125,20 @@
               <goal>integration-test</goal>
               <goal>verify</goal>
             </goals>
+            <configuration>
+              <excludedGroups>cpu-bound</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- A cluster that takes all the processor it can get runs with no other beside it. -->
+          <execution>
+            <id>cpu-bound</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <groups>cpu-bound</groups>
+              <forkCount>1</forkCount>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -18,11 +18,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 /** Topics and groups cost a broker no thread and no open file. */
+@Tag("cpu-bound")
 @EnabledOnOs(OS.LINUX)
 class ManyStreamsIT {
   private static final int TOPICS = 20_000;
