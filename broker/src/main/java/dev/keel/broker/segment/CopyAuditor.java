@@ -32,6 +32,8 @@ import java.util.stream.Stream;
 public final class CopyAuditor {
   private static final int COPIES_AT_ONCE = 500;
   private static final Duration BETWEEN_PAGES = Duration.ofSeconds(10);
+  private static final int VNODES_WITHOUT_JITTER = 64;
+  private static final Duration JITTER_PER_VNODE = Duration.ofSeconds(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final SegmentId BEFORE_ALL = new SegmentId(new TopicId(Long.MIN_VALUE), 0);
 
@@ -60,7 +62,8 @@ public final class CopyAuditor {
   public void update(ClusterMap map) {
     boolean wasOnRoster = onRoster;
     onRoster = map.broker(context.self()).isPresent();
-    if (onRoster && !wasOnRoster) {
+    // No vnode can have forgotten a copy on a disk that has none.
+    if (onRoster && !wasOnRoster && !store.segmentsAfter(BEFORE_ALL, 1).isEmpty()) {
       schedulePage(++pass, BEFORE_ALL);
     }
   }
@@ -75,8 +78,18 @@ public final class CopyAuditor {
     auditing.remove(segment);
   }
 
+  /**
+   * Each page asks every vnode. So on a large ring pages are rarer, and brokers that started
+   * together do not all dial each other at once.
+   */
   private void schedulePage(int ofPass, SegmentId after) {
-    context.loop().schedule(BETWEEN_PAGES, () -> auditPage(ofPass, after));
+    int furtherVnodes = context.router().ring().vnodes().size() - VNODES_WITHOUT_JITTER;
+    Duration jitter =
+        furtherVnodes <= 0
+            ? Duration.ZERO
+            : Duration.ofMillis(
+                context.loop().random().nextLong(furtherVnodes * JITTER_PER_VNODE.toMillis()));
+    context.loop().schedule(BETWEEN_PAGES.plus(jitter), () -> auditPage(ofPass, after));
   }
 
   private void auditPage(int ofPass, SegmentId after) {
