@@ -11,6 +11,8 @@ import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Vnode;
+import dev.keel.protocol.cluster.Zone;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -47,6 +49,33 @@ class InitialClusterMapTest {
       sets.forEach(set -> assertThat(set).hasSize(3).doesNotHaveDuplicates());
     }
     assertThat(map.root().disks()).hasSize(brokers >= 5 ? 5 : 3).doesNotHaveDuplicates();
+  }
+
+  @Property(tries = 300)
+  void threeZonesShareTheLeadershipsHoweverFewTheVnodes(
+      @ForAll @IntRange(min = 1, max = 140) int brokersInEachZone,
+      @ForAll @IntRange(min = 1, max = 256) int vnodes) {
+    List<Broker> brokers =
+        IntStream.range(0, 3 * brokersInEachZone)
+            .mapToObj(
+                i ->
+                    new Broker(
+                        new BrokerId("b" + i),
+                        new DiskId(i),
+                        new Address("h", 1),
+                        new Zone("z" + i % 3)))
+            .toList();
+    List<DiskId> leaders =
+        InitialClusterMap.of(new ClusterId(1), brokers, vnodes, 1).ring().vnodes().stream()
+            .map(vnode -> vnode.replicas().getFirst())
+            .toList();
+
+    for (Broker broker : brokers) {
+      assertThat(Collections.frequency(leaders, broker.disk()))
+          .isBetween(vnodes / brokers.size(), Math.ceilDiv(vnodes, brokers.size()));
+      assertThat(leaders.stream().filter(leader -> leader.value() % 3 == broker.disk().value() % 3))
+          .hasSizeBetween(vnodes / 3, Math.ceilDiv(vnodes, 3));
+    }
   }
 
   @Property(tries = 100)

@@ -13,6 +13,8 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cluster.Vnode;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.cluster.ZoneRule;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,10 @@ public final class InitialClusterMap {
     List<Broker> roster =
         brokers.stream().sorted(Comparator.comparing(broker -> broker.id().value())).toList();
     Copysets copysets = new Copysets(roster);
+    List<List<DiskId>> replicaSets = new ArrayList<>();
+    IntStream.range(0, vnodes).forEach(i -> replicaSets.add(roundRobin(i, copysets)));
+    spreadLeadersOverZones(
+        replicaSets.subList(vnodes - vnodes % roster.size(), vnodes), new ZoneRule(roster));
     long arc = Long.divideUnsigned(-1L, vnodes) + 1;
     List<Vnode> ring =
         IntStream.range(0, vnodes)
@@ -39,7 +45,7 @@ public final class InitialClusterMap {
                     new Vnode(
                         new VnodeId(i + 1),
                         Long.MIN_VALUE + i * arc,
-                        ReplicaSet.initial(roundRobin(i, copysets)),
+                        ReplicaSet.initial(replicaSets.get(i)),
                         null))
             .toList();
     List<DiskId> root = new ZoneRule(roster).selectRoot(copysets.circle().reversed());
@@ -69,5 +75,32 @@ public final class InitialClusterMap {
     int turn = vnode / disks.size() % 2;
     List<DiskId> copyset = copysets.containing(disks.get(first % disks.size())).getFirst();
     return List.of(copyset.getFirst(), copyset.get(1 + turn), copyset.get(2 - turn));
+  }
+
+  /**
+   * Round-robin gives leaderships to every third broker, and with three zones those share a zone.
+   * That evens out once every broker has had one. So among the vnodes that are left over, a
+   * leadership goes to a replica in a zone with two fewer, if that replica leads none of them.
+   */
+  private static void spreadLeadersOverZones(List<List<DiskId>> leftOver, ZoneRule zones) {
+    List<DiskId> leaders = new ArrayList<>(leftOver.stream().map(List::getFirst).toList());
+    boolean moved;
+    do {
+      moved = false;
+      for (int i = 0; i < leftOver.size(); i++) {
+        List<DiskId> replicas = new ArrayList<>(leftOver.get(i));
+        DiskId best =
+            replicas.stream()
+                .filter(disk -> !leaders.contains(disk))
+                .min(Comparator.comparingInt(disk -> zones.inZoneOf(disk, leaders)))
+                .orElse(replicas.getFirst());
+        if (zones.inZoneOf(best, leaders) + 2 <= zones.inZoneOf(replicas.getFirst(), leaders)) {
+          Collections.swap(replicas, 0, replicas.indexOf(best));
+          leftOver.set(i, replicas);
+          leaders.set(i, best);
+          moved = true;
+        }
+      }
+    } while (moved);
   }
 }

@@ -65,6 +65,25 @@ class LoadPlacementTest {
     assertThat(leaderships()).hasSize(9).isEqualTo(before);
   }
 
+  /** The five seconds include its catching up with the commits that it missed. */
+  @Test
+  void aBrokerThatWasKilledUnderLoadLeadsItsShareWithinFiveSecondsOfStarting() {
+    ManyStreamsLoad load = new ManyStreamsLoad(cluster, TOPICS);
+    load.sendAt(5);
+    cluster.runFor(Duration.ofSeconds(3));
+    Map<DiskId, Integer> before = leaderships();
+    SimBroker killed = cluster.brokers().getLast();
+
+    killed.machine().kill();
+    cluster.runFor(Duration.ofSeconds(6));
+    assertThat(leaderships()).hasSize(5);
+    killed.start();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(leaderships()).hasSize(6).isEqualTo(before);
+    load.finish();
+  }
+
   private ClusterStatus status() {
     return cluster.awaitStatus(ClusterStatus::isServing);
   }
