@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
       CheckCommand.class,
       GenerateCommand.class,
       ReportCommand.class,
+      ResizeCommand.class,
       ScaleCommand.class,
       SimulateCommand.class,
       SoakCommand.class

@@ -53,10 +53,16 @@ public final class ServerFleet implements AutoCloseable {
   /** Starts the servers, with their data and logs under a directory. They may not serve yet. */
   public static ServerFleet start(
       SystemUnderTest systemUnderTest, int brokers, boolean cuttable, Path directory) {
+    return startFirst(Integer.MAX_VALUE, systemUnderTest, brokers, cuttable, directory);
+  }
+
+  /** Starts only the first few servers. The others have their ports and disks, to start later. */
+  public static ServerFleet startFirst(
+      int started, SystemUnderTest systemUnderTest, int brokers, boolean cuttable, Path directory) {
     ServerFleet fleet = new ServerFleet();
     try {
       fleet.place(systemUnderTest, brokers, cuttable, directory.toAbsolutePath());
-      fleet.startAll();
+      fleet.startUpTo(started);
       return fleet;
     } catch (RuntimeException e) {
       fleet.close();
@@ -131,9 +137,9 @@ public final class ServerFleet implements AutoCloseable {
         directory.resolve("server-" + index));
   }
 
-  private void startAll() {
+  private void startUpTo(int count) {
     Parallel.forEach(machines, FleetServer::wipe);
-    machines.forEach(FleetServer::start);
+    machines.stream().limit(count).forEach(FleetServer::start);
   }
 
   private int openConnections() {
