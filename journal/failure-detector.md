@@ -69,6 +69,24 @@ Why a hundredth of the deliveries waited until the brokers returned, in that run
 
 The next step is to let the vnode record that a segment does without a follower, so that a fence on that follower no longer ends a permit. That changes the safety argument, and so was not hurried.
 
+## A thousand simulated brokers
+
+Profiles of `keel-lab scale --brokers 1000` found work in every broker that grew with the cluster. It was removed in 51abfa17, with no change in `trace_hash` ([samples](results/scale/simulated-1000-profiles.txt)).
+
+| Work | How often | Share of the samples |
+|---|---|---|
+| A scan of all members, for a former disk of the sender | each gossip message | 37% while the cluster forms |
+| A new table of all brokers' liveness, and an update of every vnode's route | each leader hint, and each broker's new incarnation | 29% while members join |
+| A count of the living, and a search for brokers that are not known to be up | five times and once a second, even when idle | under 6% |
+| A map of all leaders | each route that a client asks for | 2% while members join |
+
+Under steady load the simulator's own event queue took 25%, and was rewritten (6d1bc3a3). The rest of that profile is flat, so the time still follows the number of frames.
+A change in one broker's condition still makes every broker build a new table, once in a turn.
+
+**The runs then found a storm that was newer than the runs on real machines.** Ten seconds after the cluster began, every broker [audited its copies](surplus-copies.md) with every vnode.
+That was 640,000 to 986,000 dials in one second. After a zone's loss, deliveries fell to a thousandth for the two seconds that were simulated ([raw](results/scale/simulated-1000-zone-loss-with-audit.csv)).
+Now an empty disk is not audited, and each page of an audit waits a random time that grows with the ring.
+
 ## Wrong guesses
 
 - That a pass in the simulator would carry over. Two of the four problems above came from hundreds of clients sharing one process, which it does not model.

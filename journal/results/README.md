@@ -29,6 +29,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 
 In the files that have no `offered` column, "overload" is what is now `COSTLY_PACKETS`.
 `scale/simulated-400-*.csv` are runs of `keel-lab scale --topics 10 --rate 37.5`, [before and after](../failure-detector.md) the new failure detector. `scale/simulated-1000-*.csv` have `--brokers 1000 --topics 5 --rate 75`, at 9df3b8a7.
+`simulated-1000-zone-loss-with-audit.csv` is the same at 27925628, and `simulated-1000-profiles.txt` has profiles.
 A file without `drain` rows is of a run that was stopped early, before its deliveries were checked.
 
 ## The cost of the safety fixes
