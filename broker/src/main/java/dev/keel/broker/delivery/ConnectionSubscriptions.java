@@ -78,12 +78,6 @@ final class ConnectionSubscriptions {
     budget.addConnections(-1);
   }
 
-  void keepAlive() {
-    if (!streams.isEmpty()) {
-      caller.keepAlive();
-    }
-  }
-
   void deliver(Notice.Deliver delivery) {
     traffic.delivered(delivery.runs());
     send(delivery);

@@ -14,10 +14,8 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.Notice;
-import dev.keel.runtime.liveness.ReaderLiveness;
 import dev.keel.runtime.rpc.ServerConnection;
-import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,20 +29,13 @@ public final class Subscriptions {
   private final Gate gate;
   private final Permits permits = new Permits();
   private final DeliveryBudget budget;
-  private final Map<ServerConnection, ConnectionSubscriptions> byConnection = new LinkedHashMap<>();
+  private final Map<ServerConnection, ConnectionSubscriptions> byConnection = new HashMap<>();
 
   public Subscriptions(DataContext context, SegmentWriters writers) {
     this.context = context;
     this.writers = writers;
     this.budget = new DeliveryBudget(context.loop());
     this.gate = new Gate(context.loop(), context.router());
-    if (ReaderLiveness.CHOSEN == ReaderLiveness.KEEP_ALIVES) {
-      context
-          .loop()
-          .everyAligned(
-              Duration.ofMillis(100),
-              () -> byConnection.values().forEach(ConnectionSubscriptions::keepAlive));
-    }
   }
 
   public void subscribe(ServerConnection caller, Notice.Subscribe request) {

@@ -156,12 +156,6 @@ public final class FailureDetector {
   }
 
   private boolean isPingDue(Interest interest) {
-    if (ReaderLiveness.CHOSEN == ReaderLiveness.KEEP_ALIVES
-        && interest == Interest.WATCHED
-        && !owed) {
-      // The broker's next keep-alive is due at the usual time of a ping.
-      return silence >= timeouts.late() || now - sentAt >= timeouts.ticksIn(LONGEST_SEND_GAP);
-    }
     return isSlow()
         || (interest != Interest.NONE
             && (now - heardAt >= timeouts.ticksIn(KEEP_ALIVE_PERIOD)

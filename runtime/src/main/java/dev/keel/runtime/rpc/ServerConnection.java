@@ -56,7 +56,6 @@ public final class ServerConnection implements Connection.Handler {
   private @Nullable FlushWatermark sentWatermark;
   private long openBytes;
   private int partBytes;
-  private int quietTicks;
 
   /** When part of a frame first came with nothing sent since. */
   private OptionalLong quietSinceNanos = OptionalLong.empty();
@@ -86,13 +85,6 @@ public final class ServerConnection implements Connection.Handler {
 
   public void tell(Notice notice) {
     send(Frame.CODEC.encode(notice));
-  }
-
-  /** Called every 0.1 s. It sends a frame if the last four calls saw none leave. */
-  public void keepAlive() {
-    if (++quietTicks >= 4) {
-      send(Frame.CODEC.encode(new Frame.Ping()));
-    }
   }
 
   public long backlogBytes() {
@@ -236,7 +228,7 @@ public final class ServerConnection implements Connection.Handler {
       sentWatermark = watermarks.sendIfChanged(connection, sentWatermark);
     }
     quietSinceNanos = OptionalLong.empty();
-    quietTicks = 0;
+
     connection.send(frame);
     connections.buffered(frame.length());
   }

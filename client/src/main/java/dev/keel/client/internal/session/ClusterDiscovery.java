@@ -15,7 +15,6 @@ import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.protocol.wire.ClusterRequest.GetRoutes;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Deferred;
-import dev.keel.runtime.liveness.ReaderLiveness;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.PeerDirectory;
 import java.time.Duration;
@@ -186,9 +185,6 @@ final class ClusterDiscovery implements ConnectionPool.Listener, PeerDirectory {
 
   @Override
   public List<DiskId> watchersOf(DiskId disk) {
-    if (ReaderLiveness.CHOSEN != ReaderLiveness.WATCHERS) {
-      return List.of();
-    }
     return table.broker(disk).map(Routes.BrokerRoute::watchers).orElse(List.of());
   }
 
