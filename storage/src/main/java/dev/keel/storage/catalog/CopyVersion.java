@@ -32,7 +32,7 @@ public final class CopyVersion {
   /** The {@link AppendCounter}'s bytes after the last append. */
   private long lastAppendBytes;
 
-  private AppendGaps gaps = AppendGaps.NONE;
+  private final AppendGaps gaps = new AppendGaps();
 
   CopyVersion(int number) {
     this.number = number;
@@ -112,7 +112,7 @@ public final class CopyVersion {
       var gap =
           new AppendGaps.Gap(
               new AppendSpan(lastAppend + 1, appendNumber), end, lastTimestampMillis);
-      gaps = gaps.with(gap, new AppendSpan(firstAppend, appendNumber + 1));
+      gaps.add(gap, new AppendSpan(firstAppend, appendNumber + 1));
     }
     end = batch.end();
     recordBytes += batch.recordBytes();
@@ -145,7 +145,7 @@ public final class CopyVersion {
     version.firstAppend = Varint.get(in);
     version.lastAppend = version.firstAppend + Varint.get(in);
     version.lastAppendBytes = Varint.get(in);
-    version.gaps = AppendGaps.get(in);
+    version.gaps.readFrom(in);
     return version;
   }
 }

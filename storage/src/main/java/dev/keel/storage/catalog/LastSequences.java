@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Each producer's last sequence number in a copy, in the order in which they first wrote. */
 final class LastSequences {
-  /** Up to this many producers, a linear search beats an index. */
-  private static final int MAX_LINEAR_SEARCH = 8;
+  /**
+   * Up to this many producers there is no index, which would take four times the memory of the
+   * pairs. A quiet copy may have the 64 producers that its range remembers after they have gone.
+   */
+  private static final int MAX_LINEAR_SEARCH = 96;
 
   private static final long[] NONE = {};
 

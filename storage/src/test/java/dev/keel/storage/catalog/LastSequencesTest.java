@@ -14,8 +14,8 @@ class LastSequencesTest {
     var random = new SplittableRandom(1);
     var sequences = new LastSequences();
     Map<ProducerId, Long> model = new LinkedHashMap<>();
-    for (long sequence = 0; sequence < 300; sequence++) {
-      long producer = random.nextLong(40);
+    for (long sequence = 0; sequence < 1_000; sequence++) {
+      long producer = random.nextLong(200);
       sequences.put(producer, sequence);
       model.put(new ProducerId(producer), sequence);
 
