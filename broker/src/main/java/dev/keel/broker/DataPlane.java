@@ -20,6 +20,7 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.DeleteCopy;
@@ -157,7 +158,7 @@ final class DataPlane implements RpcHandler {
     } else if (request instanceof Produce && proof.hasExpired(loop.nanoTime())) {
       done.fail(MajorityProof.EXPIRED);
     } else {
-      serve(caller, aboutRecords, view.map(), done);
+      loadAndServe(caller, aboutRecords, view.map(), done);
     }
   }
 
@@ -179,6 +180,24 @@ final class DataPlane implements RpcHandler {
   public void onClosed(ServerConnection caller) {
     subscriptions.closed(caller);
     watcher.closed(caller);
+  }
+
+  /** These requests may name an old segment, whose metadata is on disk. */
+  private void loadAndServe(
+      ServerConnection caller, DataRequest<?> request, ClusterMap map, Callback<?> done) {
+    SegmentId segment =
+        switch (request) {
+          case Fence fence -> fence.segment().id();
+          case FillCopy fill -> fill.segment().id();
+          case DataRequest.ReplicaTask task -> task.id();
+          case Seek seek -> seek.segment();
+          default -> null;
+        };
+    if (segment == null) {
+      serve(caller, request, map, done);
+    } else {
+      store.load(segment, done, () -> serve(caller, request, map, done));
+    }
   }
 
   private void serve(

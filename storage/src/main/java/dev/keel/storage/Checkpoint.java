@@ -3,7 +3,7 @@ package dev.keel.storage;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.runtime.DiskFullException;
-import dev.keel.storage.catalog.CatalogFile;
+import dev.keel.storage.catalog.CatalogFileSet;
 import dev.keel.storage.catalog.SegmentCatalog;
 import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.format.ChunkWriter;
@@ -11,14 +11,12 @@ import dev.keel.storage.format.FileKind;
 import dev.keel.storage.journal.JournalFileStart;
 import dev.keel.storage.sorted.DeadBytes;
 import dev.keel.storage.sorted.SortedFileSet;
+import dev.keel.storage.sorted.SortedFileSettings;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -41,12 +39,18 @@ record Checkpoint(
    * Reads the last checkpoint and its catalog files. A new disk has an empty one. Each copy that is
    * then supplied has a catalog of its own, and they share the catalog files.
    */
-  static Supplier<Checkpoint> read(Disk disk, long gapBytes, LongConsumer sizeBytes) {
+  static Supplier<Checkpoint> read(Disk disk, SortedFileSettings settings, LongConsumer sizeBytes) {
+    long gapBytes = settings.gapBytes();
+    int cachedRows = settings.catalogRows();
     if (!disk.exists(NAME)) {
       var noFiles = new SortedFileSet(List.of());
       return () ->
           new Checkpoint(
-              JournalFileStart.FIRST, 0, noFiles, new DeadBytes(), new SegmentCatalog(gapBytes));
+              JournalFileStart.FIRST,
+              0,
+              noFiles,
+              new DeadBytes(),
+              new SegmentCatalog(gapBytes, cachedRows));
     }
     try (DiskFile file = disk.open(NAME)) {
       long sortedUnits = FileKind.CHECKPOINT.readHeader(file, NAME);
@@ -54,17 +58,13 @@ record Checkpoint(
       sizeBytes.accept(FileKind.HEADER_BYTES + body.remaining());
       JournalFileStart keepFrom = new JournalFileStart(body.getLong(), body.getLong());
       SortedFileSet fileSet = SortedFileSet.get(body);
-      Map<Long, CatalogFile> loaded = new HashMap<>();
-      LongFunction<CatalogFile> load =
-          number -> loaded.computeIfAbsent(number, absent -> CatalogFile.read(disk, number));
+      CatalogFileSet catalogFiles = CatalogFileSet.open(disk, body);
       return () -> {
         ByteBuffer in = body.slice();
-        return new Checkpoint(
-            keepFrom,
-            sortedUnits,
-            fileSet,
-            DeadBytes.get(in),
-            SegmentCatalog.get(in, gapBytes, load));
+        DeadBytes deadBytes = DeadBytes.get(in);
+        SegmentCatalog catalog = SegmentCatalog.get(in, gapBytes, cachedRows);
+        catalog.useFiles(catalogFiles);
+        return new Checkpoint(keepFrom, sortedUnits, fileSet, deadBytes, catalog);
       };
     }
   }
@@ -88,6 +88,7 @@ record Checkpoint(
       out.putLong(keepFrom.number());
       out.putLong(keepFrom.unit());
       fileSet.put(out);
+      catalog.files().put(out);
       deadBytes.put(out);
       catalog.put(out);
       out.endChunk();
@@ -107,7 +108,7 @@ record Checkpoint(
     Set<String> needed = new HashSet<>(List.of(NAME));
     fileSet.files().forEach(file -> needed.add(file.name()));
     fileSet.retainedFiles().forEach(retainedFile -> needed.add(retainedFile.name()));
-    catalog.files().files().forEach(file -> needed.add(file.name()));
+    catalog.files().files().forEach(file -> needed.addAll(file.names()));
     FileKind.JOURNAL.numbers(disk).stream()
         .filter(number -> number >= keepFrom.number())
         .forEach(number -> needed.add(FileKind.JOURNAL.fileName(number)));

@@ -61,6 +61,11 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
+  public boolean isEmpty() {
+    return localSegments.isEmpty();
+  }
+
+  @Override
   public long end(SegmentId segment) {
     return localSegments.copy(segment).current().end();
   }
@@ -105,8 +110,13 @@ final class JournalledSegmentStore implements SegmentStore {
   }
 
   @Override
-  public List<SegmentId> segmentsAfter(SegmentId after, int limit) {
-    return localSegments.segmentsAfter(after, limit);
+  public void load(SegmentId segment, Callback<?> failed, Runnable task) {
+    localSegments.catalogLoader().load(segment, failed, task);
+  }
+
+  @Override
+  public void segmentsAfter(SegmentId after, int limit, Callback<List<SegmentId>> done) {
+    localSegments.catalogLoader().segmentsAfter(after, limit, done);
   }
 
   @Override

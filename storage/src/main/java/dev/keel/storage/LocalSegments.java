@@ -3,11 +3,11 @@ package dev.keel.storage;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Loop;
-import dev.keel.storage.catalog.CatalogFileSet;
 import dev.keel.storage.catalog.CopyVersion;
 import dev.keel.storage.catalog.SegmentCatalog;
 import dev.keel.storage.catalog.SegmentCopy;
@@ -34,11 +34,13 @@ final class LocalSegments {
   /** Long enough that a load which comes and goes does not keep making new pages. */
   private static final Duration PAGES_IDLE_FOR = Duration.ofMinutes(1);
 
-  private static final int EVICTIONS_PER_TURN = 512;
+  private static final Failure NOT_HELD =
+      Failure.refused(ErrorCode.MOVED, "This broker does not hold that part of the segment.");
 
   private final Loop data;
   private final ReadThreadPool readThreadPool;
   private final SegmentCatalog catalog;
+  private final CatalogLoader catalogLoader;
   private final ChangeEncoder encoder;
   private final WriteBufferIndex writeBufferIndex;
   private final long overloadBytes;
@@ -57,6 +59,7 @@ final class LocalSegments {
     this.data = data;
     this.readThreadPool = readThreadPool;
     this.catalog = from.catalog();
+    this.catalogLoader = new CatalogLoader(data, catalog, readThreadPool);
     this.writeBufferIndex = new WriteBufferIndex(writeBuffer, settings, catalog.appends());
     this.overloadBytes = settings.overloadBytes();
 
@@ -73,8 +76,12 @@ final class LocalSegments {
     return catalog.copy(segment);
   }
 
-  List<SegmentId> segmentsAfter(SegmentId after, int limit) {
-    return catalog.segmentsAfter(after, limit);
+  boolean isEmpty() {
+    return catalog.isEmpty();
+  }
+
+  CatalogLoader catalogLoader() {
+    return catalogLoader;
   }
 
   List<SegmentId> damaged() {
@@ -104,7 +111,10 @@ final class LocalSegments {
 
   /** Applies a change and, if it changed anything, adds it to the write buffer and returns true. */
   boolean apply(SegmentChange change, Bytes records) {
-    long previous = copy(change.segment()).current().lastAppend();
+    long previous =
+        change instanceof SegmentChange.Append
+            ? copy(change.segment()).current().lastAppend()
+            : CopyVersion.NO_APPEND;
     if (!catalog.apply(change)) {
       return false;
     }
@@ -138,32 +148,25 @@ final class LocalSegments {
   }
 
   /**
-   * Switches to new catalog files, which have rows for {@code archived}. Any loop may call this.
+   * Runs {@code task} on some other loop, once no read uses a file that had left the published sets
+   * before this call. Any loop may call this.
    */
-  void publishCatalogFiles(CatalogFileSet files, List<SegmentId> archived) {
-    data.execute(
-        () -> {
-          catalog.useFiles(files);
-          evict(archived);
-        });
-  }
-
-  private void evict(List<SegmentId> archived) {
-    int now = Math.min(archived.size(), EVICTIONS_PER_TURN);
-    archived.subList(0, now).forEach(catalog::evictIfArchived);
-    if (now < archived.size()) {
-      data.execute(() -> evict(archived.subList(now, archived.size())));
-    }
+  void afterReads(Runnable task) {
+    data.execute(() -> readThreadPool.closeFiles(List.of(), task));
   }
 
   void read(SegmentId segment, long from, long until, int maxBytes, Callback<List<Batch>> done) {
+    BatchCollector collector = new BatchCollector(from, until, maxBytes);
+    if (!catalog.isInMemory(segment)) {
+      readArchived(segment, from, collector, done);
+      return;
+    }
     CopyVersion version = copy(segment).versionHolding(from).orElse(null);
     if (version == null) {
-      done.refuse(ErrorCode.MOVED, "This broker does not hold that part of the segment.");
+      done.fail(NOT_HELD);
       return;
     }
     CopyVersionId id = version.idIn(segment);
-    BatchCollector collector = new BatchCollector(from, until, maxBytes);
     if (writeBufferIndex.read(version, collector)) {
       done.ok(collector.batches());
     } else {
@@ -173,6 +176,10 @@ final class LocalSegments {
   }
 
   void seek(SegmentId segment, long timestampMillis, Callback<Long> done) {
+    if (!catalog.isInMemory(segment)) {
+      seekArchived(segment, timestampMillis, done);
+      return;
+    }
     CopyVersion version = copy(segment).current();
     if (version.isEmpty() || version.lastTimestampMillis() < timestampMillis) {
       done.ok(version.end());
@@ -190,6 +197,42 @@ final class LocalSegments {
           // A search steps over damage, which may have hidden an earlier record than it found.
           found -> done.complete(isCurrent(id) ? found : Result.failed(ReadThreadPool.DAMAGED)));
     }
+  }
+
+  /** All the records of an archived copy are in sorted files. */
+  private void readArchived(
+      SegmentId segment, long from, BatchCollector collector, Callback<List<Batch>> done) {
+    SortedFileSet files = fileSet;
+    catalogLoader.search(
+        segment,
+        (version, reader) ->
+            version.holds(from)
+                ? ReadThreadPool.resultOf(
+                    reader.read(
+                        files.during(version.extentHolding(from)),
+                        version.idIn(segment),
+                        collector))
+                : Result.failed(NOT_HELD),
+        (version, result) -> done.complete(result),
+        done);
+  }
+
+  private void seekArchived(SegmentId segment, long timestampMillis, Callback<Long> done) {
+    SortedFileSet files = fileSet;
+    catalogLoader.search(
+        segment,
+        (version, reader) ->
+            version.isEmpty() || version.lastTimestampMillis() < timestampMillis
+                ? Result.ok(version.end())
+                : ReadThreadPool.resultOf(
+                    reader.seek(
+                        files.during(version.extentReaching(timestampMillis)),
+                        version.idIn(segment),
+                        timestampMillis)),
+        (version, found) ->
+            done.complete(
+                isCurrent(version.idIn(segment)) ? found : Result.failed(ReadThreadPool.DAMAGED)),
+        done);
   }
 
   private boolean isFirstOrFollowsOneInMemory(CopyVersion version, long position) {

@@ -87,10 +87,14 @@ final class ReadThreadPool {
         });
   }
 
+  static <T> Result<T> resultOf(Optional<T> found) {
+    return found.map(Result::ok).orElse(Result.failed(DAMAGED));
+  }
+
   private static <T> Result<T> attempt(
       Function<SortedFileSetReader, Optional<T>> search, SortedFileSetReader reader) {
     try {
-      return search.apply(reader).map(Result::ok).orElse(Result.failed(DAMAGED));
+      return resultOf(search.apply(reader));
     } catch (UncheckedIOException e) {
       LOG.error("{}", e.getMessage());
       return Result.refused(ErrorCode.MOVED, "This broker cannot open its files just now.");

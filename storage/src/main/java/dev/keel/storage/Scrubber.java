@@ -83,6 +83,6 @@ final class Scrubber {
   }
 
   private static void logDamage(DamageException damage) {
-    LOG.warn("{} It will be written again from memory.", damage.getMessage());
+    LOG.warn("{} It will be written again.", damage.getMessage());
   }
 }

@@ -16,6 +16,15 @@ import java.util.function.Consumer;
  */
 public interface SegmentStore {
   /**
+   * Runs {@code task} once a copy's metadata is in memory: at once, unless the segment is old. An
+   * old segment's metadata is on disk, and a call that names it without this is still right, but
+   * may block the loop for a few reads. {@link #read} and {@link #seek} load it themselves.
+   *
+   * @param failed takes the failure in place of {@code task}, if the disk cannot be read just now
+   */
+  void load(SegmentId segment, Callback<?> failed, Runnable task);
+
+  /**
    * Adds a batch, which must have records, and must begin at {@link #end} unless it is the copy's
    * first. A batch for a deleted segment is ignored.
    */
@@ -45,10 +54,13 @@ public interface SegmentStore {
    */
   Duration flushDelay();
 
+  /** Whether it knows of no segment. */
+  boolean isEmpty();
+
   /** The position after the copy's last record, or 0 if it has none. */
   long end(SegmentId segment);
 
-  /** A snapshot of what the copy holds, answered from memory. */
+  /** A snapshot of what the copy holds. */
   CopySummary summary(SegmentId segment);
 
   /**
@@ -78,8 +90,11 @@ public interface SegmentStore {
    */
   void discard(SegmentId segment);
 
-  /** The next segments after one, by topic id and then number. Some may have no records here. */
-  List<SegmentId> segmentsAfter(SegmentId after, int limit);
+  /**
+   * The next segments after one, by topic id and then number, which it {@link #load}s. Some may
+   * have no records here.
+   */
+  void segmentsAfter(SegmentId after, int limit, Callback<List<SegmentId>> done);
 
   /**
    * Where a copy ended when it was found damaged, unless it has been repaired since.

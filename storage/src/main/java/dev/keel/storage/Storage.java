@@ -44,7 +44,7 @@ public record Storage(
     disk.flushDirectory();
     MetadataHeadroom metadata = new MetadataHeadroom();
     Supplier<Checkpoint> checkpoints =
-        Checkpoint.read(disk, settings.sorted().gapBytes(), metadata::setCheckpointBytes);
+        Checkpoint.read(disk, settings.sorted(), metadata::setCheckpointBytes);
     Checkpoint checkpoint = checkpoints.get();
     JournalFileStart keepFrom = checkpoint.keepFrom();
 

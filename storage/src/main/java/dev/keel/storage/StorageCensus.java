@@ -12,7 +12,8 @@ import java.util.List;
 public record StorageCensus(int sortedFiles, long mergedFiles, int catalogFiles) {
   /** Blocks. The storage engine must be stopped, or the disk a copy. */
   public static StorageCensus of(Disk disk) {
-    Checkpoint checkpoint = Checkpoint.read(disk, Long.MAX_VALUE, bytes -> {}).get();
+    Checkpoint checkpoint =
+        Checkpoint.read(disk, StorageSettings.DEFAULT.sorted(), bytes -> {}).get();
     List<SortedFile> files = checkpoint.fileSet().files();
     return new StorageCensus(
         files.size(),

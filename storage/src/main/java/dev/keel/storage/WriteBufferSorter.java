@@ -1,11 +1,12 @@
 package dev.keel.storage;
 
-import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.Loop;
 import dev.keel.storage.catalog.CatalogArchiver;
 import dev.keel.storage.catalog.SegmentCatalog;
+import dev.keel.storage.catalog.SegmentCopy;
+import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.WriteBuffer;
 import dev.keel.storage.journal.ChangeFormat;
 import dev.keel.storage.journal.JournalFileMap;
@@ -176,6 +177,9 @@ final class WriteBufferSorter {
   void scrubCatalogFile() {
     try {
       archiver.scrubNext();
+    } catch (DamageException repaired) {
+      localSegments.catalogLoader().publish(catalog.files(), List.of());
+      throw repaired;
     } catch (DiskFullException e) {
       preallocator.deleteReusable();
     }
@@ -239,11 +243,13 @@ final class WriteBufferSorter {
       return;
     }
     try {
-      List<SegmentId> archived = archiver.archive();
+      List<SegmentCopy> archived = archiver.archive();
       if (!archived.isEmpty()) {
-        localSegments.publishCatalogFiles(catalog.files(), archived);
+        // The data loop looks for an archived copy's records only in its sorted files.
+        localSegments.publish(compactor.fileSet(), appliedEnd, List.of(), () -> {});
+        localSegments.catalogLoader().publish(catalog.files(), archived);
         if (archiver.dropExpiredRows()) {
-          localSegments.publishCatalogFiles(catalog.files(), List.of());
+          localSegments.catalogLoader().publish(catalog.files(), List.of());
         }
       }
     } catch (DiskFullException e) {
@@ -257,7 +263,10 @@ final class WriteBufferSorter {
     metadata.setCheckpointBytes(
         new Checkpoint(keepFrom, sortedUnits, compactor.fileSet(), compactor.deadBytes(), catalog)
             .write(disk, buffer));
-    archiver.deleteObsolete();
+    List<String> obsolete = archiver.takeObsolete();
+    if (!obsolete.isEmpty()) {
+      localSegments.afterReads(() -> loop.execute(() -> obsolete.forEach(disk::delete)));
+    }
     checkpointedEnd = appliedEnd;
     checkpointedUnits = sortedUnits;
     List<SortedFile> gone = List.copyOf(retired);

@@ -4,10 +4,14 @@ import static dev.keel.storage.StorageFixture.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.ForwardingDisk;
 import dev.keel.storage.format.FileKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Complete copies leave the checkpoint for catalog files, and behave as they did. */
 class CatalogFileTest {
   private static final int COPIES = 400;
+  private static final String MIRROR = ".mirror";
   private static final SegmentId OLD = segment(1, 3);
 
   private final StorageFixture fixture = new StorageFixture(1).start();
@@ -75,7 +80,7 @@ class CatalogFileTest {
 
   @ParameterizedTest
   @EnumSource(ScrubTest.Corruption.class)
-  void theScrubRepairsDamageFromMemory(ScrubTest.Corruption corruption) {
+  void theScrubRepairsDamageFromTheMirror(ScrubTest.Corruption corruption) {
     List<String> files = fixture.files(FileKind.CATALOG);
     files.forEach(file -> corruption.befall(fixture, file, 40));
     fixture.world.runFor(Duration.ofSeconds(30));
@@ -86,10 +91,78 @@ class CatalogFileTest {
 
   @ParameterizedTest
   @EnumSource(ScrubTest.Corruption.class)
-  void damageThatAStartMeetsStopsIt(ScrubTest.Corruption corruption) {
+  void aStartAndReadsGoOnWithOneCopyDamagedAndTheScrubRepairsIt(ScrubTest.Corruption corruption) {
+    List<String> files = fixture.files(FileKind.CATALOG);
+    fixture.machine.kill();
+    corruption.befall(fixture, files.getFirst(), 40);
+    files.stream().skip(1).forEach(file -> corruption.befall(fixture, file + MIRROR, 40));
+
+    fixture.start();
+
+    assertAllReadAfterARestart();
+    fixture.world.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.machine.disk().list())
+        .noneMatch(name -> files.contains(name.replace(MIRROR, "")));
+  }
+
+  @Test
+  void copiesThatAreDamagedInDifferentBlocksRepairEachOther() {
+    String file = fixture.files(FileKind.CATALOG).getFirst();
+    fixture.machine.kill();
+    fixture.machine.drive().flipBit(file, 40);
+    fixture.machine.drive().flipBit(file + MIRROR, 400);
+
+    fixture.start().world.runFor(Duration.ofSeconds(30));
+
+    assertThat(fixture.files(FileKind.CATALOG)).doesNotContain(file);
+    assertAllReadAfterARestart();
+  }
+
+  @Test
+  void theDataLoopReadsNoCatalogFileForANewSegmentNorForALoadedOne() {
+    List<String> readers = new ArrayList<>();
+    fixture.machine.kill();
+    fixture.through(
+        disk ->
+            new ForwardingDisk(disk) {
+              @Override
+              public DiskFile open(String name) {
+                if (FileKind.CATALOG.owns(name)) {
+                  fixture.world.runningLoop().ifPresent(readers::add);
+                }
+                return super.open(name);
+              }
+            });
+    fixture.start();
+    SegmentId other = segment(1, 200);
+    List<Long> ends = new ArrayList<>();
+
+    fixture
+        .data()
+        .execute(
+            () -> {
+              SegmentStore store = fixture.segments();
+              ends.add(store.end(segment(1, COPIES)));
+              store.read(OLD, 0, 1, 1, Callback.ignore());
+              store.seek(segment(1, 100), 0, Callback.ignore());
+              store.load(other, Callback.ignore(), () -> ends.add(store.end(other)));
+              store.deleteBelow(segment(1, 2));
+            });
+    fixture.idle();
+
+    assertThat(ends).containsExactly(0L, fixture.readOn(other, 0).getLast().end());
+    assertThat(readers)
+        .anyMatch(loop -> loop.contains("reader"))
+        .noneMatch(loop -> loop.contains("data"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(ScrubTest.Corruption.class)
+  void damageToBothCopiesStopsAStart(ScrubTest.Corruption corruption) {
     String file = fixture.files(FileKind.CATALOG).getFirst();
     fixture.machine.kill();
     corruption.befall(fixture, file, 40);
+    corruption.befall(fixture, file + MIRROR, 40);
 
     assertThatThrownBy(fixture::start).hasStackTraceContaining("The file " + file);
   }

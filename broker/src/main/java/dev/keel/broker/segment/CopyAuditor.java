@@ -63,7 +63,7 @@ public final class CopyAuditor {
     boolean wasOnRoster = onRoster;
     onRoster = map.broker(context.self()).isPresent();
     // No vnode can have forgotten a copy on a disk that has none.
-    if (onRoster && !wasOnRoster && !store.segmentsAfter(BEFORE_ALL, 1).isEmpty()) {
+    if (onRoster && !wasOnRoster && !store.isEmpty()) {
       schedulePage(++pass, BEFORE_ALL);
     }
   }
@@ -89,11 +89,25 @@ public final class CopyAuditor {
             ? Duration.ZERO
             : Duration.ofMillis(
                 context.loop().random().nextLong(furtherVnodes * JITTER_PER_VNODE.toMillis()));
-    context.loop().schedule(BETWEEN_PAGES.plus(jitter), () -> auditPage(ofPass, after));
+    context.loop().schedule(BETWEEN_PAGES.plus(jitter), () -> listPage(ofPass, after));
   }
 
-  private void auditPage(int ofPass, SegmentId after) {
-    List<SegmentId> page = ofPass == pass ? store.segmentsAfter(after, COPIES_AT_ONCE) : List.of();
+  private void listPage(int ofPass, SegmentId after) {
+    if (ofPass == pass) {
+      store.segmentsAfter(
+          after,
+          COPIES_AT_ONCE,
+          result -> {
+            if (result instanceof Result.Ok<List<SegmentId>>(var page)) {
+              auditPage(ofPass, after, page);
+            } else {
+              schedulePage(ofPass, after);
+            }
+          });
+    }
+  }
+
+  private void auditPage(int ofPass, SegmentId after, List<SegmentId> page) {
     if (!page.isEmpty()) {
       Gather.<SegmentId, Done>all(
           page,

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Moves the sorter's complete and deleted copies from its catalog's objects to {@link
@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 public final class CatalogArchiver {
   /** The largest file, as a multiple of the smallest. It bounds the time that a merge takes. */
   private static final int LARGEST_FILE_FACTOR = 128;
+
+  /** The smallest file has this many blocks. */
+  private static final int LEAST_BLOCKS = 16;
 
   private final Disk disk;
   private final SegmentCatalog catalog;
@@ -39,10 +42,10 @@ public final class CatalogArchiver {
   }
 
   /**
-   * Writes a file if enough copies are waiting, and returns their segments. On a full disk it
-   * throws, and the catalog is as it was.
+   * Writes a file if enough copies are waiting, and returns those copies. On a full disk it throws,
+   * and the catalog is as it was.
    */
-  public List<SegmentId> archive() {
+  public List<SegmentCopy> archive() {
     List<SegmentCopy> finished = catalog.finishedCopies();
     if (finished.size() < minRows) {
       return List.of();
@@ -53,16 +56,15 @@ public final class CatalogArchiver {
       rows += files().get(first - 1).rows();
     }
     rewrite(first, end, finished);
-    List<SegmentId> archived = finished.stream().map(SegmentCopy::segment).toList();
-    archived.forEach(catalog::evictIfArchived);
-    return archived;
+    finished.forEach(catalog::evictIfUnchanged);
+    return finished;
   }
 
   /** Rewrites the first file, if any, of which retention has deleted most. Says if it did. */
   public boolean dropExpiredRows() {
     for (int index = 0; index < files().size(); index++) {
       CatalogFile file = files().get(index);
-      if (2 * keptRows(file).count() < file.rows()) {
+      if (2 * file.sample().filter(this::isKept).count() < file.sample().count()) {
         rewrite(index, index + 1, List.of());
         return true;
       }
@@ -73,13 +75,13 @@ public final class CatalogArchiver {
   /**
    * Verifies one file on disk, each in its turn.
    *
-   * @throws DamageException once the file has been written again from memory
+   * @throws DamageException once the file has been written again from its intact parts
    */
   public void scrubNext() {
     if (!files().isEmpty()) {
       int index = Math.floorMod(scrubbed++, files().size());
       try {
-        var unused = CatalogFile.read(disk, files().get(index).number());
+        files().get(index).verifyCopies();
       } catch (DamageException e) {
         rewrite(index, index + 1, List.of());
         throw e;
@@ -87,10 +89,11 @@ public final class CatalogArchiver {
     }
   }
 
-  /** Call this once a checkpoint names the catalog's present files. */
-  public void deleteObsolete() {
-    obsolete.forEach(disk::delete);
+  /** Call this once a checkpoint names the catalog's present files, and delete what it returns. */
+  public List<String> takeObsolete() {
+    List<String> taken = List.copyOf(obsolete);
     obsolete.clear();
+    return taken;
   }
 
   private boolean isWorthMerging(int index, long newerRows) {
@@ -101,22 +104,22 @@ public final class CatalogArchiver {
   /** Replaces adjacent files with one, which also has the {@code newest} copies. */
   private void rewrite(int first, int end, List<SegmentCopy> newest) {
     List<CatalogFile> inputs = files().subList(first, end);
-    Iterator<SegmentCopy> merged = newest.iterator();
-    for (CatalogFile older : inputs.reversed()) {
-      merged = new CopyMerge(merged, keptRows(older).mapToObj(older::copy).iterator());
-    }
+    Stream<SegmentCopy> kept =
+        CatalogFileSet.merge(inputs, SegmentCatalog.FIRST_SEGMENT, SegmentCatalog.LAST_SEGMENT)
+            .filter(row -> isKept(row.segment()));
+    Iterator<SegmentCopy> merged = new CopyMerge(newest.iterator(), kept.iterator());
     List<CatalogFile> next = new ArrayList<>(files().subList(0, first));
     if (merged.hasNext()) {
-      next.add(CatalogFile.write(disk, nextNumber++, merged, buffer));
+      int rowsPerBlock = Math.max(2, minRows / LEAST_BLOCKS);
+      next.add(CatalogFile.write(disk, nextNumber++, merged, rowsPerBlock, buffer));
     }
     next.addAll(files().subList(end, files().size()));
-    inputs.forEach(file -> obsolete.add(file.name()));
-    catalog.useFiles(new CatalogFileSet(List.copyOf(next)));
+    inputs.forEach(file -> obsolete.addAll(file.names()));
+    catalog.useFiles(catalog.files().replacedBy(next, newest));
   }
 
-  private IntStream keptRows(CatalogFile file) {
-    return IntStream.range(0, file.rows())
-        .filter(row -> file.segmentNumber(row) >= catalog.lowestKept(file.topic(row)));
+  private boolean isKept(SegmentId segment) {
+    return segment.number() >= catalog.lowestKept(segment.topic().value());
   }
 
   private List<CatalogFile> files() {

@@ -1,170 +1,192 @@
 package dev.keel.storage.catalog;
 
+import static dev.keel.storage.catalog.SegmentCatalog.SEGMENT_ORDER;
+
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
-import dev.keel.runtime.DiskFullException;
-import dev.keel.runtime.ForwardingFile;
 import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
-import java.io.ByteArrayOutputStream;
+import dev.keel.storage.format.MirroredFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * An immutable file of the metadata of complete and deleted copies, sorted by segment, like an
- * SSTable. It is kept in memory as it is on disk, so it loads without being parsed and costs the
- * garbage collector one object. Any loop may read it.
+ * SSTable. Its rows stay on disk, in checksummed blocks, so whatever returns a row blocks. Any loop
+ * may read it.
  *
- * <p>Its body is the rows, each row's offset, the span of appends that the rows cover, and their
- * count.
+ * <p>After the blocks comes a footer, with their index, the count of rows, the span of appends that
+ * they cover, and each topic's highest segment number. The last chunk is the footer's offset.
  */
 public final class CatalogFile {
-  private static final int SPAN_BYTES = 2 * Long.BYTES;
+  private static final int TRAILER_BYTES = Long.BYTES + ChunkWriter.CHECKSUM_BYTES;
 
-  private final long number;
-  private final ByteBuffer body;
-  private final int rows;
-  private final int offsetsAt;
-  private final AppendSpan span;
+  private record Footer(CatalogBlockIndex index, int rows, AppendSpan span) {}
 
-  private CatalogFile(long number, ByteBuffer body) {
-    int spanAt = body.limit() - Integer.BYTES - SPAN_BYTES;
-    this.number = number;
-    this.rows = body.getInt(spanAt + SPAN_BYTES);
-    this.body = body;
-    this.offsetsAt = spanAt - rows * Integer.BYTES;
-    this.span = new AppendSpan(body.getLong(spanAt), body.getLong(spanAt + Long.BYTES));
+  private final MirroredFile file;
+  private final Footer footer;
+
+  private CatalogFile(MirroredFile file, Footer footer) {
+    this.file = file;
+    this.footer = footer;
   }
 
-  /** Reads and verifies a file. */
-  public static CatalogFile read(Disk disk, long number) {
-    String name = FileKind.CATALOG.fileName(number);
-    try (DiskFile file = disk.open(name)) {
-      if (FileKind.CATALOG.readHeader(file, name) != number) {
-        throw new DamageException(name, "holds the contents of another");
-      }
-      return new CatalogFile(number, ChunkReader.readBody(file, name));
+  /**
+   * Checks that each part of a file is intact in one of its copies, and raises {@code
+   * highestNumbers}, by topic, to those of its rows.
+   */
+  static CatalogFile open(Disk disk, long number, Map<Long, Long> highestNumbers) {
+    var file = new MirroredFile(disk, FileKind.CATALOG, number);
+    ByteBuffer in = file.read((copy, name) -> readFooter(copy, name, number));
+    var footer =
+        new Footer(
+            CatalogBlockIndex.get(in), in.getInt(), new AppendSpan(in.getLong(), in.getLong()));
+    while (in.hasRemaining()) {
+      highestNumbers.merge(in.getLong(), in.getLong(), Math::max);
     }
+    var opened = new CatalogFile(file, footer);
+    try {
+      opened.verifyCopies();
+    } catch (DamageException inOneCopy) {
+      // The scrub will write the file again, if no block is damaged in both copies.
+      IntStream.range(0, footer.index().blocks()).forEach(opened::readBlock);
+    }
+    return opened;
   }
 
   /** Durably writes a file of {@code copies}, which are in order. */
   static CatalogFile write(
-      Disk disk, long number, Iterator<SegmentCopy> copies, ByteBuffer buffer) {
-    String name = FileKind.CATALOG.fileName(number);
-    var written = new ByteArrayOutputStream();
-    try (DiskFile file = copyingTo(written, disk.open(name))) {
-      ChunkWriter out = new ChunkWriter(file, 0, buffer);
-      FileKind.CATALOG.writeHeader(out, number);
-      putBody(out, copies);
-      out.flush();
-    } catch (DiskFullException e) {
-      disk.delete(name);
-      throw e;
-    }
-    disk.flushDirectory();
-    int bodyBytes = written.size() - FileKind.HEADER_BYTES - ChunkWriter.CHECKSUM_BYTES;
-    return new CatalogFile(
-        number, ByteBuffer.wrap(written.toByteArray()).slice(FileKind.HEADER_BYTES, bodyBytes));
+      Disk disk, long number, Iterator<SegmentCopy> copies, int rowsPerBlock, ByteBuffer buffer) {
+    var file = new MirroredFile(disk, FileKind.CATALOG, number);
+    return new CatalogFile(file, file.write(buffer, out -> putBody(out, copies, rowsPerBlock)));
   }
 
-  /** Memory must not depend on reading back what the disk may already have damaged. */
-  private static DiskFile copyingTo(ByteArrayOutputStream written, DiskFile file) {
-    return new ForwardingFile(file) {
-      @Override
-      public void write(long offset, ByteBuffer from) {
-        byte[] bytes = new byte[from.remaining()];
-        from.get(from.position(), bytes);
-        written.writeBytes(bytes);
-        super.write(offset, from);
-      }
-    };
-  }
-
-  private static void putBody(ChunkWriter out, Iterator<SegmentCopy> copies) {
-    IntStream.Builder offsets = IntStream.builder();
+  private static Footer putBody(ChunkWriter out, Iterator<SegmentCopy> copies, int rowsPerBlock) {
+    var index = new CatalogBlockIndex.Builder();
+    Map<Long, Long> highestNumbers = new LinkedHashMap<>();
     long firstAppend = Long.MAX_VALUE;
     long endAppend = 0;
     int rows = 0;
-    for (; copies.hasNext(); rows++) {
+    while (copies.hasNext()) {
       SegmentCopy copy = copies.next();
-      offsets.add(Math.toIntExact(out.offset() - FileKind.HEADER_BYTES));
+      if (rows % rowsPerBlock == 0) {
+        index.add(copy.segment(), out.offset());
+      }
       out.putLong(copy.topic);
       out.putLong(copy.number);
       copy.put(out);
+      if (++rows % rowsPerBlock == 0 || !copies.hasNext()) {
+        out.endChunk();
+      }
+      highestNumbers.put(copy.topic, copy.number);
       if (!copy.current().isEmpty()) {
         firstAppend = Math.min(firstAppend, copy.current().span().first());
         endAppend = Math.max(endAppend, copy.current().span().end());
       }
     }
-    offsets.build().forEach(out::putInt);
-    out.putLong(firstAppend);
-    out.putLong(endAppend);
-    out.putInt(rows);
+    var footer =
+        new Footer(index.build(out.offset()), rows, new AppendSpan(firstAppend, endAppend));
+    putFooter(out, footer, highestNumbers);
+    return footer;
+  }
+
+  private static void putFooter(ChunkWriter out, Footer footer, Map<Long, Long> highestNumbers) {
+    long offset = out.offset();
+    footer.index().put(out);
+    out.putInt(footer.rows());
+    out.putLong(footer.span().first());
+    out.putLong(footer.span().end());
+    highestNumbers.forEach(
+        (topic, number) -> {
+          out.putLong(topic);
+          out.putLong(number);
+        });
+    out.endChunk();
+    out.putLong(offset);
     out.endChunk();
   }
 
-  long number() {
-    return number;
+  private static ByteBuffer readFooter(DiskFile copy, String name, long number) {
+    if (FileKind.CATALOG.readHeader(copy, name) != number) {
+      throw new DamageException(name, "holds the contents of another");
+    }
+    long end = copy.size() - TRAILER_BYTES;
+    long offset = ChunkReader.read(copy, name, end, TRAILER_BYTES).getLong();
+    return ChunkReader.read(copy, name, offset, Math.toIntExact(end - offset));
   }
 
-  public String name() {
-    return FileKind.CATALOG.fileName(number);
+  long number() {
+    return file.number();
+  }
+
+  public List<String> names() {
+    return file.names();
   }
 
   int rows() {
-    return rows;
+    return footer.rows();
   }
 
   AppendSpan span() {
-    return span;
+    return footer.span();
   }
 
-  /** The first row at or after a segment, or {@link #rows} if there is none. */
-  int rowFrom(long topic, long segmentNumber) {
-    int low = 0;
-    int high = rows;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      long found = topic(middle);
-      if (found > topic || (found == topic && segmentNumber(middle) >= segmentNumber)) {
-        high = middle;
-      } else {
-        low = middle + 1;
+  /** Evenly spaced segments among its rows, from memory. */
+  Stream<SegmentId> sample() {
+    return IntStream.range(0, footer.index().blocks()).mapToObj(footer.index()::firstSegment);
+  }
+
+  /**
+   * The rows from {@code first} to {@code last} inclusive, as new objects, read as they are used.
+   */
+  Stream<SegmentCopy> copies(SegmentId first, SegmentId last) {
+    CatalogBlockIndex index = footer.index();
+    return IntStream.range(Math.max(0, index.blocksUpTo(first) - 1), index.blocksUpTo(last))
+        .mapToObj(this::rowsOf)
+        .flatMap(List::stream)
+        .filter(row -> SEGMENT_ORDER.compare(first, row.segment()) <= 0)
+        .filter(row -> SEGMENT_ORDER.compare(row.segment(), last) <= 0);
+  }
+
+  /** Throws a {@link DamageException} if either copy is damaged anywhere. */
+  void verifyCopies() {
+    file.verify(
+        (copy, name) -> {
+          var unused = readFooter(copy, name, number());
+          IntStream.range(0, footer.index().blocks())
+              .forEach(block -> readBlock(copy, name, block));
+        });
+  }
+
+  private List<SegmentCopy> rowsOf(int block) {
+    List<SegmentCopy> rows = new ArrayList<>();
+    try {
+      for (ByteBuffer in = readBlock(block); in.hasRemaining(); ) {
+        rows.add(SegmentCopy.get(in.getLong(), in.getLong(), in));
       }
+    } catch (DamageException inBoth) {
+      // No caller can repair this. The process stops, and the next start quarantines the disk.
+      throw new UncheckedIOException(inBoth.getMessage() + " So is its mirror.", inBoth.getCause());
     }
-    return low;
+    return rows;
   }
 
-  boolean isAt(int row, SegmentId segment) {
-    return row < rows
-        && topic(row) == segment.topic().value()
-        && segmentNumber(row) == segment.number();
+  private ByteBuffer readBlock(int block) {
+    return file.read((copy, name) -> readBlock(copy, name, block));
   }
 
-  long topic(int row) {
-    return body.getLong(offset(row));
-  }
-
-  long segmentNumber(int row) {
-    return body.getLong(offset(row) + Long.BYTES);
-  }
-
-  /** A new object, which the caller may change. */
-  SegmentCopy copy(int row) {
-    ByteBuffer in = body.slice(offset(row), offsetsAt - offset(row));
-    return SegmentCopy.get(in.getLong(), in.getLong(), in);
-  }
-
-  Stream<SegmentCopy> copies(int fromRow, int endRow) {
-    return IntStream.range(fromRow, endRow).mapToObj(this::copy);
-  }
-
-  private int offset(int row) {
-    return body.getInt(offsetsAt + row * Integer.BYTES);
+  private ByteBuffer readBlock(DiskFile copy, String name, int block) {
+    int offset = footer.index().offset(block);
+    return ChunkReader.read(copy, name, offset, footer.index().offset(block + 1) - offset);
   }
 }

@@ -10,7 +10,6 @@ import dev.keel.storage.format.CopyVersionId;
 import dev.keel.storage.journal.CopyState;
 import dev.keel.storage.journal.SegmentChange;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,25 +20,25 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata of all segment copies on this broker, built by applying {@link SegmentChange}s in
  * order. The data loop has one catalog, which is up to date. The sorter has another, which lags, so
  * that a checkpoint costs the data loop nothing.
  *
- * <p>Only recent copies are objects. The others are rows in {@link CatalogFile}s, which both
- * catalogs share. An object hides its segment's row, and a change to a row makes it an object
- * again.
+ * <p>Only recent copies are objects. The others are rows in {@link CatalogFile}s on disk, which
+ * both catalogs share. An object hides its segment's row, and a change to a row makes it an object
+ * again. A call that names a segment reads the disk unless that segment {@link #isInMemory}.
  */
 public final class SegmentCatalog {
-  private static final SegmentCopy UNKNOWN = new SegmentCopy(0, 0);
+
   private static final SegmentCopy DELETED = tombstone(0, 0);
 
-  private static final Comparator<SegmentId> SEGMENT_ORDER =
+  static final SegmentId FIRST_SEGMENT = new SegmentId(new TopicId(Long.MIN_VALUE), Long.MIN_VALUE);
+  static final SegmentId LAST_SEGMENT = new SegmentId(new TopicId(Long.MAX_VALUE), Long.MAX_VALUE);
+  static final Comparator<SegmentId> SEGMENT_ORDER =
       Comparator.<SegmentId>comparingLong(segment -> segment.topic().value())
           .thenComparingLong(SegmentId::number);
 
@@ -51,14 +50,14 @@ public final class SegmentCatalog {
   private final Map<TopicId, Topic> topics = new LinkedHashMap<>();
   private final CopyTable recent = new CopyTable();
   private final AppendCounter counter;
-  private CatalogFileSet files = CatalogFileSet.EMPTY;
-
-  /** The row that was last found, since reads and compactions ask for one many times running. */
-  private @Nullable SegmentCopy lastRow;
+  private final int cachedRows;
+  private RowCache rows;
 
   /** {@code gapBytes} is the shortest of the {@link AppendGaps} that are remembered. */
-  public SegmentCatalog(long gapBytes) {
+  public SegmentCatalog(long gapBytes, int cachedRows) {
     this.counter = new AppendCounter(gapBytes);
+    this.cachedRows = cachedRows;
+    this.rows = new RowCache(CatalogFileSet.EMPTY, cachedRows);
   }
 
   /** How many appends there have ever been. See {@link AppendSpan}. */
@@ -75,27 +74,38 @@ public final class SegmentCatalog {
     if (segment.number() < lowestKept(segment.topic().value())) {
       return DELETED;
     }
-    if (lastRow == null || !lastRow.segment().equals(segment)) {
-      lastRow = files.find(segment);
-    }
-    return lastRow != null ? lastRow : UNKNOWN;
+    return rows.find(segment);
+  }
+
+  public boolean isEmpty() {
+    return files().files().isEmpty() && recentCopies(topic -> true).findAny().isEmpty();
+  }
+
+  public boolean isInMemory(SegmentId segment) {
+    return recent.find(segment) != null
+        || segment.number() < lowestKept(segment.topic().value())
+        || rows.knows(segment);
+  }
+
+  /** Keeps for a while what another loop has found in the present {@link #files}. */
+  public void cache(SegmentCopy row) {
+    rows.put(row);
   }
 
   public CatalogFileSet files() {
-    return files;
+    return rows.files();
   }
 
   /** Switches to files that hold all that the present ones do, and nothing newer than this does. */
   public void useFiles(CatalogFileSet next) {
-    files = next;
-    lastRow = null;
+    rows = new RowCache(next, cachedRows);
   }
 
-  /** Drops a copy's object, unless the copy has changed since its row was written. */
-  public void evictIfArchived(SegmentId segment) {
+  /** Drops a copy's object, unless the copy has changed since this row of it was written. */
+  public void evictIfUnchanged(SegmentCopy row) {
+    SegmentId segment = row.segment();
     SegmentCopy copy = recent.find(segment);
-    SegmentCopy row = copy == null ? null : files.find(segment);
-    if (copy != null && row != null && copy.isSameAs(row)) {
+    if (copy != null && copy.isSameAs(row)) {
       recent.remove(segment);
       Topic topic = topic(segment.topic());
       topic.copies.remove(segment.number());
@@ -116,14 +126,11 @@ public final class SegmentCatalog {
     Consumer<SegmentCopy> addTouched =
         copy -> touchedVersions(copy, unreadableSpan).forEach(touched::add);
     recentCopies(unreadableSpan::mayTouch).forEach(addTouched);
-    files.forEachNear(
-        unreadableSpan,
-        row -> {
-          // The row may be hidden, so it only says which copy to look at.
-          if (unreadableSpan.mayTouch(row.segment(), row.current())) {
-            addTouched.accept(copy(row.segment()));
-          }
-        });
+    // A row may be hidden, so it only says which copy to look at.
+    files()
+        .rowsNear(unreadableSpan)
+        .filter(row -> unreadableSpan.mayTouch(row.segment(), row.current()))
+        .forEach(row -> addTouched.accept(copy(row.segment())));
     return List.copyOf(touched);
   }
 
@@ -145,15 +152,10 @@ public final class SegmentCatalog {
   /** Does the same, and calls {@code onDead} with each version that the change makes garbage. */
   public void apply(SegmentChange change, Consumer<CopyVersion> onDead) {
     if (change instanceof SegmentChange.DeleteBelow(var below)) {
-      files.forEachOf(
-          below.topic(),
-          lowestKept(below.topic().value()),
-          below.number(),
-          row -> {
-            if (row.isSameAs(copy(row.segment())) && recent.find(row.segment()) == null) {
-              onDead.accept(row.current());
-            }
-          });
+      files()
+          .rowsOf(below.topic(), lowestKept(below.topic().value()), below.number())
+          .filter(row -> recent.find(row.segment()) == null)
+          .forEach(row -> onDead.accept(row.current()));
     }
     var unused = applyToRecent(change, onDead);
   }
@@ -242,8 +244,7 @@ public final class SegmentCatalog {
   private SegmentCopy recentCopy(SegmentId segment) {
     SegmentCopy copy = recent.find(segment);
     if (copy == null) {
-      SegmentCopy row = files.find(segment);
-      copy = row != null ? row : new SegmentCopy(segment.topic().value(), segment.number());
+      copy = rows.take(segment);
       add(copy);
     }
     return copy;
@@ -264,11 +265,9 @@ public final class SegmentCatalog {
     return copy;
   }
 
-  /** Writes the objects, and the numbers of the files. */
+  /** Writes the objects, and not the files. */
   public void put(ChunkWriter out) {
     counter.writeTo(out);
-    out.putInt(files.files().size());
-    files.files().forEach(file -> out.putLong(file.number()));
     out.putInt(topics.size());
     topics.forEach(
         (id, topic) -> {
@@ -283,14 +282,9 @@ public final class SegmentCatalog {
         });
   }
 
-  public static SegmentCatalog get(ByteBuffer in, long gapBytes, LongFunction<CatalogFile> load) {
-    SegmentCatalog catalog = new SegmentCatalog(gapBytes);
+  public static SegmentCatalog get(ByteBuffer in, long gapBytes, int cachedRows) {
+    SegmentCatalog catalog = new SegmentCatalog(gapBytes, cachedRows);
     catalog.counter.readFrom(in);
-    List<CatalogFile> files = new ArrayList<>();
-    for (int left = in.getInt(); left > 0; left--) {
-      files.add(load.apply(in.getLong()));
-    }
-    catalog.useFiles(new CatalogFileSet(List.copyOf(files)));
     for (int topicsLeft = in.getInt(); topicsLeft > 0; topicsLeft--) {
       long topic = in.getLong();
       catalog.topic(new TopicId(topic)).lowestKept = in.getLong();
@@ -301,12 +295,16 @@ public final class SegmentCatalog {
     return catalog;
   }
 
-  /** The next segments after one, in order, of which there is or was a copy. */
-  public List<SegmentId> segmentsAfter(SegmentId after, int limit) {
+  /**
+   * The next segments after one, in order, of which there is or was a copy.
+   *
+   * @param nextRows the same of the present {@link #files}, which this then caches
+   */
+  public List<SegmentId> segmentsAfter(SegmentId after, int limit, List<SegmentCopy> nextRows) {
+    nextRows.forEach(rows::put);
     NavigableSet<SegmentId> next = new TreeSet<>(SEGMENT_ORDER);
-    Stream.concat(
-            recentCopies(topic -> topic.value() >= after.topic().value()).map(SegmentCopy::segment),
-            files.segmentsAfter(after, limit))
+    Stream.concat(recentCopies(topic -> topic.value() >= after.topic().value()), nextRows.stream())
+        .map(SegmentCopy::segment)
         .filter(segment -> SEGMENT_ORDER.compare(segment, after) > 0)
         .forEach(
             segment -> {
