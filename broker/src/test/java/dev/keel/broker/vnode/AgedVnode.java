@@ -6,6 +6,8 @@ import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.ReplicaTaskQueues;
 import dev.keel.broker.topic.state.SealPlan;
+import dev.keel.broker.topic.state.SealedSegment;
+import dev.keel.broker.topic.state.SealedSegmentIndex;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.TopicSettings;
@@ -14,6 +16,7 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
@@ -72,6 +75,24 @@ final class AgedVnode {
         seal(topic, SealPlan.roll(KeyRange.ALL));
         seal(topic, SealPlan.split(KeyRange.ALL));
         seal(topic, SealPlan.merge(KeyRange.ALL));
+      }
+    }
+  }
+
+  /** No replica finishes a task meanwhile. */
+  void expireOlderHalf() {
+    for (Topic topic : topics) {
+      SealedSegmentIndex sealed = topic.sealedSegments();
+      for (int kept = sealed.count() / 2; sealed.count() > kept; ) {
+        List<SegmentId> oldest =
+            sealed.oldest(TopicCommand.MAX_SEGMENTS).stream().map(SealedSegment::id).toList();
+        apply(
+            new TopicCommand.Expire(
+                topic.id(),
+                topic.settings(),
+                oldest,
+                StepFunction.NONE,
+                topic.boundaries().size()));
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.keel.broker.vnode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.broker.limits.MetadataSettings;
+import dev.keel.broker.topic.state.ReplicaTaskQueues;
 import dev.keel.common.Bytes;
 import java.time.Duration;
 import java.util.Collections;
@@ -13,7 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** {@link VnodeGrowthBenchmark} is the long form, and measures time and heap. */
 class VnodeGrowthTest {
-  private final AgedVnode vnode = new AgedVnode(4);
+  private static final int TOPICS = 4;
+
+  private final AgedVnode vnode = new AgedVnode(TOPICS);
 
   @Test
   void aSnapshotEncodesOnlyWhatHasChanged() {
@@ -41,5 +44,19 @@ class VnodeGrowthTest {
         .filter(chunk -> !stored.contains(chunk))
         .mapToLong(Bytes::length)
         .sum();
+  }
+
+  @Test
+  void expiringHalfAYearLeavesATaskForEachTopicAndReplicaAndNotForEachSegment() {
+    vnode.age(Duration.ofDays(365));
+    long sealed = vnode.sealedSegments();
+
+    vnode.expireOlderHalf();
+
+    ReplicaTaskQueues tasks = vnode.state.topics().replicaTasks();
+    assertThat(sealed - vnode.sealedSegments()).isGreaterThan(30_000);
+    assertThat(tasks.replicasWithTasks())
+        .hasSizeGreaterThan(300)
+        .allSatisfy(replica -> assertThat(tasks.tasksOf(replica)).hasSizeLessThanOrEqualTo(TOPICS));
   }
 }

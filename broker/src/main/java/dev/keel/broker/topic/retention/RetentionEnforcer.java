@@ -8,7 +8,6 @@ import dev.keel.broker.topic.locate.SegmentOpener;
 import dev.keel.broker.topic.seal.SegmentSealer;
 import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealedSegment;
-import dev.keel.broker.topic.state.SealedSegmentIndex;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.TopicSettings;
@@ -97,11 +96,8 @@ public final class RetentionEnforcer {
 
   private void expire(long now) {
     for (Topic topic : context.topics().all()) {
-      SealedSegmentIndex sealed = topic.sealedSegments();
-      boolean hasRetention =
-          limitsAge(topic) || topic.settings().retentionBytes() != TopicSettings.UNLIMITED;
-      if (hasRetention && !expired(topic, sealed.oldest().stream().toList(), now).isEmpty()) {
-        expiries.add(topic, () -> expired(topic, sealed.oldest(TopicCommand.MAX_SEGMENTS), now));
+      if (limitsAge(topic) || topic.settings().retentionBytes() != TopicSettings.UNLIMITED) {
+        expiries.add(topic, limit -> expired(topic, topic.sealedSegments().oldest(limit), now));
       }
     }
   }

@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * deleted segments to delete.
  */
 public final class ReplicaTaskQueues {
+  /** A topic's segments are numbered from 1. */
+  private static final long BELOW_ALL_NUMBERS = 0;
+
   private final Map<DiskId, Map<SegmentId, DataRequest.ReplicaTask>> pending =
       new LinkedHashMap<>();
 
@@ -52,6 +55,11 @@ public final class ReplicaTaskQueues {
     return pending.getOrDefault(replica, Map.of()).get(segment) instanceof DataRequest.CompleteCopy;
   }
 
+  public boolean hasDeletions(DiskId replica, int atLeast) {
+    return tasksOf(replica).stream().filter(DeleteCopy.class::isInstance).limit(atLeast).count()
+        == atLeast;
+  }
+
   /** A later task for a segment replaces the earlier one. */
   void add(DiskId replica, DataRequest.ReplicaTask task) {
     pending.computeIfAbsent(replica, unused -> new LinkedHashMap<>()).put(task.id(), task);
@@ -59,6 +67,22 @@ public final class ReplicaTaskQueues {
 
   void addForReplicas(ReplicatedSegment segment, DataRequest.ReplicaTask task) {
     segment.replicas().forEach(replica -> add(replica, task));
+  }
+
+  /**
+   * One task deletes all of a replica's copies below a number, so the tasks are bounded by topics
+   * and replicas, however many segments expire. A segment gets its own only if a lower one is kept.
+   */
+  void deleteExpired(DiskId replica, SegmentId segment, long lowestKept) {
+    if (segment.number() >= lowestKept || hasPendingTask(replica, segment)) {
+      add(replica, new DeleteCopy(segment, lowestKept));
+      return;
+    }
+    var shared = new SegmentId(segment.topic(), BELOW_ALL_NUMBERS);
+    if (!(pending.getOrDefault(replica, Map.of()).get(shared) instanceof DeleteCopy earlier
+        && earlier.lowestKept() >= lowestKept)) {
+      add(replica, new DeleteCopy(shared, lowestKept));
+    }
   }
 
   /** Returns whether the task was still pending. */

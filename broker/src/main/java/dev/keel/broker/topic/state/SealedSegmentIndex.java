@@ -60,15 +60,13 @@ public final class SealedSegmentIndex {
     return pages().mapToLong(page -> page.summary().bytes()).sum();
   }
 
-  public Optional<SealedSegment> oldest() {
-    if (oldest == null && (!pages.isEmpty() || recent.size() > 0)) {
-      oldest = oldest(1).getFirst();
-    }
-    return Optional.ofNullable(oldest);
-  }
-
   public List<SealedSegment> oldest(int limit) {
-    return first(limit, summary -> true, segment -> true);
+    if (limit == 1 && oldest != null) {
+      return List.of(oldest);
+    }
+    List<SealedSegment> found = first(limit, summary -> true, segment -> true);
+    oldest = found.isEmpty() ? null : found.getFirst();
+    return found;
   }
 
   /** Those that have no date yet, oldest first. */

@@ -400,7 +400,7 @@ public final class TopicStateMachine {
     for (SealedSegment old : gone) {
       old.replicas().stream()
           .filter(replica -> !orphans.isHeldBy(replica, old.id()))
-          .forEach(replica -> replicaTasks.add(replica, new DeleteCopy(old.id(), lowestKept)));
+          .forEach(replica -> replicaTasks.deleteExpired(replica, old.id(), lowestKept));
     }
     return APPLIED;
   }

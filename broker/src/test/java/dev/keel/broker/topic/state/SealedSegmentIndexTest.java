@@ -61,7 +61,7 @@ class SealedSegmentIndexTest {
     assertThat(index.pages().flatMap(page -> page.segments().stream()).toList()).isEqualTo(model);
     assertThat(index.count()).isEqualTo(model.size());
     assertThat(index.bytes()).isEqualTo(model.stream().mapToLong(SealedSegment::bytes).sum());
-    assertThat(index.oldest()).contains(model.getFirst());
+    assertThat(index.oldest(1)).containsExactly(model.getFirst());
     assertThat(index.undated(7))
         .isEqualTo(model.stream().filter(segment -> !segment.isDated()).limit(7).toList());
     assertThat(index.lowestNumber())
