@@ -162,3 +162,4 @@
 | A forgotten disk discarded the last copy of a segment if its three replicas died within gossip's delay. A last copy that it did keep could not be read. | Found by review. It needs a return after days, and three deaths at that moment. | Three replicas must confirm their copies during the audit, or the holder becomes a replica again. | `SurplusCopyTest` |
 | `cluster status` mixed the two sides of a partition: it took the view of a broker in the minority, or of the majority, and added the answers of leaders beyond the partition. It could name all three brokers as down, and two of them as leaders. | The only story of it gave the client a seed on each side. | A minority's view is replaced by that of a leader beyond the partition, and only leaders that the view has as up are counted. | `ClusterProblemsTest.anOperatorWhoseOnlySeedIsCutOffIsShownTheMajoritysSide`, `aVnodeWhoseLeaderIsOnTheOtherSideOfAPartitionIsNotServing` |
 | Ten seconds after a cluster began, every broker audited its copies with every vnode. At 1,000 simulated brokers that was up to a million dials in one second, and deliveries stopped. | `keel-lab scale`. The test of 400 brokers publishes no record, so its brokers had no copy to audit. | An empty disk is not audited, and on a large ring each page of the audit waits a random time. | `CopyAuditTimingTest` |
+| Setting a retention on a long history queued a replica task for every copy, all in every snapshot. The control loop then took turns of seconds. | No story expired more than a few hundred segments, and `keel-lab age` measured storage alone. | [One task for each topic and replica, and paced proposals](storage-after-a-year.md#a-whole-broker). | `VnodeGrowthTest`, `ExpiryBacklogTest` |

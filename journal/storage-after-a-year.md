@@ -15,7 +15,7 @@ A Tidewater broker takes 250 GB a day, in about 5,800 segment copies, and delete
   Only neighbours merge, so retention still drops whole files. A Tidewater record is written to the journal, a sorted file and two merged files.
 - **A copy remembers its gaps** (`AppendGaps`): where the broker took 1 GiB between two of its appends. A read searches only the files between two gaps.
 - **Dead bytes are kept beside the file set**, with a queue of the files that a deletion has touched. Retired files wait for one checkpoint, a second later at most.
-- **Complete and deleted copies move to catalog files**: sorted, immutable, merged by size, and held in memory as bytes that both catalogs share.
+- **Complete and deleted copies move to catalog files**: sorted, immutable and merged by size. They were held in memory at first.
 
 These were set aside without being built:
 
@@ -24,7 +24,27 @@ These were set aside without being built:
 | Merging without a largest size | The free space needed to rewrite a file, and the cost of deleting a little of it, would grow with age. |
 | A Bloom filter for each file | Memory for each segment in each file, and a search that is still linear. |
 | Index files over runs of sorted files | Logarithmic, but a third kind of file to merge, scrub and repair, for segments that are rare. |
-| Catalog rows read from disk on demand | Fences and ends are answered within a turn. Every caller would have become asynchronous. |
+
+
+## Catalog rows on disk
+
+With the catalog files in memory, the storage engine's heap was 20 MiB at 40 days and 115 at 365. Reading rows on demand had been set aside, because fences and ends are answered within a
+turn, so every caller would become asynchronous. That guess was wrong: few calls name an old segment.
+
+- **A topic's segment numbers rise.** So its highest archived number shows, from memory, that a new segment has no row. Produces, replication and failovers read nothing.
+- **A request that may name an old segment loads its row first**, on a read thread (`SegmentStore.load`). Every other call stays synchronous, and is right even if it has to read the row itself.
+- **A read finds the row and the records in one visit to a read thread.** The first version took two, and `CrashTest` showed that it then answered about a later state than the call's.
+- **A file is stored twice**, since memory can no longer repair it and no other broker has these rows. One damaged copy no longer quarantines the disk at a start.
+
+A memory-mapped file was not built. It would block the loop on any page fault, and serve damaged bytes without a checksum.
+
+## A whole broker
+
+`keel-lab age` had measured the storage engine alone. It now also starts a real broker on the aged disk, as the leader of an aged vnode, and has retention expire half of that vnode's segments.
+That showed control-loop turns of 1.3 s at 40 days and 3.8 s at 365 ([raw](results/age-before.txt), on a busy machine). Each expired segment queued a task for each replica, the proposals outran
+the tasks, and every snapshot encoded them all. Now one task deletes a topic's copies below a number, and `ExpiryQueue` limits the proposals and the pending deletions.
+
+The same run showed that a copy with 256 gaps copied them all at each further gap. They are now one array, changed in place.
 
 ## Numbers
 

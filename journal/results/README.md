@@ -47,3 +47,4 @@ The host's own count of the seconds that the virtual CPUs waited, in the same or
 
 `client-throughput.txt` has six runs of `bin/client-throughput`, in the order run and with none discarded, on an otherwise idle virtual machine of 32 AMD EPYC cores, with JDK 25,
 Node.js 20.20 and Python 3.11. Its two commits have the same brokers and clients. `kafka-listener/without-linger.txt` says how it was made.
+| `age-before.txt` | [`keel-lab age`](../storage-after-a-year.md#a-whole-broker) before catalog rows moved to disk, and before expiry was paced, on a busy machine |

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicated state of one vnode. Followers keep it too, so a new leader has nothing to load.
  */
-final class VnodeState implements StateMachine<VnodeCommand, Done> {
+public final class VnodeState implements StateMachine<VnodeCommand, Done> {
   private static final int CHUNK_BYTES = 512 << 10;
 
   /** One item of a snapshot. */
@@ -71,7 +71,7 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
   private @Nullable SplitHandover handover;
 
   /** {@code onHandover} runs inside Raft, whenever this replica comes by a {@link #handover}. */
-  VnodeState(MetadataSettings settings, Runnable onHandover) {
+  public VnodeState(MetadataSettings settings, Runnable onHandover) {
     this.settings = settings;
     this.topics = new TopicStateMachine(settings);
     this.onHandover = onHandover;
@@ -89,7 +89,7 @@ final class VnodeState implements StateMachine<VnodeCommand, Done> {
     return handover;
   }
 
-  TopicStateMachine topics() {
+  public TopicStateMachine topics() {
     return topics;
   }
 

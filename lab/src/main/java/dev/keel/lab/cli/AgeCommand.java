@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "age",
-    description = "Give a broker's storage some days' segments and files, and measure it.",
+    description = "Give a broker some days' segments, files and metadata, and measure it.",
     footer =
         "%nExamples:%n  keel-lab age --days 40 --json%n  keel-lab age --days 1,40,365 --plot aging.svg")
 final class AgeCommand implements Callable<Integer> {

@@ -43,11 +43,11 @@ public final class SegmentPage {
     this.header = HEADER.decode(encoded);
   }
 
-  static SegmentPage empty(TopicId topic) {
+  public static SegmentPage empty(TopicId topic) {
     return new SegmentPage(topic, EMPTY);
   }
 
-  Bytes encoded() {
+  public Bytes encoded() {
     return encoded;
   }
 
@@ -88,7 +88,7 @@ public final class SegmentPage {
     }
   }
 
-  SegmentPage withBlock(List<SealedSegment> segments) {
+  public SegmentPage withBlock(List<SealedSegment> segments) {
     Contents contents = contents();
     PageDictionary dictionary = new PageDictionary(contents.dictionary(), contents.copies());
     dictionary.countCopies(segments, 1);

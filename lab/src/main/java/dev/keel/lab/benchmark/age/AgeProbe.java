@@ -9,6 +9,7 @@ import dev.keel.protocol.segment.TopicId;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
+import dev.keel.storage.RaftLogStore;
 import dev.keel.storage.SegmentStore;
 import dev.keel.storage.Storage;
 import dev.keel.storage.format.FileKind;
@@ -27,9 +28,20 @@ import java.util.concurrent.locks.LockSupport;
  * broker's live load, reads old records, and deletes the older half of every topic.
  */
 public final class AgeProbe {
+  record Figures(
+      int sortedFiles,
+      long heapMib,
+      long openFiles,
+      TurnMeter.Turns turns,
+      double coldReadMs,
+      double deletionS,
+      long checkpointsDuringDeletion,
+      long refused,
+      long wrongReads) {}
+
   private static final Duration TICK = Duration.ofMillis(20);
-  private static final int RECORDS_A_TICK = 225;
-  private static final int RECORD_BYTES = 270;
+  static final int RECORDS_A_TICK = 225;
+  static final int RECORD_BYTES = 270;
   private static final int DELETIONS_A_TICK = 100;
   private static final int READS = 10;
   private static final Duration LONGEST_DELETION = Duration.ofMinutes(10);
@@ -48,28 +60,36 @@ public final class AgeProbe {
     this.store = store;
   }
 
-  /** Takes the directory and the days, and prints {@link AgeFigures} as JSON. */
+  /** Takes the directory and the days, and prints {@link Figures} as JSON. */
   public static void main(String[] arguments) throws IOException {
     var plan = new AgePlan(Integer.parseInt(arguments[1]));
+    var turns = new TurnMeter();
     try (RealDisk real = RealDisk.open(Path.of(arguments[0]));
-        RealHost host = new RealHost("probe", AgeProbe::halt)) {
+        RealHost host = new RealHost("probe", AgeProbe::halt, turns)) {
       var disk = new CountingDisk(real);
       Loop data = host.newLoop("data");
+      Loop control = host.newLoop("control");
       Storage storage =
-          Storage.open(
-              host, disk, host.newLoop("control"), data, AgePlan.whileMeasuring(), units -> {});
-      AgeFigures figures = new AgeProbe(plan, data, storage.segments()).measure(disk);
+          Storage.open(host, disk, control, data, AgePlan.whileMeasuring(), units -> {});
+      // The vnode's snapshot is the broker's to measure.
+      var dropped = new CompletableFuture<Boolean>();
+      RaftLogStore raftLogs = storage.raftLogs();
+      control.execute(
+          () -> {
+            raftLogs.takeRecovered().keySet().forEach(group -> raftLogs.replace(group, List.of()));
+            raftLogs.afterFlush(() -> dropped.complete(true));
+          });
+      dropped.join();
+      Figures figures = new AgeProbe(plan, data, storage.segments()).measure(disk, turns);
       System.out.println(new ObjectMapper().writeValueAsString(figures));
     }
   }
 
-  private AgeFigures measure(CountingDisk disk) {
-    long restartMillis = ManagementFactory.getRuntimeMXBean().getUptime();
+  private Figures measure(CountingDisk disk, TurnMeter turns) {
     int files = FileKind.SORTED.numbers(disk).size();
     System.gc();
     long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    var turns = new TurnMeter();
-    turns.start(data);
+    turns.begin();
     data.execute(() -> data.every(TICK, this::appendLiveRecords));
     readOldRecords(0);
 
@@ -85,15 +105,11 @@ public final class AgeProbe {
     }
     long deletionNanos = System.nanoTime() - began;
     readOldRecords(plan.hours() / 2);
-    return new AgeFigures(
-        plan.days(),
+    return new Figures(
         files,
-        AgePlan.firstNumberOf(plan.hours()),
         heapBytes >> 20,
         disk.mostOpen.get(),
-        millis(turns.longestNanos()),
-        millis(turns.longestCpuNanos()),
-        restartMillis / 1e3,
+        turns.longest(),
         millis(longestReadNanos),
         Duration.ofNanos(deletionNanos).toMillis() / 1e3,
         disk.checkpoints.get() - checkpoints,
@@ -142,7 +158,7 @@ public final class AgeProbe {
     }
   }
 
-  private static double millis(long nanos) {
+  static double millis(long nanos) {
     return Math.round(nanos / 1e5) / 10.0;
   }
 

@@ -1,41 +1,115 @@
 package dev.keel.lab.benchmark.age;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.keel.cli.terminal.Deadline;
+import dev.keel.lab.benchmark.fleet.Folders;
+import dev.keel.lab.benchmark.fleet.PortBlock;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.storage.format.FileKind;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Fills a directory, and measures it in a new JVM, so that the start is as cold as a broker's. */
+/**
+ * Ages a cluster's disks, and measures one of them twice: under the storage engine alone ({@link
+ * AgeProbe}), and under a whole broker ({@link BrokerStage}). Each gets a new JVM, so that its
+ * start is as cold as a broker's.
+ */
 public final class AgeRun {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(100);
+
   private AgeRun() {}
 
   public static AgeFigures run(int days, Path directory) throws IOException, InterruptedException {
     var plan = new AgePlan(days);
-    System.err.printf("Writing %d days: %d sorted files.%n", days, plan.files());
-    DiskFiller.fill(plan, directory);
-    System.err.println("Measuring.");
-    Process probe =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx4g",
-                "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=20",
-                "-XX:ParallelGCThreads=4",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                AgeProbe.class.getName(),
-                directory.toString(),
-                Integer.toString(days))
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+    try (PortBlock ports = PortBlock.claim()) {
+      System.err.printf("Writing %d days: %d sorted files.%n", days, plan.files());
+      List<Address> addresses =
+          IntStream.range(0, AgedCluster.BROKERS)
+              .mapToObj(ports::address)
+              .map(Address::parse)
+              .toList();
+      AgedCluster cluster = AgedCluster.create(plan, directory, addresses);
+      Path copy = directory.resolve("storage");
+      copy(cluster.directoryOf(cluster.measured()), copy);
+      System.err.println("Measuring the broker.");
+      BrokerStage.Figures broker = BrokerStage.run(cluster);
+      Folders.delete(cluster.directoryOf(cluster.measured()));
+      System.err.println("Measuring its storage engine.");
+      return AgeFigures.of(plan, broker, measureStorage(plan, copy));
+    }
+  }
+
+  private static AgeProbe.Figures measureStorage(AgePlan plan, Path directory)
+      throws IOException, InterruptedException {
+    Process probe = launch(AgeProbe.class, directory.toString(), Integer.toString(plan.days()));
     try {
       byte[] output = probe.getInputStream().readAllBytes();
       if (probe.waitFor() != 0) {
         throw new IllegalStateException("The measurement failed.");
       }
-      return new ObjectMapper().readValue(output, AgeFigures.class);
+      return new ObjectMapper().readValue(output, AgeProbe.Figures.class);
     } finally {
       probe.destroyForcibly();
+    }
+  }
+
+  /** With a broker's default heap and collector. */
+  static Process launch(Class<?> main, String... arguments) throws IOException {
+    Stream<String> java =
+        Stream.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xms256m",
+            "-Xmx4g",
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=20",
+            "-XX:ParallelGCThreads=4",
+            "-XX:+PerfDisableSharedMem",
+            "-Dio.netty.leakDetection.level=disabled",
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            main.getName());
+    return new ProcessBuilder(Stream.concat(java, Stream.of(arguments)).toList())
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
+
+  /** Asks until an answer passes a test. */
+  static <T> T await(String event, Supplier<CompletableFuture<T>> question, Predicate<T> test) {
+    for (Deadline end = Deadline.after(PATIENCE); !end.hasPassed(); ) {
+      Optional<T> answer =
+          question.get().handle((value, failure) -> Optional.ofNullable(value)).join().filter(test);
+      if (answer.isPresent()) {
+        return answer.get();
+      }
+      LockSupport.parkNanos(BETWEEN_QUESTIONS.toNanos());
+    }
+    throw new IllegalStateException("Gave up waiting until " + event + ".");
+  }
+
+  /** Sorted files never change, so they are linked, which also keeps them out of the page cache. */
+  private static void copy(Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    try (Stream<Path> files = Files.list(from)) {
+      for (Path file : files.toList()) {
+        Path target = to.resolve(file.getFileName());
+        if (FileKind.SORTED.owns(file.getFileName().toString())) {
+          Files.createLink(target, file);
+        } else {
+          Files.copy(file, target);
+        }
+      }
     }
   }
 }

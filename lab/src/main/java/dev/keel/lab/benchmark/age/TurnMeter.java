@@ -1,45 +1,42 @@
 package dev.keel.lab.benchmark.age;
 
-import dev.keel.runtime.Loop;
+import dev.keel.runtime.real.HostObserver;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.time.Duration;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongConsumer;
 
-/**
- * Bounds a loop's longest turn from above, by the longest gap between the runs of a quick timer.
- */
-final class TurnMeter {
-  private static final Duration PERIOD = Duration.ofMillis(1);
+/** Keeps the longest turn of the control loop and the data loop, from {@link #begin} on. */
+final class TurnMeter implements HostObserver {
+  record Turns(double longestMs, double longestCpuMs) {}
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private long lastNanos;
-  private long lastCpuNanos;
-  private volatile long longestNanos;
-  private volatile long longestCpuNanos;
+  private final LongAccumulator longestNanos = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator longestCpuNanos = new LongAccumulator(Math::max, 0);
+  private volatile long beganNanos = Long.MAX_VALUE;
 
-  void start(Loop loop) {
-    loop.execute(
-        () -> {
-          lastNanos = System.nanoTime();
-          lastCpuNanos = THREADS.getCurrentThreadCpuTime();
-          loop.every(PERIOD, this::tick);
-        });
+  void begin() {
+    beganNanos = System.nanoTime();
   }
 
-  long longestNanos() {
-    return longestNanos;
+  @Override
+  public LongConsumer loopStarted(String name) {
+    if (!name.equals("control") && !name.equals("data")) {
+      return nanos -> {};
+    }
+    long[] lastCpuNanos = {0};
+    return nanos -> {
+      long cpuNanos = THREADS.getCurrentThreadCpuTime();
+      if (System.nanoTime() - nanos >= beganNanos) {
+        longestNanos.accumulate(nanos);
+        longestCpuNanos.accumulate(cpuNanos - lastCpuNanos[0]);
+      }
+      lastCpuNanos[0] = cpuNanos;
+    };
   }
 
-  long longestCpuNanos() {
-    return longestCpuNanos;
-  }
-
-  private void tick() {
-    long nanos = System.nanoTime();
-    long cpuNanos = THREADS.getCurrentThreadCpuTime();
-    longestNanos = Math.max(longestNanos(), nanos - lastNanos);
-    longestCpuNanos = Math.max(longestCpuNanos(), cpuNanos - lastCpuNanos);
-    lastNanos = nanos;
-    lastCpuNanos = cpuNanos;
+  Turns longest() {
+    return new Turns(AgeProbe.millis(longestNanos.get()), AgeProbe.millis(longestCpuNanos.get()));
   }
 }
