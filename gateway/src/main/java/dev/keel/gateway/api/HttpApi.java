@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The route table of the HTTP API. */
+/** The route table of the HTTP API. Each route is also described in {@code openapi.yaml}. */
 public final class HttpApi {
   private static final String TOPIC = "/v1/topics/{topic}";
   private static final String GROUP = "/v1/groups/{group}";
@@ -33,6 +33,7 @@ public final class HttpApi {
       HttpRoute... brokerRoutes) {
     TopicEndpoints topics = new TopicEndpoints(client.clusterAdmin());
     PublishEndpoint publishEndpoint = new PublishEndpoint(client, thread);
+    OpenApiEndpoint openApi = new OpenApiEndpoint();
     ReadEndpoint readEndpoint = new ReadEndpoint(client);
     GroupAdminEndpoints groups = new GroupAdminEndpoints(client.clusterAdmin());
     BrokerEndpoints brokers = new BrokerEndpoints(client.clusterAdmin().drains());
@@ -67,6 +68,7 @@ public final class HttpApi {
             withoutFields("GET", "/v1/cluster", request -> cluster.describe()),
             refuseInMinority(
                 inMinority, withBody("POST", "/v1/cluster/split-vnode", cluster::splitVnode)),
+            new HttpRoute("GET", "/openapi.yaml", request -> openApi.describe()),
             new HttpRoute("GET", "/health/live", request -> cluster.live()),
             new HttpRoute("GET", "/health/ready", request -> cluster.ready())));
   }
