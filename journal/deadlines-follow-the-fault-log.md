@@ -24,7 +24,7 @@ of its own, `TIMED_DURING_LOSS`, so that a run which tests no deadline shows it.
 - With only crashes and pauses of clients, and reshapes, 3 of 300 seeds had a member wait 2.6 to 6.1 s for keys that it
   held. In the two that were read, another member was silent, and the wait ended with a reshape: a range is served only to
   a member that holds all of it. The target with a silent member is its timeout and 2 s, so that is now allowed, but only
-  when the topic was reshaped and a member's host was harmed.
+  when the topic was reshaped and a member's host was harmed. (That excuse hid a fault of the design, and [has been removed](bugs.md).)
 
 **A hasty producer is owed something after all.** In chaos the same symptom was a real bug, mended in `1bd9d86`: a producer with a
 timeout of 50 ms had 0 of 160 records stored in one topic, while its neighbour's took a median of 27 to 44 ms. So the neighbours are

@@ -23,7 +23,6 @@ import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -253,11 +252,10 @@ public final class Coordinator {
               if (subscribedTopic != null && active != null && !known) {
                 layoutTracker.refresh(group, subscribedTopic.topic(), false);
               }
-              // An active range is served only to a member that holds all of it.
               boolean allowed =
                   owned != null
                       && owned.holdsAll(claim.keys())
-                      && (active == null || owned.holdsAll(KeySet.of(active)));
+                      && (active == null || group.isReaderOf(member, owned.topic(), active));
               if (allowed && known) {
                 revocations.notePermit(group);
               }

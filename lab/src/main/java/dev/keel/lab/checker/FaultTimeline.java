@@ -118,7 +118,7 @@ final class FaultTimeline {
     return !isPinned(host) && !isImpaired(host, from - deadlines.recovery().toNanos(), to);
   }
 
-  boolean isImpaired(String host, long from, long to) {
+  private boolean isImpaired(String host, long from, long to) {
     return faultsByHost.getOrDefault(host, List.of()).stream()
         .anyMatch(trouble -> trouble.overlaps(from, to));
   }

@@ -69,17 +69,11 @@ final class LivenessWindows {
     }
   }
 
-  /**
-   * Whether a wait went on for longer than it may, within one period.
-   *
-   * @param timeout what Keel itself waits for first, and may begin again after any trouble
-   */
-  boolean isOverdue(long since, long until, Duration allowed, Duration timeout) {
+  /** Whether a wait went on for longer than it may, within one period. */
+  boolean isOverdue(long since, long until, Duration allowed) {
     return since + allowed.toNanos() < until
         && during(since, until)
-            .anyMatch(
-                window ->
-                    window.due(since, allowed) + timeout.toNanos() < Math.min(until, window.to()));
+            .anyMatch(window -> window.due(since, allowed) < Math.min(until, window.to()));
   }
 
   /**

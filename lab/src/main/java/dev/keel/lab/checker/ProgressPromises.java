@@ -11,11 +11,9 @@ import dev.keel.lab.checker.Operation.InGroup;
 import dev.keel.lab.checker.Operation.Open;
 import dev.keel.lab.checker.Operation.Produce;
 import dev.keel.lab.checker.Operation.Receiving;
-import dev.keel.lab.checker.Operation.Reshape;
 import dev.keel.lab.checker.rules.RecordOutcome;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
-import dev.keel.protocol.group.Member;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +80,7 @@ final class ProgressPromises {
   private void checkCall(Operation operation, Object subject, Duration allowed, Promise promise) {
     CallRecord call = operation.call();
     long since = waitingSince(operation, subject, isStaleAgain(operation) || call.isUnserved());
-    if (isLate(call, since, allowed, Duration.ZERO)) {
+    if (isLate(call, since, allowed)) {
       breach(promise, operation, since);
     }
     if (faultTimeline.livenessWindows().isTimedDuringLoss(call.invoked())
@@ -109,8 +107,8 @@ final class ProgressPromises {
     CallRecord call = produce.call();
     Duration allowed = faultTimeline.deadlines().failover();
     long since = waitingSince(produce, produce.event().key().topic(), call.isUnserved());
-    if (isLate(call, since, allowed, Duration.ZERO)
-        && isLate(call, shortTimeouts.hadTimeSince(produce, since), allowed, Duration.ZERO)) {
+    if (isLate(call, since, allowed)
+        && isLate(call, shortTimeouts.hadTimeSince(produce, since), allowed)) {
       breach(Promise.PROGRESS, produce, since);
     }
   }
@@ -127,28 +125,9 @@ final class ProgressPromises {
             .mapToLong(record -> Math.max(ready, record.knownNanos()))
             .reduce(call.returned(), Math::min);
     Duration allowed = faultTimeline.deadlines().failover();
-    if (isLate(call, since, allowed, Duration.ZERO)
-        && (!mayAwaitSilentMember(page, since)
-            || isLate(call, since, allowed, Member.SESSION_TIMEOUT))) {
+    if (isLate(call, since, allowed)) {
       breach(Promise.PROGRESS, page, since);
     }
-  }
-
-  /** A range that is merged from two members' keys is served to neither until one has all of it. */
-  private boolean mayAwaitSilentMember(Receiving page, long since) {
-    long lately = since - Member.SESSION_TIMEOUT.toNanos();
-    long until = page.call().returned();
-    return page instanceof Fetch fetch
-        && history
-            .tried(Reshape.class)
-            .filter(reshape -> reshape.call().overlaps(lately, until))
-            .anyMatch(
-                reshape ->
-                    fetch.events().stream().anyMatch(e -> e.key().topic().equals(reshape.topic())))
-        && history
-            .all(InGroup.class)
-            .filter(other -> other.group().equals(fetch.group()) && !other.isDescription())
-            .anyMatch(other -> faultTimeline.isImpaired(other.call().host(), lately, until));
   }
 
   private void checkAfterHealing(Produce produce) {
@@ -162,8 +141,8 @@ final class ProgressPromises {
     }
   }
 
-  private boolean isLate(CallRecord call, long since, Duration allowed, Duration timeout) {
-    return faultTimeline.livenessWindows().isOverdue(since, call.returned(), allowed, timeout)
+  private boolean isLate(CallRecord call, long since, Duration allowed) {
+    return faultTimeline.livenessWindows().isOverdue(since, call.returned(), allowed)
         && faultTimeline.isProgressOwed(call.host(), since, call.returned());
   }
 

@@ -135,12 +135,12 @@ class ProgressPromisesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true,  bob,   11.9, false",
-    "true,  bob,   12.1, true",
-    "false, bob,   2.1,  true",
-    "true,  other, 2.1,  true"
+    "true,  bob,   1.9, false",
+    "true,  bob,   2.1, true",
+    "false, bob,   2.1, true",
+    "true,  other, 2.1, true"
   })
-  void onlyAReshapeWithASilentMemberExcusesAHoldersWaitingOutTheTimeout(
+  void notEvenAReshapeWithASilentMemberExcusesAHoldersWait(
       boolean reshaped, String crashed, double seconds, boolean late) {
     story.poll("bob", 1, "");
     story.during(

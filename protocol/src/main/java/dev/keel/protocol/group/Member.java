@@ -1,5 +1,6 @@
 package dev.keel.protocol.group;
 
+import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.topic.TopicName;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,12 @@ public record Member(MemberId id, List<OwnedKeys> ownedKeys) {
       }
     }
     return null;
+  }
+
+  /** Whether it owns some of these keys, and is not asked to release them. */
+  public boolean keepsAny(TopicName topic, KeySet keys) {
+    OwnedKeys owned = ownedKeysIn(topic);
+    return owned != null && !keys.minus(owned.revoking()).select(owned.since()).isEmpty();
   }
 
   public boolean isRevoking() {

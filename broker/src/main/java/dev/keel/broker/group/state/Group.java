@@ -13,6 +13,7 @@ import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.OwnedKeys;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
@@ -96,6 +97,23 @@ public record Group(
 
   public int subscribersOf(TopicName topic) {
     return (int) members.stream().filter(member -> member.ownedKeysIn(topic) != null).count();
+  }
+
+  /**
+   * Whether an active range is served to this member, which is so for at most one member in a
+   * generation. A range that was merged from several members' keys is served to the member that is
+   * to have all of it, as far as it has the keys already, and not to those that must release
+   * theirs.
+   */
+  public boolean isReaderOf(Member member, TopicName topic, KeyRange range) {
+    KeySet keys = KeySet.of(range);
+    OwnedKeys owned = member.ownedKeysIn(topic);
+    return owned != null
+        && (owned.holdsAll(keys)
+            || members.stream()
+                .filter(each -> each.keepsAny(topic, keys))
+                .toList()
+                .equals(List.of(member)));
   }
 
   public Assignment assignment(Member member, Term term) {

@@ -195,10 +195,6 @@ public final class PollDispatcher {
     owner.halted(this, failure);
   }
 
-  void checkPollSoon() {
-    pollCheck.request();
-  }
-
   void add(FetchedBatch fetchedBatch) {
     fetchBuffer.add(fetchedBatch);
     if (lingerTimer == null && fetchBuffer.records() > 0) {

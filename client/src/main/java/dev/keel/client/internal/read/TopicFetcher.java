@@ -47,9 +47,6 @@ final class TopicFetcher {
   private ConsumedPosition consumedPosition;
   private StepFunction unlocated;
 
-  /** Keys that were found merged into a range with another member's. */
-  private KeySet withheld = KeySet.NONE;
-
   private @Nullable DiskId lastFailedSource;
   private long bufferedBytes;
   private int failures;
@@ -90,14 +87,10 @@ final class TopicFetcher {
     consumedPosition = consumedPosition.advancedTo(reached, overRecords);
   }
 
-  /** Whether all readable records have arrived. Withheld keys may stay so for a session timeout. */
+  /** Whether all readable records have arrived. */
   boolean isCaughtUp() {
-    return withheld.containsAll(new KeySet(unlocated))
-        && recordStreams.values().stream()
-            .allMatch(
-                recordStream ->
-                    recordStream.isCaughtUp()
-                        || withheld.containsAll(recordStream.location().keys()));
+    return unlocated.isEmpty()
+        && recordStreams.values().stream().allMatch(RecordStream::isCaughtUp);
   }
 
   /**
@@ -155,10 +148,6 @@ final class TopicFetcher {
     if (failure == null || !Objects.equals(recordStream.memberToken(), dispatcher.memberToken())) {
       locateSoon();
     } else {
-      if (failure.code() == ErrorCode.NOT_OWNER) {
-        withheld = withheld.plus(new KeySet(recordStream.reached()));
-        dispatcher.checkPollSoon();
-      }
       lastFailedSource = recordStream.source();
       failed(failure);
     }
@@ -171,8 +160,7 @@ final class TopicFetcher {
 
   private void failed(Failure failure) {
     failures++;
-    // NOT_OWNER is temporary: a range was merged, and the group has yet to give all of it to one
-    // member.
+    // NOT_OWNER is temporary: a range was merged, and the group has yet to choose its one reader.
     if (failure.isTransient() || failure.code() == ErrorCode.NOT_OWNER) {
       locateSoon();
     } else if (!halted) {

@@ -14,6 +14,7 @@ import dev.keel.client.Start;
 import dev.keel.client.SubscribeOptions;
 import dev.keel.client.Subscriber;
 import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
@@ -21,6 +22,7 @@ import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.group.Member;
+import dev.keel.protocol.keys.KeyRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +32,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first letter of a record's value is its key. */
 class SubscriptionTest {
@@ -59,6 +63,33 @@ class SubscriptionTest {
     unblock.complete(Done.DONE);
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(attempts).hasSize(4).endsWith("a2");
+    assertThat(uncommitted()).isEmpty();
+  }
+
+  /** Seeds 1520, 2780, 12440 and 16876 once waited up to 8 s here. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBlockedHandlerDoesNotHoldUpAnotherMembersKeysThatAreMergedWithItsOwn(boolean inLowerHalf) {
+    cluster.await(cluster.admin().deleteTopic("arrivals"));
+    cluster.createTopic("arrivals", TopicSettings.DEFAULT.withMinRanges(2));
+    String slow = keyIn(inLowerHalf);
+    String healthy = keyIn(!inLowerHalf);
+    subscribe(DEFAULT, blockingOn(slow + 1));
+    subscribe(cluster.newClient().keel(), DEFAULT, blockingOn(slow + 1));
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.publish("arrivals", slow + 1);
+    cluster.runUntil(() -> !attempts.isEmpty());
+
+    cluster.await(cluster.admin().alterTopic("arrivals", settings -> settings.withMinRanges(1)));
+    assertThat(cluster.await(cluster.admin().merge("arrivals", Bytes.utf8(slow))).ranges())
+        .hasSize(1);
+    cluster.publish("arrivals", slow + 2, healthy + 1);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(attempts).containsExactly(slow + 1, healthy + 1);
+
+    unblock.complete(Done.DONE);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(attempts).containsExactly(slow + 1, healthy + 1, slow + 2);
     assertThat(uncommitted()).isEmpty();
   }
 
@@ -233,6 +264,15 @@ class SubscriptionTest {
           attempts.add(record.value().toUtf8());
           return handler.apply(attempts.getLast());
         });
+  }
+
+  private static String keyIn(boolean lowerHalf) {
+    KeyRange lower = KeyRange.cut(2).getFirst();
+    return IntStream.rangeClosed('a', 'z')
+        .mapToObj(Character::toString)
+        .filter(key -> lower.contains(KeyRange.hash(Bytes.utf8(key))) == lowerHalf)
+        .findFirst()
+        .orElseThrow();
   }
 
   private InternalClient impatientClient() {

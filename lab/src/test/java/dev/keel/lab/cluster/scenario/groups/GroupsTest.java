@@ -22,12 +22,17 @@ import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.Sync;
+import dev.keel.protocol.wire.Notice;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -220,7 +225,7 @@ class GroupsTest {
   }
 
   @Test
-  void aFetchOfKeysThatAreMergedWithAnothersEndsEmptyAfterItsOwnWait() {
+  void aMergedRangeIsServedOnlyToTheMemberThatKeepsItAndOnlyForTheKeysThatItHas() {
     cluster.await(cluster.admin().alterTopic("arrivals", settings -> settings.withMinRanges(1)));
     var first = join(Start.EARLIEST);
     var second = join(Start.EARLIEST);
@@ -237,12 +242,28 @@ class GroupsTest {
     var successor = heartbeat(first).isRevoking() ? second : first;
     var loser = successor.equals(first) ? second : first;
 
+    KeySet kept = heartbeat(successor).topics().getFirst().ownedKeys().keys();
+    Assignment losing = heartbeat(loser);
+    var refused =
+        new RawClient(cluster)
+            .follow(
+                cluster.describe("arrivals").ranges().getFirst(),
+                losing.topics().getFirst().committed(),
+                new Notice.Subscribe.MemberToken(loser, losing.token()));
+    assertThat(cluster.awaitFailure(refused).code()).isEqualTo(ErrorCode.NOT_OWNER);
     var early = fetch(successor, null);
-    cluster.await(calls.commit(loser, heartbeat(loser).token(), null, true));
+    cluster.await(calls.commit(loser, losing.token(), null, true));
 
-    assertThat(early.records()).isEmpty();
+    Map<Boolean, List<String>> byKept =
+        Arrays.stream(ALPHABET)
+            .collect(
+                Collectors.partitioningBy(key -> kept.contains(KeyRange.hash(Bytes.utf8(key)))));
+    assertThat(valuesOf(early.records()))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(byKept.get(true));
     assertThat(valuesOf(fetch(successor, early.cursor()).records()))
-        .containsExactlyInAnyOrder(ALPHABET);
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(byKept.get(false));
   }
 
   @Test
