@@ -185,9 +185,25 @@ public final class VnodeHost {
     return context.router().ring().ownerOf(memberRef.group().value());
   }
 
+  /**
+   * A replica that reaches no other can neither win an election nor hear who did. A request that
+   * waited here would only be late at the leader that the others have elected.
+   */
+  private boolean mayLearnOfLeader(VnodeId vnode) {
+    if (!hostsOrAwaits(vnode)) {
+      return false;
+    }
+    List<DiskId> others =
+        context.router().ring().find(vnode).stream()
+            .flatMap(hosted -> hosted.replicas().stream())
+            .filter(disk -> !disk.equals(context.self()))
+            .toList();
+    return others.isEmpty() || !others.stream().allMatch(membership.connections()::isDown);
+  }
+
   private boolean mayBecomeLeader(VnodeId vnode) {
     LeaderHint hint = leaders.of(vnode);
-    return hostsOrAwaits(vnode)
+    return mayLearnOfLeader(vnode)
         && !led.containsKey(vnode)
         && (hint == null || hint.leader().equals(context.self()));
   }
@@ -215,7 +231,7 @@ public final class VnodeHost {
       done.fail(redirectTo(ring.at(request.lastHash()).id()));
     } else if (hint != null && !hint.leader().equals(context.self())) {
       done.fail(Failure.notLeader(hint));
-    } else if (hostsOrAwaits(vnode) && waitsLeft > 0) {
+    } else if (mayLearnOfLeader(vnode) && waitsLeft > 0) {
       leaders.awaitLeader(vnode, () -> handle(request, reply, waitsLeft - 1, done));
     } else {
       done.fail(raft.hosts(vnode) ? Failure.notLeader(null) : redirectTo(vnode));

@@ -83,7 +83,11 @@ final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
       }
     }
     if (failure.code() == ErrorCode.NOT_LEADER) {
-      route.invalidate(used);
+      // A redirect to another vnode says nothing of this vnode's leader. A look-up of that leader
+      // would wait for a later term, and hold up all the vnode's calls.
+      if (!failure.redirectsFrom(used.vnode())) {
+        route.invalidate(used);
+      }
       if (failure.redirect() != null) {
         router.learn(failure.redirect());
       }

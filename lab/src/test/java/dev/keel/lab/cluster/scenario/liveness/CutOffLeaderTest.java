@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.client.Producer;
 import dev.keel.client.Start;
 import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Segment;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
@@ -47,6 +51,24 @@ class CutOffLeaderTest {
     cluster.await(producer.send(topic, "a", "a2"));
 
     assertThat(cluster.world().now().minus(cut)).isLessThan(Duration.ofMillis(1_700));
+  }
+
+  /** The other two elect a leader after half a second. Seed 304 once waited 0.9 s here, in vain. */
+  @Test
+  void theOldLeaderHoldsNoRequestOnceItReachesNoOtherReplica() {
+    SimCluster cluster = new SimCluster(new World(1), 3, 1, StorageSettings.TINY);
+    TopicName topic = cluster.createTopic("arrivals").name();
+    SimBroker leader = cluster.leaderFor("arrivals");
+    RawClient probe = new RawClient(cluster);
+    Duration cut = cluster.world().now();
+
+    cluster.isolate(leader);
+    cluster.runFor(Duration.ofMillis(600));
+    Failure refusal =
+        cluster.awaitFailure(probe.send(leader, new TopicRequest.DescribeTopic(topic)));
+
+    assertThat(refusal.code()).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(cluster.world().now().minus(cut)).isLessThan(Duration.ofMillis(900));
   }
 
   /** A member may be sent there just after the election, when most of a second has gone already. */

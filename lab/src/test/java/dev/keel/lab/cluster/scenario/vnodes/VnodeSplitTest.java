@@ -2,6 +2,7 @@ package dev.keel.lab.cluster.scenario.vnodes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.limits.RequestWaits;
 import dev.keel.client.Delivery;
 import dev.keel.client.GroupConsumer;
 import dev.keel.client.Start;
@@ -12,6 +13,7 @@ import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.BillingMember;
 import dev.keel.lab.cluster.scenario.fixture.KeyedLoad;
@@ -136,6 +138,28 @@ class VnodeSplitTest {
 
     assertThat(cluster.await(old.describeTopic(TOPIC)).id()).isEqualTo(segment.id().topic());
     assertThat(cluster.await(old.listTopics())).containsExactly(TOPIC);
+  }
+
+  /** The first retry comes before the client has the new ring, as it did in seed 304. */
+  @Test
+  void aRedirectToTheChildDoesNotMakeAClientWaitForAnElectionInTheParent() {
+    SimClient distant = cluster.newClient();
+    cluster.await(distant.keel().admin().describeTopic(TOPIC));
+    split();
+    awaitSeparateLeaders();
+    Duration oneWay = Duration.ofMillis(8);
+    cluster
+        .brokers()
+        .forEach(
+            broker ->
+                cluster.world().setLatency(distant.machine(), broker.machine(), oneWay, oneWay));
+    // The client learns the parent's present leader, and nothing of the split.
+    cluster.awaitFailure(distant.keel().admin().describeTopic(STAYS));
+    Duration asked = cluster.world().now();
+
+    cluster.await(distant.keel().admin().describeTopic(TOPIC));
+
+    assertThat(cluster.world().now().minus(asked)).isLessThan(RequestWaits.LEADER);
   }
 
   @Test
