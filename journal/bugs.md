@@ -73,7 +73,7 @@
 | A start waited for a majority of the whole roster. If a second broker of four went after the first was rebuilt but before it was dropped, one that restarted never served again, nor did the root. | `simulate`, seeds 6189 and 16293 | `VnodeRepairTest.aBrokerThatIsRebuiltButNotYetDroppedHoldsUpNoStartAfterTheNextLoss` |
 | A wiped broker, which has no reserve yet, crashed if there was no room for its identity or the map. | `simulate`, seeds 1008515, 1009236 and 1012039 | `FullDiskClusterTest.aWipedBrokerWithNoRoomForItsIdentityOrItsMapJoinsOnceThereIsSome` |
 | Peers ask an overloaded broker again sooner than clients do, so they took each bit of room, and its own producers waited for seconds. | `simulate`, seed 1008627 | `AppendAdmissionTest` |
-| The check of minorities counted a newcomer that had not yet joined, and so took three brokers of six for three of seven. | `simulate`, seed 1006544 | None: the seed is in `FailedSeedsTest`, but gives another run now |
+| The check of minorities counted a newcomer that had not yet joined, and so took three brokers of six for three of seven. | `simulate`, seed 1006544 | None: the seed gives another run now |
 | At a cut-off broker, a batch that waited behind two questions at the gate then waited out the limit again, 2 s in all. | `simulate`, seed 39594 | `CutOffLeaderTest.itSoonSendsAwayAMemberWhoseBatchItCannotHaveConfirmed` |
 | When a connection to a sound leader broke, calls waited for a look-up that was stuck at a dead replica, though the leader had been dialled again at once. | `simulate`, seed 56577 | `BrokenConnectionTest` |
 | Not the broker's: chaos demanded that a topic never gain a record after its audit. But when cut-off clients were reconnected, the network delivered eight produces that they had given up as unknown, 1.3 s after the last record, as P3 allows. | `chaos`, seed 11; the kept disks were read | `EarlierRoundsTest` |
@@ -81,11 +81,11 @@
 | With permits, a coordinator had one chance to notice a split. | Review | `PermitTest.aSplitIsNoticedThoughTheFirstWordOfItComesToNothing` |
 | With permits, members took up to 2 s to notice that their coordinator had handed over. | The test | `MassGroupFailoverTest` |
 | A broken invariant while a Raft entry was being stored was caught by MicroRaft, which ended that one replica and left the process running. | Removing a rule on purpose | none |
-| A member's fetch of keys that were merged into a range with another member's hung for 8 s past its wait, and then blamed a broker that was answering. | `CursorPropertiesTest`, on one random history | `GroupsTest.aFetchOfKeysThatAreMergedWithAnothersEndsEmptyAfterItsOwnWait` |
+| A member's fetch of keys that were merged into a range with another member's hung for 8 s past its wait, and then blamed a broker that was answering. | `CursorPropertiesTest`, on one random history | `GroupsTest.aMergedRangeIsServedOnlyToTheMemberThatKeepsItAndOnlyForTheKeysThatItHas` |
 | With permits, a coordinator that was cut off during a revocation kept its callers for 4 s. | `simulate`, seed 10636 | `PermitTest.aCoordinatorThatIsCutOffWhileItRevokesSendsItsCallersOn` |
 | A broker whose tasks were slow took 6 s to find that it was in a minority, since it measured its grace in rounds. | `simulate`, seed 53552 | `MinorityDetectorTest.aSlowBrokerKnowsItInTimeToo` |
 | A producer whose timeout was shorter than a look-up gave each look-up up with its records, and never learnt the way. | Histories of `chaos` on a loaded machine | `ProducerTest.aProducerWhoseTimeoutIsShorterThanALookUpStillLearnsTheWay` |
-| A client's lanes tried an overloaded broker in rotation, so one could miss each bit of room while younger records got in. | `simulate`, seed 1008627 again, at 96a38b0 | None: the seed is in `FailedSeedsTest`, but gives another run now |
+| A client's lanes tried an overloaded broker in rotation, so one could miss each bit of room while younger records got in. | `simulate`, seed 1008627 again, at 96a38b0 | None: the seed gives another run now |
 | A newcomer with a slow disk stayed a second behind a busy group, so it was never made a voter. | The test, once other changes had reshuffled its run | `VnodeRepairTest.replicasAreRebuiltOnADegradedBrokerIfThereIsNoOther` |
 | A leader whose Raft link had given a dead writer up waited out the same silence again on its link to that data plane, after the client had too. | `simulate`, seed 33315 | `SilentWriterTest` |
 | Most likely not the broker's: a story waited for ever for its members to bill certain records, though a probe's commit can cover one for a member that then leaves. This was inferred by reading; the run kept no history. | `CrashIT`, once | none |
@@ -123,7 +123,7 @@
 | A producer whose acknowledgment was lost resent the record by its topic's name. If the topic had been deleted and made again meanwhile, the record was stored in both, under two ids, so it could be billed twice. | No random run used a deleted name again. Once they did, 4 of seeds 0 to 1,499 showed it. | A record remembers the topic in which it may be stored, and fails as an unknown `CONFLICT` instead of going to another. The first mend said `NO_SUCH_TOPIC`, which the checker rightly called a wrong answer. | `ProducerTest.aRecordThatMayBeInADeletedTopicIsNotSentAgainToItsNamesake` |
 | The lab's fixed ports could lie in the system's ephemeral range, so a dial took the port of a broker that was down. | Linux's default range lies above them. | One `PortBlock` for fleets and tests reads the range, and keeps out of it. | `PortBlockTest` |
 | Four safety rules could be removed with no test failing: a regained key resumes from the committed cursor; a repeated commit has its ReadIndex round; a commit without a round waits for the revocation; one topic's revocation does not answer for another's. | Each needs one kind of message held at one moment, and no test had been run against their removal. | Only tests were missing. Each story fails without its rule. | `ConsumerTest.keysThatWentAndCameBackBetweenTwoSyncsResumeFromTheCommittedCursor`, `GroupsTest.norDoesOneWhoseClockStoodStillAcceptARepeatedCommit`, `PermitTest.aCommitThatNeedsNoRoundStillWaitsForTheRevocation`, `PermitTest.aQuickTopicDoesNotAnswerForASlowOneOfTheSameVnode` |
-| An overloaded store refused appends, so its room went to whichever retry came first. A producer that had backed off waited 2.4 s with one broker paused. | `simulate` found it, but the failing seed was left out of `FailedSeedsTest`, and no story had several producers compete for room. | [One queue, admitted whole](overload.md#the-race-for-room) | `OverloadedStoreTest`, `AppendAdmissionTest`, seed 40086244 |
+| An overloaded store refused appends, so its room went to whichever retry came first. A producer that had backed off waited 2.4 s with one broker paused. | `simulate` found it, but the failing seed was not kept, and no story had several producers compete for room. | [One queue, admitted whole](overload.md#the-race-for-room) | `OverloadedStoreTest`, `AppendAdmissionTest` |
 | A broker that stuttered or was paused in a minority took records and made assignments after the promised 5 s. | The checker gave a paused broker 5 s from its waking, the documents excused a stuttering one, and `MinorityDetectorTest`'s stutter was too regular to fail. | [A proof of majority that expires by the clock](counting-the-reachable.md) | `MajoritySamplerTest`, `MinorityTest.aWriterThatWakesInAMinorityRefusesAtOnce`, `MinorityPromisesTest.aBrokerThatStallsIsGivenNoLonger` |
 | The README gave only the best case against Kafka, and a comparison of capacities was called met on runs that did not show it. | The runs' output was not kept, so nobody could hold the prose against it. | Ranges, what is unequal, and [raw results](results/README.md) or a mark that there is none | none |
 | A commit of a cursor for keys that its member had released, or from before it joined again, was ok and left those keys alone. Two members billed one record. | The traffic's members always released with their last cursor, and dropped it when they joined again. The checker ignored an ok commit of another member's cursor unless a key moved, and `GroupsTest` asserted the ok. | Such a commit, or a fetch from such a cursor, [fails with `NOT_OWNER`](what-a-commit-covers.md). The traffic does all three, and the checker bills whatever lies behind an ok commit's cursor. | `HttpCommitTest`, `CommitCoverageTest`, `BillingPromisesTest` |
@@ -163,3 +163,6 @@
 | `cluster status` mixed the two sides of a partition: it took the view of a broker in the minority, or of the majority, and added the answers of leaders beyond the partition. It could name all three brokers as down, and two of them as leaders. | The only story of it gave the client a seed on each side. | A minority's view is replaced by that of a leader beyond the partition, and only leaders that the view has as up are counted. | `ClusterProblemsTest.anOperatorWhoseOnlySeedIsCutOffIsShownTheMajoritysSide`, `aVnodeWhoseLeaderIsOnTheOtherSideOfAPartitionIsNotServing` |
 | Ten seconds after a cluster began, every broker audited its copies with every vnode. At 1,000 simulated brokers that was up to a million dials in one second, and deliveries stopped. | `keel-lab scale`. The test of 400 brokers publishes no record, so its brokers had no copy to audit. | An empty disk is not audited, and on a large ring each page of the audit waits a random time. | `CopyAuditTimingTest` |
 | Setting a retention on a long history queued a replica task for every copy, all in every snapshot. The control loop then took turns of seconds. | No story expired more than a few hundred segments, and `keel-lab age` measured storage alone. | [One task for each topic and replica, and paced proposals](storage-after-a-year.md#a-whole-broker). | `VnodeGrowthTest`, `ExpiryBacklogTest` |
+| A range that was merged from two members' keys was served to neither until one had all of it, so a slow handler or a silent member held up the other member's keys for up to 10 s. | The checker excused it for a silent member. `simulate` found it once handlers could be slow: seeds 1520, 2780, 12440 and 16876 at 2b4c0f43. | The range is served to the one member that keeps it, for the keys that it has. The checker's excuse is gone. | `SubscriptionTest`, `GroupsTest` |
+| A leader that was cut off stepped down, and then held each request for 750 ms in case a leader appeared. | It fitted within 2 s, until seed 304 at 2b4c0f43 added the next bug to it. | A replica that reaches no other replica refuses at once. | `CutOffLeaderTest` |
+| A redirect to the child of a split vnode made a client doubt the parent's leader, and wait 250 ms for a later term, at each retry until it had the new ring. | In the stories, the new ring came before the first retry. Seed 304 had slower links. | Such a redirect leaves the parent's route as it is. | `VnodeSplitTest` |

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** More seeds are run by {@code bin/keel-lab simulate}. */
 class SimulationTest {
-  private static final int SEEDS = 300;
+  private static final int SEEDS = 334;
 
   private static SimulationReport run(LongStream seeds) {
     return new SeedRunner(seeds, (one, total) -> {})
