@@ -23,7 +23,8 @@ import java.util.function.Supplier;
  * or removes the broker. A run does not end until that is done.
  *
  * <p>Once the faults are over, the operator also discards the broker's reported orphaned tails,
- * which a drain waits for, and accepts that it was dropped as lost before the drain ended.
+ * which a drain or a removal waits for, and accepts that it was dropped as lost before the drain
+ * ended.
  */
 final class SimDrains {
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
@@ -33,10 +34,10 @@ final class SimDrains {
   private final SimNetworkFaults network;
   private final ClusterAdmin admin;
   private final BrokerDrains drains;
+  private final UnreachableTime unreachableTime;
   private boolean underWay;
   private boolean ordered;
   private boolean removing;
-  private boolean impaired;
 
   SimDrains(FaultContext context, SimDiskFaults disks, SimNetworkFaults network) {
     this.context = context;
@@ -44,6 +45,7 @@ final class SimDrains {
     this.network = network;
     this.admin = context.cluster().admin();
     this.drains = admin.drains();
+    this.unreachableTime = new UnreachableTime(context, network);
   }
 
   boolean isUnderWay() {
@@ -59,7 +61,6 @@ final class SimDrains {
 
   void begin(SimBroker victim) {
     underWay = true;
-    noteIfImpaired(victim);
     String name = victim.toString();
     context.runLog().note("drain " + name);
     disks.addSuccessorIfNeeded(victim);
@@ -71,7 +72,7 @@ final class SimDrains {
     } else {
       repeat(
           () -> describeIfRefused(victim, drain(name)).thenCompose(this::discardOrphansIfWaiting),
-          progress -> progress.state() == State.DRAINED || wasDroppedAsLost(progress),
+          progress -> progress.state() == State.DRAINED || wasDroppedAsLost(victim, progress),
           any -> context.when(() -> !network.isPartitioned(), () -> remove(victim)));
     }
   }
@@ -84,7 +85,7 @@ final class SimDrains {
     String name = victim.toString();
     repeat(
         () -> describeIfRefused(victim, drains.cancel(name)),
-        progress -> progress.state() == State.SERVING || wasDroppedAsLost(progress),
+        progress -> progress.state() == State.SERVING || wasDroppedAsLost(victim, progress),
         progress -> {
           if (progress.state() == State.SERVING) {
             end(DrainEnd.CANCELLED);
@@ -97,7 +98,6 @@ final class SimDrains {
   /** A broker that is dropped while it is draining stays out, and orders for it are refused. */
   private CompletableFuture<DrainProgress> describeIfRefused(
       SimBroker victim, CompletableFuture<DrainProgress> order) {
-    noteIfImpaired(victim);
     return order.exceptionallyCompose(
         failure ->
             ordered && context.activeFaults().areOver()
@@ -105,14 +105,13 @@ final class SimDrains {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private void noteIfImpaired(SimBroker victim) {
-    impaired |=
-        !victim.machine().isRunning() || victim.machine().isPaused() || network.isPartitioned();
-  }
-
-  /** Dropping a broker that was in reach throughout its drain is a fault of the system. */
-  private boolean wasDroppedAsLost(DrainProgress progress) {
-    return impaired && progress.state() == State.ABSENT;
+  /**
+   * Dropping a broker that was not out of reach for long is a fault of the system. Half of the time
+   * that makes a broker lost may go to its start, and to gossip of its return.
+   */
+  private boolean wasDroppedAsLost(SimBroker victim, DrainProgress progress) {
+    return progress.state() == State.ABSENT
+        && unreachableTime.of(victim).compareTo(SimBroker.LOST_AFTER.dividedBy(2)) >= 0;
   }
 
   /** Only then can a tail have been acknowledged. A drain that waits for any other is stuck. */
@@ -150,7 +149,11 @@ final class SimDrains {
     String name = victim.toString();
     context.runLog().note("remove " + name);
     repeat(
-        () -> drains.remove(name).exceptionallyCompose(offTheRoster -> drains.describe(name)),
+        () ->
+            drains
+                .remove(name)
+                .exceptionallyCompose(offTheRoster -> drains.describe(name))
+                .thenCompose(this::discardOrphansIfWaiting),
         progress -> progress.state() == State.ABSENT,
         any -> disks.retire(victim, () -> end(DrainEnd.REMOVED)));
   }
@@ -159,7 +162,6 @@ final class SimDrains {
     context.runLog().count("drains", how, 1);
     underWay = false;
     ordered = false;
-    impaired = false;
     removing = false;
   }
 

@@ -76,6 +76,19 @@ final class SimNetworkFaults {
     return partitions > 0;
   }
 
+  /** Whether its path to or from at least half of the other brokers is cut. */
+  boolean isCutFromHalf(Machine broker) {
+    List<Machine> others = context.brokersOtherThan(broker);
+    long cut =
+        others.stream()
+            .filter(
+                other ->
+                    cuts.getOrDefault(new Route(broker, other), 0) > 0
+                        || cuts.getOrDefault(new Route(other, broker), 0) > 0)
+            .count();
+    return 2 * cut >= others.size();
+  }
+
   void partitionOneWay(Machine victim) {
     List<Machine> one = List.of(victim);
     List<Machine> others = context.brokersOtherThan(victim);
