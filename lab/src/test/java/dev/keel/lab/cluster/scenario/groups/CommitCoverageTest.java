@@ -2,6 +2,13 @@ package dev.keel.lab.cluster.scenario.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.broker.group.state.GroupChange;
+import dev.keel.broker.group.state.GroupCommand;
+import dev.keel.broker.group.state.MissedHeartbeatRecord;
+import dev.keel.broker.raft.log.RaftEntryPayload;
+import dev.keel.broker.raft.message.RaftEnvelope;
+import dev.keel.broker.raft.message.RaftRpc;
+import dev.keel.broker.vnode.VnodeCommand;
 import dev.keel.client.Delivery;
 import dev.keel.client.Start;
 import dev.keel.client.internal.group.FetchRequest;
@@ -13,6 +20,8 @@ import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.GroupName;
@@ -22,7 +31,11 @@ import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.TopicId;
+import dev.keel.protocol.wire.Frame;
+import dev.keel.protocol.wire.Notice;
+import dev.keel.simulator.Transmission;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,9 +169,18 @@ class CommitCoverageTest {
     for (SimBroker other : cluster.othersThan(coordinator)) {
       cluster.world().setLatency(coordinator.machine(), other.machine(), oneWay, oneWay);
     }
-    cluster.runFor(Duration.ofMillis(1_125));
+    List<GroupCommand> proposed = new ArrayList<>();
+    cluster.world().tap(sent -> groupCommandsIn(sent).forEach(proposed::add));
+    var expiry =
+        new GroupCommand.Rebalance(gone.group(), List.of(new GroupChange.Remove(gone.member())));
+    cluster.runUntil(() -> proposed.contains(expiry));
 
     assertFails(calls.commit(gone, token, cursor, false), "UNKNOWN UNKNOWN_MEMBER");
+    assertThat(proposed)
+        .as("the resend found the member still there, and so cleared its missed heartbeats")
+        .containsSubsequence(
+            expiry, new GroupCommand.RecordMissedHeartbeat(new MissedHeartbeatRecord.Heard(gone)));
+    assertThat(cluster.coordinatorOf("billing")).isEqualTo(coordinator);
   }
 
   @Test
@@ -350,5 +372,26 @@ class CommitCoverageTest {
 
   private int recordsFor(MemberRef memberRef) {
     return cluster.await(fetchFrom(memberRef, null)).records().size();
+  }
+
+  private static Stream<GroupCommand> groupCommandsIn(Transmission sent) {
+    if (!(Frame.CODEC.decode(sent.frame()) instanceof Notice.Raft raft)
+        || raft.group().equals(VnodeId.ROOT)
+        || !(Codec.of(RaftEnvelope.class).decode(raft.message()).message()
+            instanceof RaftRpc.AppendEntries append)) {
+      return Stream.empty();
+    }
+    return append.entries().stream()
+        .flatMap(
+            entry ->
+                entry.payload() instanceof RaftEntryPayload.Commands commands
+                    ? commands.encoded().stream()
+                    : Stream.empty())
+        .map(Codec.of(VnodeCommand.class)::decode)
+        .flatMap(
+            command ->
+                command instanceof VnodeCommand.ForGroups forGroups
+                    ? Stream.of(forGroups.command())
+                    : Stream.empty());
   }
 }
