@@ -39,6 +39,21 @@ it lasts only while answers go on being slow, and ends 4 s after the last. That 
 the others. Shares that shrink with the number of connections do not bound their sum, as the first were given more. So there is also a hard limit,
 at which the longest stuck are closed.
 
+## A window that never settled
+
+`OverloadTest`'s twentyfold load once fell to 88.7% over 5 s. That was taken for a harmless swing of the backlog, and the test was changed to 95% over 15 s. It was a fault. The window grew by half in each round trip
+until a response took a second, so it overshot again and again. Brokers then refused batches, and their turns grew so long that live writers were failed over. Now it grows by a sixteenth once responses take 250 ms.
+The test has both limits.
+
+| Seeds 1 to 8, from 10 to 25 s after the load rises | Runs with refusals | With segments moved | Longest wait | Under 90% in the first 5 s |
+|---|---|---|---|---|
+| Growth by half | 7 | 4 | 8.7 s | 4 |
+| **By a sixteenth beyond 250 ms** | 0 | 0 | 3.3 s | 1 |
+| By a sixty-fourth | 1 | 1 | 3.3 s | 0 |
+
+[The runs](results/window-growth.txt). No growth at all beyond 250 ms would leave a client on a long path with a window that only ever halves. Saturated brokers still deliver in waves, so 5 s of deliveries can be
+a tenth or more from the mean. This was tried only on the simulator.
+
 ## Not built
 
 A second connection from each client, for control. It would double the sockets, and each would have to find out for itself that a broker had frozen.

@@ -32,6 +32,10 @@ In the files that have no `offered` column, "overload" is what is now `COSTLY_PA
 `simulated-1000-zone-loss-with-audit.csv` is the same at 27925628, and `simulated-1000-profiles.txt` has profiles.
 A file without `drain` rows is of a run that was stopped early, before its deliveries were checked.
 
+## The producer's window
+
+`window-growth.txt` has the twentyfold story of `OverloadTest` on eight seeds, for three divisors of the window's growth after a response of 250 ms or more. [The journal](../overload.md#a-window-that-never-settled) reads it.
+
 ## The cost of the safety fixes
 
 `cost-of-the-safety-fixes.jsonl` has the main figures of each run of `bin/keel-lab bench workloads/WORKLOAD.json --seed SEED --time-factor 0.5 --json`, to two decimals, in the order run, with none discarded.

@@ -31,6 +31,13 @@ final class InFlightWindow {
 
   private static final Duration SLOW_RESPONSE = Duration.ofSeconds(1);
 
+  /**
+   * Half of the wait at which a broker refuses. Beyond it the window grows by a sixteenth in a
+   * round trip, and not by half, so that it overshoots little. It still grows, as the path may just
+   * be long.
+   */
+  private static final Duration PROMPT_RESPONSE = Duration.ofMillis(250);
+
   private final ClientSession session;
   private final DiskId broker;
   private final Deferred sending;
@@ -115,7 +122,8 @@ final class InFlightWindow {
     if (tookNanos > SLOW_RESPONSE.toNanos()) {
       halve();
     } else if (2 * inFlightBytes >= windowBytes) {
-      windowBytes = Math.min(windowBytes + weight / 2, MAX_WINDOW_BYTES);
+      long growth = tookNanos < PROMPT_RESPONSE.toNanos() ? weight / 2 : weight / 16;
+      windowBytes = Math.min(windowBytes + growth, MAX_WINDOW_BYTES);
     }
   }
 

@@ -187,11 +187,13 @@ class OverloadTest {
     manyStreamsLoad.sendAt(20);
     cluster.runFor(A_WHILE.multipliedBy(2));
     long before = manyStreamsLoad.delivered();
-    // The backlog swings by a second's deliveries, which a shorter window would count as a loss.
-    Duration window = A_WHILE.multipliedBy(3);
-    cluster.runFor(window);
-    assertThat(manyStreamsLoad.delivered() - before)
-        .isGreaterThan(3L * 20 * topics * window.toSeconds() * 95 / 100);
+    long dueInAWhile = 3L * 20 * topics * A_WHILE.toSeconds();
+    manyStreamsLoad.takeLongestWait();
+    cluster.runFor(A_WHILE);
+    assertThat(manyStreamsLoad.delivered() - before).isGreaterThan(dueInAWhile * 9 / 10);
+    cluster.runFor(A_WHILE.multipliedBy(2));
+    assertThat(manyStreamsLoad.delivered() - before).isGreaterThan(3 * dueInAWhile * 95 / 100);
+    assertThat(manyStreamsLoad.takeLongestWait()).isLessThan(A_WHILE);
 
     manyStreamsLoad.sendAt(1);
     cluster.runFor(A_WHILE);
