@@ -166,3 +166,5 @@
 | A range that was merged from two members' keys was served to neither until one had all of it, so a slow handler or a silent member held up the other member's keys for up to 10 s. | The checker excused it for a silent member. `simulate` found it once handlers could be slow: seeds 1520, 2780, 12440 and 16876 at 2b4c0f43. | The range is served to the one member that keeps it, for the keys that it has. The checker's excuse is gone. | `SubscriptionTest`, `GroupsTest` |
 | A leader that was cut off stepped down, and then held each request for 750 ms in case a leader appeared. | It fitted within 2 s, until seed 304 at 2b4c0f43 added the next bug to it. | A replica that reaches no other replica refuses at once. | `CutOffLeaderTest` |
 | A redirect to the child of a split vnode made a client doubt the parent's leader, and wait 250 ms for a later term, at each retry until it had the new ring. | In the stories, the new ring came before the first retry. Seed 304 had slower links. | Such a redirect leaves the parent's route as it is. | `VnodeSplitTest` |
+| Joins to an existing group grew its vnode's state on a full disk, until no topic could be deleted. | It was a known limit. The stories made new groups, whose members left at once. | A group may return to its size, but not grow. | `FullDiskClusterTest` |
+| Under overload the producers' windows overshot again and again, which caused refusals and failovers of live writers. | `OverloadTest` found it, and was changed to pass. | [The window grows slowly once responses are slow](overload.md#a-window-that-never-settled). | `OverloadTest` |

@@ -62,7 +62,8 @@ Three brokers, each on a tmpfs of 600 MiB, one run, on a shared machine.
 
 - A broker needs a disk of about half a gigabyte to be of any use, and a new one needs room to begin.
 - New topics, groups, subscriptions and requested splits are refused once a replica of their vnode has less free than a quarter of the headroom plus the
-  metadata's space. Members of existing groups may still join, so that reading goes on. Very many of them could use up that space.
+  metadata's space. Members may still replace one another, so that reading goes on: a group may return to the size at which its coordinator found the disk full, or have two members for each topic.
+  No space is reserved for those two. A new coordinator takes the sizes afresh.
 - Someone who takes each byte as it is freed can drain the reserve. The broker then stalls until there is room.
 - A file system that compresses zeros, or needs room to overwrite, gets no help from the reserve. One that
   reports a lack of room only at the flush stops the broker.

@@ -70,6 +70,7 @@ public final class Coordinator {
   private final TopicLayoutTracker layoutTracker;
   private final PermitRevocations revocations;
   private final CommitProposer commitProposer;
+  private final JoinQuota joinQuota;
   private final List<Timer> timers;
 
   public Coordinator(
@@ -81,7 +82,8 @@ public final class Coordinator {
       VnodeRouter router,
       CommitLinger commitLinger,
       VnodeEventLog events,
-      BooleanSupplier inMinority) {
+      BooleanSupplier inMinority,
+      BooleanSupplier isFullForMetadata) {
     this.self = self;
     this.brokerName = brokerName;
     this.leadership = leadership;
@@ -97,12 +99,14 @@ public final class Coordinator {
     this.revocations =
         new PermitRevocations(leadership, new RevocationBatcher(loop, router), groups);
     this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
+    this.joinQuota = new JoinQuota(groups, isFullForMetadata);
     MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances, events);
     this.timers =
         List.of(
             loop.every(
                 SessionTicks.TICK,
                 () -> {
+                  joinQuota.checkDisk();
                   // Time in a minority does not count against members, who may be on the other
 
                   // side.
@@ -184,7 +188,8 @@ public final class Coordinator {
 
   private void serve(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
-      case Join join -> join(join, reply, join.replyTo(done));
+      case Join join ->
+          joinQuota.admit(join, join.replyTo(done), admitted -> join(join, reply, admitted));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
       case Commit commit -> commitProposer.proposeAfterReadIndex(commit, commit.replyTo(done));
       case Leave leave -> leave(leave, leave.replyTo(done));

@@ -1,7 +1,6 @@
 package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.Coordinator;
-import dev.keel.broker.group.state.Group;
 import dev.keel.broker.group.state.GroupStateMachine;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
@@ -116,7 +115,8 @@ final class VnodeLeader {
             context.router(),
             context.commitLinger(),
             context.events(),
-            () -> context.view().get().inMinority());
+            () -> context.view().get().inMinority(),
+            () -> context.view().get().isFullForMetadata(vnode));
   }
 
   GroupStateMachine groups() {
@@ -149,7 +149,7 @@ final class VnodeLeader {
     if (addsMetadata(request) && context.view().get().isFullForMetadata(self.vnode())) {
       done.refuse(
           ErrorCode.DISK_FULL,
-          "A broker has no space for more topics, ranges or groups: delete some, or add space.");
+          "A broker has no space for more topics or ranges: delete some, or add space.");
       return;
     }
     switch (request) {
@@ -178,14 +178,11 @@ final class VnodeLeader {
     }
   }
 
-  /** A group's members may still come and go, or a full disk would stop it from reading. */
+  /** The coordinator has a quota of its own for joins. */
   private boolean addsMetadata(VnodeRequest<?> request) {
     return switch (request) {
       case TopicRequest.CreateTopic create -> topics.find(create.topic()) instanceof Result.Failed;
       case TopicRequest.Split split -> true;
-      case GroupRequest.Join join ->
-          !(groups.find(join.group()) instanceof Result.Ok<Group>(var group))
-              || join.topics().stream().anyMatch(topic -> group.subscribedTopic(topic).isEmpty());
       default -> false;
     };
   }

@@ -95,6 +95,11 @@ public record Group(
     return null;
   }
 
+  /** Counts each member's topics. */
+  public int subscriptionCount() {
+    return members.stream().mapToInt(member -> member.ownedKeys().size()).sum();
+  }
+
   public int subscribersOf(TopicName topic) {
     return (int) members.stream().filter(member -> member.ownedKeysIn(topic) != null).count();
   }
@@ -155,8 +160,7 @@ public record Group(
       return Result.refused(
           ErrorCode.CONFLICT, "A group may have at most " + MAX_MEMBERS + " members.");
     }
-    if (members.stream().mapToInt(member -> member.ownedKeys().size()).sum() + admit.topics().size()
-        > MAX_SUBSCRIPTIONS) {
+    if (subscriptionCount() + admit.topics().size() > MAX_SUBSCRIPTIONS) {
       return Result.refused(
           ErrorCode.CONFLICT,
           "A group's members may name at most "

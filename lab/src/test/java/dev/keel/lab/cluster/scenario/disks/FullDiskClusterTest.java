@@ -19,9 +19,15 @@ import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.simulator.Drive;
+import dev.keel.simulator.World;
+import dev.keel.storage.StorageSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +82,34 @@ class FullDiskClusterTest {
     assertCommitsGoThrough(cluster, "kept");
     cluster.await(cluster.admin().deleteTopic("bulk"));
     cluster.createTopic("later");
+  }
+
+  @Test
+  void joinsCannotUseUpTheSpaceForADeletionButMembersStillReplaceOneAnother() {
+    var cluster = new SimCluster(new World(1), 3, 1, StorageSettings.TINY);
+    List<String> topics = IntStream.range(0, 32).mapToObj(i -> "n".repeat(190) + i).toList();
+    topics.forEach(cluster::createTopic);
+    cluster.createTopic("bulk");
+    Supplier<CompletableFuture<GroupConsumer>> join =
+        () -> cluster.client().join("billing", List.of("bulk"), Start.LATEST);
+    List<GroupConsumer> members = Stream.generate(join).limit(4).map(cluster::await).toList();
+    cluster.await(cluster.client().join("crowd", topics, Start.LATEST));
+    cluster.brokers().forEach(broker -> broker.machine().drive().limitTo(2 << 20));
+    fill(cluster, "bulk");
+
+    List<CompletableFuture<?>> crowd = new ArrayList<>();
+    for (int i = 0; i < 150; i++) {
+      crowd.add(cluster.client().join("crowd", topics, Start.LATEST));
+      cluster.runFor(Duration.ofMillis(80));
+    }
+    members.forEach(member -> cluster.await(member.leave()));
+    List<CompletableFuture<GroupConsumer>> restarts = Stream.generate(join).limit(6).toList();
+    cluster.runUntil(() -> restarts.stream().allMatch(CompletableFuture::isDone));
+
+    cluster.await(cluster.admin().deleteTopic("bulk"));
+    cluster.createTopic("later");
+    assertThat(cluster.awaitFailure(crowd.getLast()).code()).isEqualTo(ErrorCode.DISK_FULL);
+    assertThat(restarts).filteredOn(each -> !each.isCompletedExceptionally()).hasSize(4);
   }
 
   @Test
