@@ -235,6 +235,7 @@ final class DataPlane implements RpcHandler {
       case ReadCopy readCopy -> replicaHandler.readCopy(readCopy, readCopy.replyTo(done));
       case DropPermits drop -> subscriptions.dropPermits(drop.groups(), drop.replyTo(done));
       case DataRequest.CheckWatermarks check -> checkWatermarks(check, check.replyTo(done));
+      case DataRequest.SeekEach seeks -> replicaHandler.seekEach(seeks, seeks.replyTo(done));
       case Seek seek -> replicaHandler.seek(seek, seek.replyTo(done));
       case DataRequest.FindLastRecords find -> LastRecordScan.run(store, find, find.replyTo(done));
       case DataRequest.ReadClock read ->

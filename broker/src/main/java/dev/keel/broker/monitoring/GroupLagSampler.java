@@ -3,19 +3,23 @@ package dev.keel.broker.monitoring;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
+import dev.keel.protocol.search.GroupHit;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.rpc.VnodeRouter;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the groups that lag most, among those that this broker coordinates. A measurement costs a
@@ -28,6 +32,10 @@ public final class GroupLagSampler {
   private static final int GROUPS_IN_FLIGHT = 4;
   private static final long MIN_ROUND_GAP_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_WAIT_FOR_ROUND = Duration.ofMillis(500);
+  private static final long SAMPLE_TTL_NANOS = Duration.ofMinutes(5).toNanos();
+
+  private record Sample(Lag lag, long takenNanos) {}
 
   /** The groups that this broker coordinates now. */
   public interface CoordinatedGroups {
@@ -44,6 +52,8 @@ public final class GroupLagSampler {
   private final Deque<GroupName> rotation = new ArrayDeque<>();
   private final Deque<GroupName> round = new ArrayDeque<>();
   private final Map<GroupName, Lag> worst = new HashMap<>();
+  private final Map<GroupName, Sample> samples = new HashMap<>();
+  private final List<Runnable> awaitingRound = new ArrayList<>();
   private long nextRoundNanos;
   private int inFlight;
 
@@ -67,12 +77,44 @@ public final class GroupLagSampler {
     nextRoundNanos = loop.nanoTime() + MIN_ROUND_GAP_NANOS;
     if (rotation.isEmpty()) {
       groups.names().forEach(rotation::add);
+      samples.keySet().retainAll(new HashSet<>(rotation));
     }
     round.addAll(worst.keySet());
     while (round.size() < GROUPS_PER_ROUND && !rotation.isEmpty()) {
       round.add(rotation.remove());
     }
     measureMore();
+  }
+
+  /** As {@link #sample}. The action runs once no round is running, or after a short wait. */
+  public void sampleAndThen(Runnable action) {
+    sample();
+    if (inFlight == 0) {
+      action.run();
+      return;
+    }
+    if (awaitingRound.isEmpty()) {
+      loop.schedule(MAX_WAIT_FOR_ROUND, this::runAwaiting);
+    }
+    awaitingRound.add(action);
+  }
+
+  /** Null if the group has not been measured lately. */
+  public GroupHit.@Nullable SampledLag lastSampleOf(GroupName group) {
+    Sample sample = samples.get(group);
+    if (sample == null) {
+      return null;
+    }
+    long ageNanos = loop.nanoTime() - sample.takenNanos();
+    return ageNanos > SAMPLE_TTL_NANOS
+        ? null
+        : new GroupHit.SampledLag(sample.lag(), Duration.ofNanos(ageNanos).toMillis());
+  }
+
+  private void runAwaiting() {
+    List<Runnable> actions = List.copyOf(awaitingRound);
+    awaitingRound.clear();
+    actions.forEach(Runnable::run);
   }
 
   private void measureMore() {
@@ -96,6 +138,9 @@ public final class GroupLagSampler {
         case Result.Failed<Lag>(var failure) -> known &= !failure.isTransient();
       }
     }
+    if (!results.isEmpty() && (known || total.records() > 0)) {
+      samples.put(group, new Sample(total, loop.nanoTime()));
+    }
     if (total.records() > 0) {
       show(group, total);
     } else if (known) {
@@ -103,6 +148,9 @@ public final class GroupLagSampler {
     }
     inFlight--;
     measureMore();
+    if (inFlight == 0) {
+      runAwaiting();
+    }
   }
 
   private void show(GroupName group, Lag lag) {

@@ -15,8 +15,10 @@ import dev.keel.protocol.wire.DataRequest.ReadCopy;
 import dev.keel.protocol.wire.DataRequest.ReplicaTask.CopyEnd;
 import dev.keel.protocol.wire.DataRequest.Replicate;
 import dev.keel.protocol.wire.DataRequest.Seek;
+import dev.keel.protocol.wire.DataRequest.SeekEach;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.storage.SegmentStore;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +158,26 @@ public final class ReplicaRequestHandler {
               done.complete(
                   result.map(position -> new Seek.Found(Math.min(position, request.end())))));
     }
+  }
+
+  /** Makes one seek at a time, so that readers of history keep their share of the read threads. */
+  public void seekEach(SeekEach request, Callback<SeekEach.Positions> done) {
+    seekRest(request, new ArrayList<>(), done);
+  }
+
+  private void seekRest(SeekEach request, List<Long> positions, Callback<SeekEach.Positions> done) {
+    if (positions.size() == request.timestampsMillis().size()) {
+      done.ok(new SeekEach.Positions(positions));
+      return;
+    }
+    long time = request.timestampsMillis().get(positions.size());
+    seek(
+        new Seek(request.segment(), time, request.end()),
+        done.delegateFailure(
+            found -> {
+              positions.add(found.position());
+              seekRest(request, positions, done);
+            }));
   }
 
   private void fence(SegmentId segment) {

@@ -31,6 +31,10 @@ final class LedVnodeSampler implements GroupLagSampler.CoordinatedGroups {
     this.lag = new GroupLagSampler(context.loop(), context.router(), this, metrics);
   }
 
+  GroupLagSampler lag() {
+    return lag;
+  }
+
   void sample(Runnable done) {
     lag.sample();
     sample(new ArrayDeque<>(led.keySet()), new ArrayList<>(), done);

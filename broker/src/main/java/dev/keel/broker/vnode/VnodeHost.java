@@ -332,7 +332,7 @@ public final class VnodeHost {
     }
 
     private VnodeLeader serve(Leadership<VnodeCommand, Done> leadership) {
-      VnodeLeader leader = new VnodeLeader(context, raft, vnode, leadership, state);
+      VnodeLeader leader = new VnodeLeader(context, raft, vnode, leadership, state, sampler.lag());
       led.put(vnode, leader);
       return leader;
     }

@@ -2,6 +2,7 @@ package dev.keel.broker.vnode;
 
 import dev.keel.broker.group.Coordinator;
 import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.monitoring.GroupLagSampler;
 import dev.keel.broker.raft.RaftHost;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.topic.TopicContext;
@@ -76,6 +77,7 @@ final class VnodeLeader {
   private final GroupStateMachine groups;
   private final TopicLeader topicLeader;
   private final Coordinator coordinator;
+  private final GroupLagSampler lag;
   private final long lastHash;
   private boolean resigned;
 
@@ -84,7 +86,9 @@ final class VnodeLeader {
       RaftHost raft,
       VnodeId vnode,
       Leadership<VnodeCommand, Done> leadership,
-      VnodeState state) {
+      VnodeState state,
+      GroupLagSampler lag) {
+    this.lag = lag;
     this.context = context;
     this.raft = raft;
     this.self = new LeaderHint(vnode, leadership.term(), context.self());
@@ -164,6 +168,14 @@ final class VnodeLeader {
           read(
               list.replyTo(done),
               () -> new Listing(groups.all().stream().map(group -> group.name().value()).toList()));
+      case VnodeRequest.SearchTopics search ->
+          read(search.replyTo(done), () -> topicLeader.search(search.query()));
+      case VnodeRequest.SearchGroups search ->
+          lag.sampleAndThen(
+              () ->
+                  read(
+                      search.replyTo(done),
+                      () -> new GroupSearch(groups, lag, context.brokerName()).answer(search)));
       case Inspect inspect ->
           raft.checkVoters(
               self.vnode(), done.delegateFailure(whole -> status(whole, inspect.replyTo(done))));

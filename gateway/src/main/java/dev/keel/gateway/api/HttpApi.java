@@ -39,6 +39,7 @@ public final class HttpApi {
     BrokerEndpoints brokers = new BrokerEndpoints(client.clusterAdmin().drains());
     MemberEndpoints members = new MemberEndpoints(client.groupCalls());
     ClusterEndpoints cluster = new ClusterEndpoints(client.clusterAdmin(), whyNotReady);
+    SearchEndpoints search = new SearchEndpoints(client.clusterAdmin().search());
     return indexed(
         brokerRoutes,
         List.of(
@@ -49,6 +50,7 @@ public final class HttpApi {
             refuseInMinority(
                 inMinority, withBody("POST", TOPIC + "/records", publishEndpoint::publish)),
             new HttpRoute("GET", TOPIC + "/records", readEndpoint::read),
+            new HttpRoute("GET", TOPIC + "/activity", topics::activity),
             withBody("POST", TOPIC + "/split", topics::split),
             withBody("POST", TOPIC + "/merge", topics::merge),
             withBody("POST", TOPIC + "/revive", topics::revive),
@@ -65,6 +67,8 @@ public final class HttpApi {
             withoutFields("GET", BROKER + "/drain", brokers::describeDrain),
             withoutFields("DELETE", BROKER + "/drain", brokers::cancelDrain),
             withoutFields("DELETE", BROKER, brokers::remove),
+            new HttpRoute("GET", "/v1/search/topics", search::topics),
+            new HttpRoute("GET", "/v1/search/groups", search::groups),
             withoutFields("GET", "/v1/cluster", request -> cluster.describe()),
             refuseInMinority(
                 inMinority, withBody("POST", "/v1/cluster/split-vnode", cluster::splitVnode)),

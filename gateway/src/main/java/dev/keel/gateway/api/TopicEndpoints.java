@@ -8,6 +8,7 @@ import dev.keel.common.Outcome;
 import dev.keel.common.TopicSettings;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.gateway.json.ActivityJson;
 import dev.keel.gateway.json.RevivalJson;
 import dev.keel.gateway.json.TopicJson;
 import dev.keel.protocol.result.Failure;
@@ -19,6 +20,8 @@ import java.util.concurrent.CompletionException;
 
 /** The endpoints that create, alter, describe and delete topics. */
 record TopicEndpoints(ClusterAdmin admin) {
+  private static final long DEFAULT_WINDOW_MILLIS = 300_000;
+
   PendingResponse list() {
     return PendingResponse.reading(admin.listTopics().thenApply(names -> Map.of("topics", names)));
   }
@@ -42,6 +45,19 @@ record TopicEndpoints(ClusterAdmin admin) {
 
   PendingResponse describe(RoutedRequest request) {
     return PendingResponse.reading(toJson(admin.describeTopic(nameIn(request))));
+  }
+
+  PendingResponse activity(RoutedRequest request) {
+    long window =
+        RequestFields.ofQuery(request, "windowMs").number("windowMs").orElse(DEFAULT_WINDOW_MILLIS);
+    return PendingResponse.reading(
+        admin
+            .measureActivity(nameIn(request), window)
+            .thenCompose(
+                activity ->
+                    admin
+                        .viewFor(activity.activeSegments())
+                        .thenApply(view -> ActivityJson.of(activity, view))));
   }
 
   PendingResponse delete(RoutedRequest request) {

@@ -1,8 +1,11 @@
 package dev.keel.gateway.json;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.Broker;
+import dev.keel.protocol.cluster.BrokerCondition;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -40,6 +43,11 @@ public record ClusterJson(
 
   /**
    * A broker, and how many vnodes it {@code leads}. What a {@code lost} one holds is being rebuilt.
+   *
+   * @param unresponsive it did not answer the root's leader just now, though gossip may still have
+   *     it {@code up}
+   * @param writeLoad the gossiped records a second that it writes, with a large record counted once
+   *     for each KiB
    */
   public record BrokerJson(
       String id,
@@ -49,11 +57,19 @@ public record ClusterJson(
       boolean up,
       boolean lost,
       boolean draining,
+      boolean unresponsive,
+      boolean degraded,
+      boolean full,
+      int writeLoad,
       long leads,
       int highestFeatureLevel) {
     static BrokerJson of(Broker broker, ClusterStatus status) {
       ClusterView view = status.view();
       DiskId disk = broker.disk();
+      BrokerCondition condition =
+          view.isUp(disk)
+              ? requireNonNull(view.liveness().get(disk)).condition()
+              : BrokerCondition.HEALTHY;
       return new BrokerJson(
           broker.id().value(),
           broker.zone() == null ? null : broker.zone().value(),
@@ -65,6 +81,10 @@ public record ClusterJson(
           view.isUp(disk),
           !view.map().isServing(disk),
           view.map().isDraining(disk),
+          status.root() != null && status.root().unresponsive().contains(disk),
+          condition.degraded(),
+          condition.full(),
+          condition.writeLoad(),
           status.vnodes().stream().filter(vnode -> vnode.leader().leader().equals(disk)).count(),
           broker.featureLevels().highest());
     }
@@ -73,9 +93,12 @@ public record ClusterJson(
   /**
    * A vnode. All that follows its {@code replicas} is left out if no leader answered, and so is a
    * disk that is not on the roster.
+   *
+   * @param start where its arc begins on the ring, from 0 to 1
    */
   public record VnodeJson(
       int id,
+      double start,
       List<String> replicas,
       @Nullable String leader,
       @Nullable Long term,
@@ -83,11 +106,13 @@ public record ClusterJson(
       @Nullable Integer groups) {
     static VnodeJson of(Vnode vnode, @Nullable VnodeStatus status, ClusterView view) {
       List<String> replicas = namesOf(vnode.replicas(), view);
+      double start = 0.5 + vnode.start() * 0x1p-64;
       if (status == null) {
-        return new VnodeJson(vnode.id().value(), replicas, null, null, null, null);
+        return new VnodeJson(vnode.id().value(), start, replicas, null, null, null, null);
       }
       return new VnodeJson(
           vnode.id().value(),
+          start,
           replicas,
           view.nameOf(status.leader().leader()).map(BrokerId::value).orElse(null),
           status.leader().term().value(),

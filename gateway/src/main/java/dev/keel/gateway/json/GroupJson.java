@@ -3,6 +3,7 @@ package dev.keel.gateway.json;
 import dev.keel.client.internal.admin.GroupStatus;
 import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Member;
+import dev.keel.protocol.topic.Lag;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,11 @@ public record GroupJson(
   }
 
   /** How many records lie ahead of the committed cursor, and the age of the oldest. */
-  public record LagJson(long records, double seconds) {}
+  public record LagJson(long records, double seconds) {
+    static LagJson of(Lag lag) {
+      return new LagJson(lag.records(), lag.millis() / 1000.0);
+    }
+  }
 
   public static GroupJson of(GroupStatus status) {
     GroupDescription group = status.description();
@@ -45,6 +50,6 @@ public record GroupJson(
         group.topics().stream().map(committed -> committed.topic().value()).toList(),
         group.members().stream().map(MemberJson::of).toList(),
         status.committed().toString(),
-        new LagJson(status.lag().records(), status.lag().millis() / 1000.0));
+        LagJson.of(status.lag()));
   }
 }

@@ -91,6 +91,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/topics/{topic}/activity:
+    parameters: [{$ref: "#/components/parameters/topic"}]
+    get:
+      operationId: measureActivity
+      tags: [topics]
+      summary: Counts the topic's recent records, by segment and time.
+      parameters:
+        - {name: windowMs, in: query, description: It is shortened if it holds over 512 sealed segments., schema: {type: integer, format: int64, minimum: 0, default: 300000}}
+      responses:
+        "200":
+          description: The recent segments.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Activity"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/topics/{topic}/split:
     parameters: [{$ref: "#/components/parameters/topic"}]
     post:
@@ -221,6 +234,35 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/search/topics:
+    get:
+      operationId: searchTopics
+      tags: [topics]
+      summary: Gives a page of topics, the busiest first and then by name.
+      parameters:
+        - {name: text, in: query, description: "A part of the name, in any case.", schema: {type: string}}
+        - {name: after, in: query, description: The previous page's `next`., schema: {type: string}}
+        - {name: limit, in: query, description: More than 500 is cut down to that., schema: {type: integer, minimum: 1, default: 50}}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TopicSearch"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/search/groups:
+    get:
+      operationId: searchGroups
+      tags: [groups]
+      summary: Gives a page of groups, those that lag most first and then by name.
+      parameters:
+        - {name: text, in: query, description: "A part of the name, in any case.", schema: {type: string}}
+        - {name: topic, in: query, description: Only groups that read this topic match., schema: {type: string}}
+        - {name: after, in: query, description: The previous page's `next`., schema: {type: string}}
+        - {name: limit, in: query, description: More than 500 is cut down to that., schema: {type: integer, minimum: 1, default: 50}}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GroupSearch"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
       operationId: describeCluster
@@ -595,6 +637,65 @@ components:
         brokers: {type: array, items: {$ref: "#/components/schemas/Broker"}}
         vnodes: {type: array, items: {$ref: "#/components/schemas/Vnode"}}
         problems: {type: array, items: {$ref: "#/components/schemas/ClusterProblem"}}
+    Activity:
+      type: object
+      required: [fromMs, toMs, stepMs, segments]
+      properties:
+        fromMs: {$ref: "#/components/schemas/Count"}
+        toMs: {$ref: "#/components/schemas/Count"}
+        stepMs: {$ref: "#/components/schemas/Count", description: Steps begin at multiples of this.}
+        segments: {type: array, items: {$ref: "#/components/schemas/SegmentActivity"}}
+    SegmentActivity:
+      type: object
+      description: A segment, from its predecessors' last record to its own, or to the present if it is active.
+      required: [segment, keys, active, fromMs, toMs, records]
+      properties:
+        segment: {$ref: "#/components/schemas/Count"}
+        keys: {$ref: "#/components/schemas/KeyHashes"}
+        writer: {type: string}
+        active: {type: boolean}
+        fromMs: {$ref: "#/components/schemas/Count"}
+        toMs: {$ref: "#/components/schemas/Count"}
+        records: {type: array, items: {$ref: "#/components/schemas/Count"}, description: "For each step, from the one that holds fromMs. It is empty if no replica answered."}
+    TopicSearch:
+      type: object
+      required: [hits, matches, unavailableVnodes]
+      properties:
+        hits: {type: array, items: {$ref: "#/components/schemas/TopicHit"}}
+        matches: {type: integer, description: On all pages together.}
+        unavailableVnodes: {type: integer, description: "How many did not answer, so that their hits are missing."}
+        next: {type: string, description: It is left out if the page is not full.}
+    TopicHit:
+      type: object
+      required: [name, ranges, recordsPerSecond, sealedBytes, retentionMs, retentionBytes, offline]
+      properties:
+        name: {type: string}
+        ranges: {type: integer}
+        recordsPerSecond: {$ref: "#/components/schemas/Count", description: It leaves out ranges under 200 records and 200 KiB a second.}
+        sealedBytes: {$ref: "#/components/schemas/Count"}
+        retentionMs: {$ref: "#/components/schemas/Count"}
+        retentionBytes: {$ref: "#/components/schemas/Count"}
+        offline: {type: boolean}
+    GroupSearch:
+      type: object
+      required: [hits, matches, unsampled, unavailableVnodes]
+      properties:
+        hits: {type: array, items: {$ref: "#/components/schemas/GroupHit"}}
+        unsampled: {type: integer, description: How many of the matches have no recent sample of their lag.}
+        matches: {type: integer, description: On all pages together.}
+        unavailableVnodes: {type: integer, description: "How many did not answer, so that their hits are missing."}
+        next: {type: string, description: It is left out if the page is not full.}
+    GroupHit:
+      type: object
+      required: [name, coordinator, members, topics, firstTopics]
+      properties:
+        name: {type: string}
+        coordinator: {type: string}
+        members: {type: integer}
+        topics: {type: integer}
+        firstTopics: {$ref: "#/components/schemas/Names", description: At most three.}
+        lag: {$ref: "#/components/schemas/Lag", description: It is left out if there is no recent sample.}
+        lagAgeMs: {$ref: "#/components/schemas/Count"}
     OrphanedTail:
       type: object
       description: Records beyond a sealed end that may have been acknowledged.
@@ -606,7 +707,7 @@ components:
         broker: {type: string, description: It is left out if the disk is lost.}
     Broker:
       type: object
-      required: [id, address, up, lost, draining, leads, highestFeatureLevel]
+      required: [id, address, up, lost, draining, unresponsive, degraded, full, writeLoad, leads, highestFeatureLevel]
       properties:
         id: {type: string}
         zone: {type: string}
@@ -615,14 +716,19 @@ components:
         up: {type: boolean}
         lost: {type: boolean, description: Its replicas are being rebuilt on others.}
         draining: {type: boolean}
+        unresponsive: {type: boolean, description: "It did not answer the root's leader just now, though gossip may still have it up."}
+        degraded: {type: boolean, description: "It stalls, its disk is slow, or it is in a minority."}
+        full: {type: boolean, description: Its disk has no space for records.}
+        writeLoad: {type: integer, description: "The records that it writes a second, smoothed. A large record counts once for each KiB."}
         leads: {$ref: "#/components/schemas/Count", description: How many vnodes it leads.}
         highestFeatureLevel: {type: integer}
     Vnode:
       type: object
-      description: It has only an id and replicas if no leader answered.
-      required: [id, replicas]
+      description: It has only an id, a start and replicas if no leader answered.
+      required: [id, start, replicas]
       properties:
         id: {type: integer}
+        start: {type: number, description: "Where its arc begins on the ring, from 0 to 1."}
         replicas: {$ref: "#/components/schemas/Names"}
         leader: {type: string}
         term: {$ref: "#/components/schemas/Count"}

@@ -182,6 +182,13 @@ public sealed interface DataRequest<R> extends Request<R> {
     public record Found(long position) {}
   }
 
+  /** A {@link Seek} for each of several times, which must be in rising order. */
+  @Tag(150)
+  record SeekEach(SegmentId segment, List<Long> timestampsMillis, long end)
+      implements DataRequest<SeekEach.Positions>, BetweenBrokers {
+    public record Positions(List<Long> positions) {}
+  }
+
   /** Asks for the broker's own time of day. */
   @Tag(114)
   record ReadClock() implements DataRequest<ReadClock.Time>, BetweenBrokers {

@@ -17,6 +17,7 @@ import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.ResolvedStart;
 import dev.keel.protocol.topic.Revival;
 import dev.keel.protocol.topic.SegmentLocation;
+import dev.keel.protocol.topic.TopicActivity;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicLayout;
 import dev.keel.protocol.topic.TopicName;
@@ -117,6 +118,11 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
 
   @Tag(212)
   record MeasureLag(TopicName topic, TopicId id, StepFunction from) implements TopicRequest<Lag> {}
+
+  /** Counts the records of the last {@code windowMillis}, by segment and time. */
+  @Tag(250)
+  record MeasureActivity(TopicName topic, long windowMillis)
+      implements TopicRequest<TopicActivity> {}
 
   /** Fails with {@code INVALID_CURSOR} if a position lies beyond the acknowledged records. */
   @Tag(213)

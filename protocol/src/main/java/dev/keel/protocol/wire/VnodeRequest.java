@@ -8,11 +8,16 @@ import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.group.FetchClaim;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.search.GroupHit;
+import dev.keel.protocol.search.SearchQuery;
+import dev.keel.protocol.search.TopicHit;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.SegmentLoad;
+import dev.keel.protocol.topic.TopicName;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A request for the leader of one vnode. */
 public sealed interface VnodeRequest<R> extends Request<R>
@@ -56,6 +61,23 @@ public sealed interface VnodeRequest<R> extends Request<R>
   record ListGroups(VnodeId vnode, long lastHash) implements ById<Listing> {}
 
   record Listing(List<String> names) {}
+
+  @Tag(450)
+  record SearchTopics(VnodeId vnode, long lastHash, SearchQuery query)
+      implements ById<SearchTopics.Hits> {
+    public record Hits(List<TopicHit> page, int matches) {}
+  }
+
+  /**
+   * It also makes the broker sample its groups' lag. With a {@code topic}, only groups that read it
+   * match.
+   */
+  @Tag(451)
+  record SearchGroups(VnodeId vnode, long lastHash, SearchQuery query, @Nullable TopicName topic)
+      implements ById<SearchGroups.Hits> {
+    /** {@code unsampled} of the matches have no recent sample of their lag. */
+    public record Hits(List<GroupHit> page, int matches, int unsampled) {}
+  }
 
   @Tag(403)
   record Inspect(VnodeId vnode) implements ById<VnodeStatus> {}

@@ -2,6 +2,7 @@ package dev.keel.broker.topic.leader;
 
 import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
+import dev.keel.broker.topic.locate.ActivityQuery;
 import dev.keel.broker.topic.locate.PositionResolver;
 import dev.keel.broker.topic.locate.SegmentLocator;
 import dev.keel.broker.topic.locate.SegmentOpener;
@@ -39,6 +40,8 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.search.SearchQuery;
+import dev.keel.protocol.search.TopicHit;
 import dev.keel.protocol.segment.AcknowledgedEnd;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
@@ -68,6 +71,7 @@ import dev.keel.protocol.wire.TopicRequest.Split;
 import dev.keel.protocol.wire.VnodeRequest.FindNeededCopies;
 import dev.keel.protocol.wire.VnodeRequest.ReportDamage;
 import dev.keel.protocol.wire.VnodeRequest.RevokePermits;
+import dev.keel.protocol.wire.VnodeRequest.SearchTopics;
 import dev.keel.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
@@ -201,6 +205,14 @@ public final class TopicLeader {
     loads.forEach(autoSplitMerge::noteLoad);
   }
 
+  public SearchTopics.Hits search(SearchQuery query) {
+    List<Topic> matches =
+        context.topics().all().stream()
+            .filter(topic -> query.matches(topic.name().value()))
+            .toList();
+    return new SearchTopics.Hits(query.pageOf(matches.stream().map(this::hitOf)), matches.size());
+  }
+
   public List<String> offlineTopics() {
     ClusterMap map = context.map();
     return context.topics().all().stream()
@@ -278,6 +290,13 @@ public final class TopicLeader {
                   done.<StepFunction>delegateFailure(
                           from -> positionResolver.lag(topic, from, lag.replyTo(done)))
                       .complete(DecodedCursor.bounded(lag.from())));
+      case TopicRequest.MeasureActivity measure ->
+          withTopic(
+              measure.topic(),
+              done,
+              topic ->
+                  new ActivityQuery(context, opener, topic, measure.windowMillis())
+                      .run(measure.replyTo(done)));
       case CheckAcknowledged check ->
           withTopic(
               check.topic(),
@@ -355,6 +374,17 @@ public final class TopicLeader {
 
   private void describe(TopicName name, Callback<TopicDescription> done) {
     done.complete(context.topics().find(name).map(topic -> topic.describe(context.map())));
+  }
+
+  private TopicHit hitOf(Topic topic) {
+    return new TopicHit(
+        topic.name(),
+        topic.ranges().size(),
+        autoSplitMerge.recordsPerSecond(topic),
+        topic.sealedSegments().bytes(),
+        topic.settings().retentionMillis(),
+        topic.settings().retentionBytes(),
+        topic.hasOfflineRange(context.map()));
   }
 
   private void split(Split request, Callback<TopicDescription> done) {

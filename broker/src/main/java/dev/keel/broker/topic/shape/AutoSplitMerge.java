@@ -3,6 +3,7 @@ package dev.keel.broker.topic.shape;
 import dev.keel.broker.monitoring.SealReason;
 import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.seal.SegmentSealer;
+import dev.keel.broker.topic.state.ActiveRange;
 import dev.keel.broker.topic.state.SealPlan;
 import dev.keel.broker.topic.state.Topic;
 import dev.keel.protocol.result.Callback;
@@ -45,6 +46,14 @@ public final class AutoSplitMerge {
     if (members > 1) {
       loadHistoryOf(topic).noteGroup(members, lagging, round);
     }
+  }
+
+  /** Leaves out the quiet ranges, whose writers report nothing. */
+  public long recordsPerSecond(Topic topic) {
+    LoadHistory loadHistory = loadHistories.get(topic.id());
+    return loadHistory == null
+        ? 0
+        : loadHistory.recordsPerSecond(topic.ranges().stream().map(ActiveRange::keys), round);
   }
 
   public void runRound() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,15 @@ public final class LoadHistory {
       lagReported = now;
     }
     lastUpdate = now;
+  }
+
+  /** The reported rate of these ranges together. */
+  public long recordsPerSecond(Stream<KeyRange> current, long now) {
+    return current
+        .map(ranges::get)
+        .map(range -> range == null ? null : range.loadAt(now))
+        .mapToLong(load -> load == null ? 0 : load.recordsPerSecond())
+        .sum();
   }
 
   /** Whether every report has expired. */

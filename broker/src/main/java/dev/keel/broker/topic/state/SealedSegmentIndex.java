@@ -69,6 +69,19 @@ public final class SealedSegmentIndex {
     return found;
   }
 
+  /** The last to be sealed, in the order of their sealing. */
+  public List<SealedSegment> newest(int limit) {
+    int[] toSkip = {count() - limit};
+    return first(
+        limit,
+        summary -> {
+          boolean skipped = summary.count() <= toSkip[0];
+          toSkip[0] -= skipped ? summary.count() : 0;
+          return !skipped;
+        },
+        segment -> toSkip[0]-- <= 0);
+  }
+
   /** Those that have no date yet, oldest first. */
   public List<SealedSegment> undated(int limit) {
     return first(limit, summary -> summary.undated() > 0, segment -> !segment.isDated());

@@ -27,10 +27,12 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
+import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.OrphanedTail;
 import dev.keel.protocol.topic.Revival;
+import dev.keel.protocol.topic.TopicActivity;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest;
@@ -101,8 +103,13 @@ public final class ClusterAdmin {
    * topic's disks, a fresh view is requested; if that request fails, the cached view is returned.
    */
   public CompletableFuture<ClusterView> viewFor(TopicDescription topic) {
+    return viewFor(topic.ranges());
+  }
+
+  /** The same, for the brokers of these segments. */
+  public CompletableFuture<ClusterView> viewFor(List<Segment> segments) {
     List<DiskId> disks =
-        topic.ranges().stream().flatMap(range -> range.placement().replicas().stream()).toList();
+        segments.stream().flatMap(segment -> segment.placement().replicas().stream()).toList();
     return session.submit(
         done ->
             session.view(
@@ -198,6 +205,10 @@ public final class ClusterAdmin {
     return new BrokerDrains(session);
   }
 
+  public ClusterSearch search() {
+    return new ClusterSearch(session);
+  }
+
   /** Succeeds too if the topic exists with these very settings. */
   public CompletableFuture<TopicDescription> createTopic(String topic, TopicSettings settings) {
     requireNonNull(topic);
@@ -222,6 +233,11 @@ public final class ClusterAdmin {
       String topic, UnaryOperator<TopicSettings> change) {
     requireNonNull(change);
     return describeTopic(topic).thenCompose(found -> alter(found, change, MAX_ATTEMPTS));
+  }
+
+  /** Counts the topic's recent records, by segment and time. */
+  public CompletableFuture<TopicActivity> measureActivity(String topic, long windowMillis) {
+    return call(new TopicRequest.MeasureActivity(new TopicName(topic), windowMillis));
   }
 
   public CompletableFuture<Done> deleteTopic(String topic) {

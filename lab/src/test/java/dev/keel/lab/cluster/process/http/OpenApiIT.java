@@ -9,12 +9,15 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.keel.client.DrainProgress;
 import dev.keel.common.ErrorCode;
 import dev.keel.gateway.http.RemoteFailures;
+import dev.keel.gateway.json.ActivityJson;
 import dev.keel.gateway.json.ClusterJson;
 import dev.keel.gateway.json.DrainJson;
 import dev.keel.gateway.json.GroupJson;
+import dev.keel.gateway.json.GroupSearchJson;
 import dev.keel.gateway.json.RecordJson;
 import dev.keel.gateway.json.RevivalJson;
 import dev.keel.gateway.json.TopicJson;
+import dev.keel.gateway.json.TopicSearchJson;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
 import dev.keel.lab.cluster.process.fixture.Unchecked;
@@ -120,6 +123,9 @@ class OpenApiIT {
             GroupJson.class,
             ClusterJson.class,
             RecordJson.class,
+            ActivityJson.class,
+            TopicSearchJson.class,
+            GroupSearchJson.class,
             RevivalJson.class,
             DrainJson.class)) {
       assertDescribes(api.schema(type.getSimpleName().replace("Json", "")), type);

@@ -1,0 +1,39 @@
+package dev.keel.broker.vnode;
+
+import dev.keel.broker.group.state.Group;
+import dev.keel.broker.group.state.GroupStateMachine;
+import dev.keel.broker.group.state.SubscribedTopic;
+import dev.keel.broker.monitoring.GroupLagSampler;
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.search.GroupHit;
+import dev.keel.protocol.topic.TopicName;
+import dev.keel.protocol.wire.VnodeRequest.SearchGroups;
+import java.util.List;
+
+/** Finds one vnode's groups for a search, with the lag that was last sampled for each. */
+record GroupSearch(GroupStateMachine groups, GroupLagSampler lag, BrokerId coordinator) {
+  SearchGroups.Hits answer(SearchGroups search) {
+    TopicName topic = search.topic();
+    List<GroupHit> hits =
+        groups.all().stream()
+            .filter(group -> search.query().matches(group.name().value()))
+            .filter(group -> topic == null || group.subscribedTopic(topic).isPresent())
+            .map(this::hitOf)
+            .toList();
+    int unsampled = (int) hits.stream().filter(hit -> hit.lag() == null).count();
+    return new SearchGroups.Hits(search.query().pageOf(hits.stream()), hits.size(), unsampled);
+  }
+
+  private GroupHit hitOf(Group group) {
+    return new GroupHit(
+        group.name(),
+        coordinator,
+        group.members().size(),
+        group.subscribedTopics().size(),
+        group.subscribedTopics().stream()
+            .limit(GroupHit.TOPICS_NAMED)
+            .map(SubscribedTopic::topic)
+            .toList(),
+        lag.lastSampleOf(group.name()));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.keel.gateway.api;
+
+import dev.keel.client.internal.admin.ClusterSearch;
+import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RoutedRequest;
+import dev.keel.gateway.json.GroupSearchJson;
+import dev.keel.gateway.json.PageTokens;
+import dev.keel.gateway.json.TopicSearchJson;
+import dev.keel.protocol.search.SearchQuery;
+import dev.keel.protocol.search.SortKey;
+import dev.keel.protocol.topic.TopicName;
+
+/** Searches topics and groups, a page at a time. */
+record SearchEndpoints(ClusterSearch search) {
+  private static final long DEFAULT_LIMIT = 50;
+
+  PendingResponse topics(RoutedRequest request) {
+    SearchQuery query = queryIn(RequestFields.ofQuery(request, "text", "after", "limit"));
+    return PendingResponse.reading(
+        search.topics(query).thenApply(page -> TopicSearchJson.of(page, query)));
+  }
+
+  PendingResponse groups(RoutedRequest request) {
+    RequestFields fields = RequestFields.ofQuery(request, "text", "topic", "after", "limit");
+    SearchQuery query = queryIn(fields);
+    TopicName topic = fields.text("topic").map(TopicName::new).orElse(null);
+    return PendingResponse.reading(
+        search.groups(query, topic).thenApply(page -> GroupSearchJson.of(page, query)));
+  }
+
+  private static SearchQuery queryIn(RequestFields fields) {
+    SortKey after =
+        fields
+            .text("after")
+            .map(
+                text ->
+                    PageTokens.parse(text)
+                        .orElseThrow(
+                            () -> fields.bad("after", "must be the 'next' of an earlier page")))
+            .orElse(SortKey.FIRST);
+    long limit = Math.min(fields.number("limit").orElse(DEFAULT_LIMIT), SearchQuery.MAX_LIMIT);
+    return new SearchQuery(fields.text("text").orElse(""), after, (int) limit);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.keel.protocol.search;
+
+import dev.keel.protocol.cluster.BrokerId;
+import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.topic.Lag;
+import dev.keel.protocol.topic.TopicName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group in a search's answer.
+ *
+ * @param firstTopics at most {@link #TOPICS_NAMED} of its {@code topics}
+ * @param lag null if its coordinator has no recent sample
+ */
+public record GroupHit(
+    GroupName name,
+    BrokerId coordinator,
+    int members,
+    int topics,
+    List<TopicName> firstTopics,
+    @Nullable SampledLag lag)
+    implements SearchHit {
+  public static final int TOPICS_NAMED = 3;
+
+  /** A group's lag, as it was measured {@code ageMillis} ago. */
+  public record SampledLag(Lag value, long ageMillis) {}
+
+  /** A group with no sample comes after those that lag, and before those that do not. */
+  @Override
+  public SortKey sortKey() {
+    long weight = lag == null ? 1 : lag.value().records() == 0 ? 0 : 2 + lag.value().millis();
+    return new SortKey(weight, name.value());
+  }
+}

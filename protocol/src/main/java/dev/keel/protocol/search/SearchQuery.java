@@ -1,0 +1,49 @@
+package dev.keel.protocol.search;
+
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+
+/**
+ * Asks for one page of the topics or groups whose names contain a text.
+ *
+ * @param after the last hit of the previous page
+ */
+public record SearchQuery(String text, SortKey after, int limit) {
+  public static final int MAX_LIMIT = 500;
+
+  public SearchQuery {
+    if (limit < 1 || limit > MAX_LIMIT) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST, "Give a limit from 1 to " + MAX_LIMIT + ".");
+    }
+  }
+
+  /** Ignores case. */
+  public boolean matches(String name) {
+    for (int offset = 0; offset + text.length() <= name.length(); offset++) {
+      if (name.regionMatches(true, offset, text, 0, text.length())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The hits that belong on the page, in order. It keeps no more than a page in memory. */
+  public <T extends SearchHit> List<T> pageOf(Stream<T> hits) {
+    Comparator<T> order = Comparator.comparing(SearchHit::sortKey);
+    PriorityQueue<T> lastFirst = new PriorityQueue<>(order.reversed());
+    hits.filter(hit -> hit.sortKey().compareTo(after) > 0)
+        .forEach(
+            hit -> {
+              lastFirst.add(hit);
+              if (lastFirst.size() > limit) {
+                lastFirst.remove();
+              }
+            });
+    return lastFirst.stream().sorted(order).toList();
+  }
+}
