@@ -2,6 +2,7 @@ package dev.keel.gateway;
 
 import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.api.HttpApi;
+import dev.keel.gateway.console.ConsoleFiles;
 import dev.keel.gateway.http.HttpLimits;
 import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.HttpServer;
@@ -12,12 +13,14 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** Serves the HTTP API on one thread of its own, which never blocks. */
+/** Serves the HTTP API and the console on one thread of its own, which never blocks. */
 public final class Gateway implements AutoCloseable {
   private final EventLoopGroup thread =
       new MultiThreadIoEventLoopGroup(
@@ -41,10 +44,11 @@ public final class Gateway implements AutoCloseable {
       HttpRoute... brokerRoutes) {
     Gateway gateway = new Gateway();
     try {
-      new HttpServer(
-              HttpApi.routes(client, inMinority, whyNotReady, gateway.thread, brokerRoutes),
-              HttpLimits.DEFAULT)
-          .listen(gateway.thread, listen);
+      List<HttpRoute> routes =
+          new ArrayList<>(
+              HttpApi.routes(client, inMinority, whyNotReady, gateway.thread, brokerRoutes));
+      routes.addAll(ConsoleFiles.routes());
+      new HttpServer(routes, HttpLimits.DEFAULT).listen(gateway.thread, listen);
       return gateway;
     } catch (UncheckedIOException e) {
       gateway.close();

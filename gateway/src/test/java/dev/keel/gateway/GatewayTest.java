@@ -55,6 +55,8 @@ class GatewayTest {
       GET /v1/topics/t/records?waitMs=-1 | ``             | 'waitMs' must be a whole number
       GET /v1/topics/t/records?skipExpired=yes | ``       | 'skipExpired' must be true or false
       GET /v1/topics/t/records?from=2027-01-04 | ``       | Write a time like
+      GET /v1/search/topics?limit=0 | ``                  | Give a limit from 1 to 500
+      GET /v1/search/groups?after=billing | ``            | 'after' must be the 'next' of an earlier page
       POST /v1/topics/t/split | {}                        | 'key' or 'keyBase64' must be given
       POST /v1/groups/g/members | {"topics":"t"}          | 'topics' must be an array
       POST /v1/groups/g/members | {"topics":[1]}          | 'topics[0]' must be text
@@ -86,6 +88,18 @@ class GatewayTest {
       """)
   void aBadPublicationIsToldWhatIsWrong(String body, String complaint) throws IOException {
     aBadRequestIsToldWhatIsWrong("POST /v1/topics/t/records", body, complaint);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"absent.js", "ConsoleFiles.class", "..%2Fconsole%2Fmain.js", "../Gateway.class"})
+  void theConsoleServesOnlyItsOwnFiles(String file) throws IOException {
+    assertThat(ask("GET /console/" + file, "").problem()).isEqualTo("404 BAD_REQUEST refused");
+  }
+
+  @Test
+  void theConsolesPathNeedsNoSlash() throws IOException {
+    assertThat(ask("GET /console", "").headers()).containsEntry("location", "console/");
   }
 
   @Test

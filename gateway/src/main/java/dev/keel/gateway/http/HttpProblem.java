@@ -31,7 +31,7 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
     return switch (thrown) {
       case CompletionException wrapper when wrapper.getCause() != null -> of(wrapper.getCause());
       case KeelException known -> of(Failure.of(known));
-      case HttpRouter.NoRoute lost -> lost.problem();
+      case NoSuchRoute lost -> lost.problem();
       default -> {
         LOG.error("An HTTP request met a bug.", thrown);
         yield new HttpProblem(

@@ -13,12 +13,27 @@ import io.netty.handler.codec.http.HttpVersion;
 
 /** Builds HTTP responses from results and problems. */
 final class HttpResponses {
+  /**
+   * A page may load and call only its own broker. Trusted Types forbid it to parse any text as
+   * HTML.
+   */
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+          + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+          + "require-trusted-types-for 'script'; trusted-types 'none'";
+
   private HttpResponses() {}
 
   static FullHttpResponse ok(Object value) {
-    return value instanceof RawBody raw
-        ? response(HttpResponseStatus.OK, raw)
-        : json(HttpResponseStatus.OK, "application/json", value);
+    return switch (value) {
+      case RawBody raw -> restrictedInBrowsers(response(HttpResponseStatus.OK, raw));
+      case Redirect redirect -> {
+        var response = response(HttpResponseStatus.FOUND, new RawBody("text/plain", Bytes.EMPTY));
+        response.headers().set(HttpHeaderNames.LOCATION, redirect.location());
+        yield response;
+      }
+      default -> json(HttpResponseStatus.OK, "application/json", value);
+    };
   }
 
   static FullHttpResponse of(HttpProblem problem) {
@@ -31,6 +46,14 @@ final class HttpResponses {
 
   static FullHttpResponse continueResponse() {
     return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
+  }
+
+  private static FullHttpResponse restrictedInBrowsers(FullHttpResponse response) {
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+        .set("x-content-type-options", "nosniff");
+    return response;
   }
 
   private static FullHttpResponse json(HttpResponseStatus status, String type, Object value) {

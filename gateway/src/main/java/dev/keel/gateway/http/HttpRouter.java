@@ -3,23 +3,29 @@ package dev.keel.gateway.http;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
-import dev.keel.protocol.result.Failure;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the route that a request names, and starts its work. */
 record HttpRouter(List<HttpRoute> all) {
   /** Throws if the request is refused before it has begun. */
   PendingResponse start(HttpRequest head, Bytes body) {
+    if (head.uri().equals("/")
+        && head.headers()
+            .get(HttpHeaderNames.ACCEPT, "")
+            .startsWith("text/html,application/xhtml")) {
+      // A browser is sent to the console. Programs get the list of calls.
+      return PendingResponse.reading(CompletableFuture.completedFuture(new Redirect("console/")));
+    }
     // A plus stays a plus, as in a time's zone. Nothing that a query holds has a space in it.
     var target = new QueryStringDecoder(head.uri().replace("+", "%2B"));
     List<String> parts =
@@ -39,7 +45,7 @@ record HttpRouter(List<HttpRoute> all) {
       }
       names.ifPresent(found -> allowed.add(route.method()));
     }
-    throw new NoRoute(allowed);
+    throw new NoSuchRoute(allowed);
   }
 
   private static <T> T decoded(Supplier<T> decoding) {
@@ -49,31 +55,6 @@ record HttpRouter(List<HttpRoute> all) {
       throw KeelException.refused(
           ErrorCode.BAD_REQUEST,
           "The URL is malformed: follow each % with two hexadecimal digits.");
-    }
-  }
-
-  /** The path is unknown, or takes only other methods. */
-  static final class NoRoute extends RuntimeException {
-    private final List<String> allowed;
-
-    NoRoute(List<String> allowed) {
-      this.allowed = allowed;
-    }
-
-    HttpProblem problem() {
-      if (allowed.isEmpty()) {
-        return refusal(
-            HttpResponseStatus.NOT_FOUND, "There is no such call: GET / lists them all.", null);
-      }
-      return refusal(
-          HttpResponseStatus.METHOD_NOT_ALLOWED,
-          "This path takes only " + String.join(" or ", allowed) + ".",
-          String.join(", ", allowed));
-    }
-
-    private static HttpProblem refusal(
-        HttpResponseStatus status, String detail, @Nullable String allow) {
-      return new HttpProblem(status, Failure.refused(ErrorCode.BAD_REQUEST, detail), allow);
     }
   }
 }

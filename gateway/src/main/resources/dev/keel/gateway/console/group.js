@@ -1,0 +1,94 @@
+// One group: its lag, its coordinator and its members.
+
+import { get } from "./api.js";
+import { areaChart, niceCeiling, timeAxis } from "./charts.js";
+import { h, svg, update } from "./dom.js";
+import { count, duration, percent, plural } from "./format.js";
+import { poll } from "./poll.js";
+import {
+  badge,
+  brokerLink,
+  card,
+  errorArea,
+  meter,
+  muted,
+  pagedTable,
+  pageHeader,
+  stat,
+  topicLink,
+} from "./widgets.js";
+
+const PERIOD_MS = 2000;
+const HISTORY_MS = 300_000;
+const TOPICS_SHOWN = 5;
+
+export function groupPage({ name, signal }) {
+  const errors = errorArea();
+  const stats = h("div.stats");
+  const chart = h("div.chart");
+  const members = pagedTable(
+    {
+      Member: (member) => h("code", member.id),
+      State: (member) => (member.revoking ? badge("warning", "releasing keys") : badge("good", "stable")),
+      "Share of each topic's keys": shares,
+    },
+    "The group has no members. Its committed cursor is kept.",
+  );
+  let lags = [];
+  async function refresh() {
+    const group = await get(["groups", name], {}, signal);
+    lags = [...lags.filter(([time]) => time > Date.now() - HISTORY_MS), [Date.now(), 1000 * group.lag.seconds]];
+    update(stats, groupStats(group));
+    update(chart, lagChart(lags, chart.clientWidth));
+    members.show(group.members);
+  }
+  poll({ signal, periodMs: () => PERIOD_MS, refresh, report: errors.report });
+  return [
+    pageHeader(name, "Groups"),
+    errors.element,
+    stats,
+    card("Lag", "Measured every two seconds while this page is open", null, chart),
+    card("Members", null, null, members.element),
+  ];
+}
+
+function groupStats({ lag, members, topics, coordinator, term, generation }) {
+  return [
+    stat("Lag", lag.records ? duration(1000 * lag.seconds) : "none", "oldest uncommitted record"),
+    stat("Records behind", count(lag.records), "beyond the committed cursor"),
+    stat("Members", count(members.length), `generation ${count(generation)}`),
+    stat("Coordinator", brokerLink(coordinator), `term ${count(term)}`),
+    stat(
+      "Topics",
+      count(topics.length),
+      topics.slice(0, TOPICS_SHOWN).map((topic) => [topicLink(topic), " "]),
+    ),
+  ];
+}
+
+function shares(member) {
+  const all = Object.entries(member.shares);
+  return [
+    all.slice(0, TOPICS_SHOWN).map(([topic, share]) => h("div.share", meter(share, percent(share)), topicLink(topic))),
+    all.length > TOPICS_SHOWN && muted(`and ${plural(all.length - TOPICS_SHOWN, "more topic")}`),
+  ];
+}
+
+function lagChart(lags, width) {
+  const box = { left: 72, right: width - 32, top: 20, bottom: 180 };
+  const to = lags.at(-1)[0];
+  const from = Math.min(lags[0][0], to - 30_000);
+  const x = (time) => box.left + ((time - from) / (to - from)) * (box.right - box.left);
+  const highest = niceCeiling(Math.max(1000, ...lags.map(([, lag]) => lag)));
+  return svg(
+    "svg",
+    { width, height: 216, role: "img", "aria-label": "Lag over time" },
+    areaChart(
+      lags.map(([time, lag]) => [x(time), lag]),
+      highest,
+      box,
+      duration,
+    ),
+    timeAxis(from, to, x, box),
+  );
+}
