@@ -8,7 +8,7 @@ import java.nio.file.Path;
 final class DevClusterBanner {
   private DevClusterBanner() {}
 
-  static String to(DevClusterLayout layout, ClusterFile cluster) {
+  static String to(DevClusterLayout layout, ClusterFile cluster, boolean demo) {
     TextTable brokers = new TextTable().row("BROKER", "PID", "ADDRESS", "HTTP", "GRPC", "KAFKA");
     cluster
         .brokers()
@@ -25,10 +25,17 @@ final class DevClusterBanner {
         layout.launcher().startsWith(here.resolve("bin"))
             ? here.relativize(layout.launcher())
             : layout.launcher();
+    String console = "http://" + layout.http(0) + "/console/";
+    String invitation =
+        demo
+            ? "Watch the demo's ranges split: " + console + "#/topics/" + DemoTraffic.POSITIONS
+            : "The console is at " + console;
     return """
         Keel is serving. Data, logs and %1$s are in %2$s.
 
         %3$s
+        %7$s
+
         In another terminal, try:
 
         %4$s  %5$s topic create arrivals
@@ -38,6 +45,13 @@ final class DevClusterBanner {
 
         Ctrl-C stops the brokers, and keeps their data.
         """
-        .formatted(ClusterFile.NAME, layout.directory(), brokers, export, keel, layout.http(0));
+        .formatted(
+            ClusterFile.NAME,
+            layout.directory(),
+            brokers,
+            export,
+            keel,
+            layout.http(0),
+            invitation);
   }
 }

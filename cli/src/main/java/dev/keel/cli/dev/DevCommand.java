@@ -7,6 +7,7 @@ import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.Deadline;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.SignalHandler;
+import dev.keel.client.KeelClient;
 import dev.keel.common.Bytes;
 import dev.keel.common.Done;
 import dev.keel.gateway.json.Json;
@@ -51,6 +52,12 @@ public final class DevCommand implements Runnable {
           "Broker i, from 0, has PORT+2i, PORT+2i+1 for HTTP, PORT+2i+100 for gRPC, and PORT+2i+101 for Kafka. Default: ${DEFAULT-VALUE}.")
   int port = ServerOption.DEV_PORT;
 
+  @Option(
+      names = "--demo",
+      description =
+          "Publish and consume invented vessel traffic, whose ranges split and merge in the console.")
+  boolean demo;
+
   @Override
   public void run() {
     ArgumentConverters.require(
@@ -74,12 +81,31 @@ public final class DevCommand implements Runnable {
         new DevClusterStartup(layout, brokers, interrupt).complete();
         var file = new ClusterFile(brokers.stream().map(BrokerProcess::entry).toList());
         locked.replace(ClusterFile.NAME, Bytes.utf8(Json.print(file) + "\n"));
-        System.out.print(DevClusterBanner.to(layout, file));
         brokers.forEach(broker -> reportExit(broker, interrupt));
-        interrupt.join();
+        String banner = DevClusterBanner.to(layout, file, demo);
+        if (demo) {
+          runDemo(layout, banner, interrupt);
+        } else {
+          System.out.print(banner);
+          interrupt.join();
+        }
       } finally {
         stop(brokers);
       }
+    }
+  }
+
+  /** The banner links to a topic, so it waits until the topic exists. */
+  private static void runDemo(
+      DevClusterLayout layout, String banner, CompletableFuture<Done> interrupt) {
+    KeelClient client = KeelClient.connect(layout.servers());
+    try {
+      DemoTraffic traffic = new DemoTraffic(client);
+      System.out.print(banner);
+      traffic.publishUntil(interrupt);
+    } finally {
+      // Ctrl-C has reached the brokers too, so the members may be unable to leave their groups.
+      Deadline.after(GRACE).await(client.shutDown()::isDone);
     }
   }
 

@@ -1,0 +1,160 @@
+package dev.keel.lab.cluster.process.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
+import dev.keel.lab.cluster.process.fixture.HttpScript;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/**
+ * The console in a real browser, on the cluster of {@code keel dev --demo}. Screenshots go to
+ * {@code lab/target/screenshots}.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsoleIT {
+  private static final String FIRST_COLUMN = "tbody td:first-child";
+
+  private static final DevClusterFixture CLUSTER = DevClusterFixture.startDemo();
+  private static final Browser BROWSER = new Browser(CLUSTER.sandbox());
+  private static final String ORIGIN = "http://" + CLUSTER.brokers().getFirst().http();
+
+  private final HttpScript httpScript = new HttpScript(CLUSTER.brokers());
+
+  @AfterAll
+  static void close() {
+    try (CLUSTER) {
+      BROWSER.close();
+    }
+  }
+
+  @Test
+  @Order(1)
+  void aBrokersAddressOpensTheOverviewWhichLoadsNothingFromElsewhere() {
+    BROWSER.open(ORIGIN);
+
+    BROWSER.awaitText(".notice", "The cluster is healthy");
+    assertThat(BROWSER.texts(".broker-row strong"))
+        .containsExactly("broker-0", "broker-1", "broker-2");
+    assertThat(BROWSER.texts(".ring g")).hasSize(64);
+    BROWSER.awaitText(FIRST_COLUMN, "vessel-positions");
+    BROWSER.awaitText(FIRST_COLUMN, "port-fees");
+    BROWSER.saveScreenshot("overview");
+    assertThat(
+            BROWSER.run(
+                "return [...new Set(performance.getEntriesByType('resource').map(e => new URL(e.name).origin))]"))
+        .isEqualTo(List.of(ORIGIN));
+    assertThat(scriptErrors()).isEmpty();
+  }
+
+  @Test
+  @Order(2)
+  void theTailShowsMarkupAsText() {
+    String records = "POST " + httpScript.topic("markup", 1) + "/records";
+    String markup = "<img src=x onerror=alert(1)><script>alert(2)</script>";
+    BROWSER.open(ORIGIN + "/console/#/topics/markup?tab=records");
+    BROWSER.awaitText("main .badge", "Live");
+
+    var record = Map.of("key", "<b>key</b>", "value", markup, "headers", Map.of(markup, markup));
+    httpScript.ask(records, Map.of("records", List.of(record))).ok();
+    BROWSER.click("<b>key</b>");
+    BROWSER.awaitText("main .badge", "Paused");
+
+    assertThat(BROWSER.texts(".record[open] .value")).containsExactly(markup);
+    assertThat(BROWSER.texts(".record dt")).contains("Header " + markup);
+    assertThat(BROWSER.texts("main img, main script, main b")).isEmpty();
+
+    httpScript
+        .ask(records, Map.of("records", List.of(Map.of("key", "k", "valueBase64", "/wA="))))
+        .ok();
+    BROWSER.click("Earliest");
+    BROWSER.await(".record .value", List.of(markup, "base64/wA=")::equals);
+    BROWSER.saveScreenshot("records");
+    assertThat(scriptErrors()).isEmpty();
+    assertThat(
+            BROWSER.run("try { document.body.innerHTML = '<i>' } catch (e) { return e.message }"))
+        .asString()
+        .contains("TrustedHTML");
+    assertThat(scriptErrors()).isNotEmpty();
+  }
+
+  @Test
+  @Order(3)
+  void topicsAreSearchedAndPaged() {
+    List<String> names = IntStream.range(100, 160).mapToObj(i -> "fleet-" + i).toList();
+    names.stream()
+        .map(name -> httpScript.begin("PUT /v1/topics/" + name, ""))
+        .toList()
+        .forEach(answer -> answer.join().ok());
+    BROWSER.open(ORIGIN + "/console/#/topics");
+
+    BROWSER.search("FLEET");
+    BROWSER.await(FIRST_COLUMN, names.subList(0, 50)::equals);
+    BROWSER.click("Next");
+    BROWSER.await(FIRST_COLUMN, names.subList(50, 60)::equals);
+    BROWSER.awaitText(".pager", "60 of 60");
+    BROWSER.click("Previous");
+    BROWSER.await(FIRST_COLUMN, names.subList(0, 50)::equals);
+    assertThat(scriptErrors()).isEmpty();
+  }
+
+  @Test
+  @Order(4)
+  void aGroupShowsItsMembersAndCoordinator() {
+    BROWSER.open(ORIGIN + "/console/#/topics/port-calls?tab=groups");
+    assertThat(BROWSER.await(FIRST_COLUMN, groups -> groups.size() >= 2))
+        .containsExactlyInAnyOrder("port-fees", "maintenance");
+
+    BROWSER.click("port-fees");
+    BROWSER.await(".share a", Collections.nCopies(3, "port-calls")::equals);
+    BROWSER.await(
+        ".stat .value",
+        values ->
+            values.contains(
+                httpScript.ask("GET /v1/groups/port-fees").ok().get("coordinator").asText()));
+    BROWSER.saveScreenshot("group");
+    assertThat(scriptErrors()).isEmpty();
+  }
+
+  @Test
+  @Order(5)
+  void theDemosLinkShowsARangeSplit() {
+    String link = ORIGIN + "/console/#/topics/vessel-positions";
+    assertThat(CLUSTER.dev().printed()).contains(link);
+    BROWSER.open(link);
+
+    BROWSER.await("[role=img] .split", markers -> !markers.isEmpty());
+    BROWSER.await(".cells rect[fill]", cells -> !cells.isEmpty());
+    BROWSER.await(FIRST_COLUMN, ranges -> ranges.size() > 1);
+    BROWSER.saveScreenshot("key-space");
+    assertThat(scriptErrors()).isEmpty();
+  }
+
+  @Test
+  @Order(6)
+  void aKilledBrokerIsShownAndSoIsTheLossOfTheConsolesOwn() {
+    CLUSTER.kill(2);
+    BROWSER.open(ORIGIN + "/console/#/");
+    BROWSER.awaitText(".notice", "Brokers that are down: broker-2");
+    BROWSER.awaitText(".zone h3", "2 of 3 up");
+    BROWSER.saveScreenshot("broker-down");
+
+    CLUSTER.kill(0);
+    BROWSER.awaitText("[role=alert]", "does not answer");
+    assertThat(scriptErrors()).isEmpty();
+  }
+
+  /** A busy cluster may refuse a request, which the console retries. */
+  private static List<String> scriptErrors() {
+    return BROWSER.takeErrors().stream()
+        .filter(error -> !error.startsWith(ORIGIN + "/v1/"))
+        .toList();
+  }
+}
