@@ -89,6 +89,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The gRPC API](grpc-api.md): callers keep the state, deliveries are pulled, and a stream reads ahead.
 - [Class data sharing](classes-archived-at-build.md): classes are archived at build time, for a quick start.
 - [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.
+- [The console](console.md): static files on the HTTP API, with history from the time index and searches that each vnode answers.
 - [Logs and metrics](logs-and-metrics.md): state is read when scraped, lag is sampled, and an operator's trial.
 
 ## Performance

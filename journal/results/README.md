@@ -36,6 +36,10 @@ A file without `drain` rows is of a run that was stopped early, before its deliv
 
 `window-growth.txt` has the twentyfold story of `OverloadTest` on eight seeds, for three divisors of the window's growth after a response of 250 ms or more. [The journal](../overload.md#a-window-that-never-settled) reads it.
 
+## The console
+
+`console.txt` has a line for each step of a visit in headless Chromium: to three real brokers, three times, and to 400 simulated ones. [The entry](../console.md#at-the-customers-counts) says how they were set up.
+
 ## The cost of the safety fixes
 
 `cost-of-the-safety-fixes.jsonl` has the main figures of each run of `bin/keel-lab bench workloads/WORKLOAD.json --seed SEED --time-factor 0.5 --json`, to two decimals, in the order run, with none discarded.

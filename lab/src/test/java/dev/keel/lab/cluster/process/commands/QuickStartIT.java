@@ -18,12 +18,12 @@ class QuickStartIT {
   private static final Path HOME = Path.of(System.getProperty("keel.home"));
   private static final Pattern SHELL_BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
 
-  @AutoClose private final DevClusterFixture cluster = DevClusterFixture.start();
+  @AutoClose private final DevClusterFixture cluster = DevClusterFixture.startDemo();
 
   @Test
   void theGroupCarriesOnAcrossTheSplitAndThenWithoutABroker() throws IOException {
     List<String> terminals = shellBlocksOf(Files.readString(HOME.resolve("README.md")));
-    assertThat(terminals.getFirst()).isEqualTo("bin/keel dev\n");
+    assertThat(terminals.getFirst()).matches("bin/keel dev --demo +#.*\nbin/test +#.*\n");
 
     follow(terminals.get(1), cluster.brokers().get(0));
     cluster.kill(0);
