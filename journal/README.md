@@ -71,6 +71,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [One failure detector](failure-detector.md): the collapse at 400 brokers, and watchers in place of broadcasts.
 - [Routes and suspicion](routes-and-suspicion.md): one route for each vnode, and suspicion by connection.
+- [How a waiting reader learns of a silent broker](waiting-readers.md): watchers against keep-alives and pings, at 12 and 400 brokers.
 - [Zones, load and drains](zones-load-and-drains.md): fixed copysets, writers that shed load, and removal of a running broker.
 - [Relaying](relaying-around-a-broken-link.md): a call goes through a replica when the leader cannot be reached directly.
 - [Minority detection](counting-the-reachable.md): a broker pings the whole roster only when in doubt.

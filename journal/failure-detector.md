@@ -32,7 +32,7 @@ Simulated brokers have no collector, compiler or kernel buffers, and simulated c
 |---|---|
 | Keep the broadcast, and limit its rate | Not built. The cost of one suspicion would still grow with the cluster, and so does their number |
 | Drop the broadcast, and let each connection time out alone | Tried on real machines before this work, as a probe. It carried the load, but a pause stalled readers for 3.6 to 5.6 s |
-| Each waiting reader pings its broker, or is sent keep-alives | **Not built**, so the choice rests on arithmetic. 80,000 members that must notice within a second need over 400 packets a second of each broker for every connection that each keeps, idle or not |
+| Each waiting reader pings its broker, or is sent keep-alives | Both were built later, and [lost](waiting-readers.md) on the stall at a pause and on idle traffic |
 | **Two watchers for each broker, and subscriptions to them** | Chosen (caaa9d57). The watchers ping their writer anyway. A report costs one frame for each process that uses the suspect |
 
 The new detector took 1,265 lines of the system away and added 900. That is less of a saving than was hoped. `TenfoldClusterTest` holds the cost of a suspicion, and the idle traffic, at 400 brokers within twice those at 40.
@@ -75,10 +75,10 @@ Profiles of `keel-lab scale --brokers 1000` found work in every broker that grew
 
 | Work | How often | Share of the samples |
 |---|---|---|
-| A scan of all members, for a former disk of the sender | each gossip message | 37% while the cluster forms |
-| A new table of all brokers' liveness, and an update of every vnode's route | each leader hint, and each broker's new incarnation | 29% while members join |
-| A count of the living, and a search for brokers that are not known to be up | five times and once a second, even when idle | under 6% |
-| A map of all leaders | each route that a client asks for | 2% while members join |
+| A scan of all members, for a former disk of the sender | each gossip message | 35% while the cluster forms |
+| A new table of all brokers' liveness, and an update of every vnode's route | each leader hint, and each broker's new incarnation | 25% while members join |
+| A count of the living, and a search for brokers that are not known to be up | five times and once a second, even when idle | part of the 5% to 13% of each round of gossip |
+| A map of all leaders | each route that a client asks for | over 2% while members join |
 
 Under steady load the simulator's own event queue took 25%, and was rewritten (6d1bc3a3). The rest of that profile is flat, so the time still follows the number of frames.
 A change in one broker's condition still makes every broker build a new table, once in a turn.

@@ -21,3 +21,28 @@ The 32-core machine had a load average of 42 to 69 from other work, and the run 
 | Longest stall | 566 ms |
 | Busiest broker over the mean, 70 to 80 s after growing | 1.16 in records, 1.33 in groups |
 | Removing six at once | 7 s |
+
+That run was by hand, and split no vnode. `keel-lab resize workloads/resize.json` now does it all, with 64 vnodes, no zones, 600 topics, 1,800 groups and 6,000 events a second. It also restarts one broker.
+These are all its runs, in order, at drafts of 2618eae8 ([raw](results/grow-and-drain/resize.txt)). Other work had overloaded the 32-core machine, and the first two were limited by their generators.
+
+| | Goal | First | Second | Third |
+|---|---|---|---|---|
+| Load average, at the start and the end | | 47, 108 | 113, 88 | 39, 116 |
+| Violations; undelivered | 0 | 0 | 0 | 0 |
+| Longest stall | 2,000 ms | **3,827** | **5,547** | 1,549 |
+| Busiest broker over the mean after two minutes, in traffic and in groups | 1.5 | 1.16, 1.34 | 1.29, 1.17 | 1.12, 1.25 |
+| Both were first within 1.5 after | 120 s | 30 to 43 s | 76 s | 34 s |
+| A restarted broker leads its share again, after gossip has it up | 5 s after catching up | **9.5 s** | 4.8 s | 4.3 s |
+| It has two thirds of the mean traffic, after its start | the same | **over 35 s** | **20 s** | **25 s** |
+| Doubling the vnodes | | 8.7 s | 5.2 s | 5.2 s |
+| Removing six at once | | 14 s | 10 s | 11 s |
+
+In the second run, every wait of over 2 s came within half a minute of starting six JVMs. A lack of CPU time is the likely cause, but no run on an idle machine has shown that.
+
+**A returning broker gets its leaderships back within 5 s, but not its write load.** `LoadPlacementTest` shows the first, counted from the broker's start. Writers shed load only after 15 s of imbalance,
+so that a burst moves nothing. Moving them back at once would roll every segment a second time at each restart, and was not built.
+
+## Initial leaders
+
+The first map gave leaderships to every third broker of the circle, and with three zones those are all in one. So with up to a third as many vnodes as brokers, one zone led them all.
+The vnodes that are left over after each broker has had its turn now have their leaders spread over the zones (3e548e04). Later balancing still counts only each broker's leaderships.

@@ -6,6 +6,8 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | File | What ran |
 |---|---|
 | `simulate.jsonl`, `chaos.jsonl` | The totals of `simulate --runs 1120` from each of 18 first seeds at 2b4c0f43, and of `chaos --brokers 5 --seconds 600` at 83427df0 |
+| `stalls-at-27925628.jsonl` | `bench --time-factor 0.5` on an otherwise idle virtual machine of 32 AMD EPYC cores. The host withheld 87 s of CPU time from seed 3, and under 10 s from the others |
+| `grow-and-drain/resize.txt` | Three runs of [`keel-lab resize`](../zones-load-and-drains.md#6-to-12-to-6-brokers), on an overloaded machine |
 | `age.jsonl` | [`keel-lab age`](../storage-after-a-year.md) at 6b6d0d9d, one line for each age, on a busy machine |
 | `compression.csv` | [`CompressionCosts.java`](../compression/CompressionCosts.java), on a busy machine |
 | `bytes-written.txt` | [A quarter of `tidewater-one-machine`](../bytes-written.md), with a counter on each write |
@@ -26,6 +28,9 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `100-faults` | 78 a machine paused for 8 s; 99 six machines' brokers killed, and 119 started again; 154 six machines cut off for 10 s |
 | `400-first-faults` | 73 a machine paused; 92 25 machines cut off for 10 s; 125 100 brokers killed |
 | `400-second-faults` | 74 one broker killed; 95 a machine paused; 114 100 brokers killed, and 135 started again; 182 25 machines cut off for 10 s |
+
+`scale/waiting-readers.csv` sums up the runs of [three designs](../waiting-readers.md), at drafts of 7cf41209 (`--rate 0 --seconds 0 --recovery 36`) and of a7b83757 (`--disturbance PAUSE --seconds 4 --recovery 2`).
+Its frames, cores and connections are of the last 4 s before the pause, or before the end.
 
 In the files that have no `offered` column, "overload" is what is now `COSTLY_PACKETS`.
 `scale/simulated-400-*.csv` are runs of `keel-lab scale --topics 10 --rate 37.5`, [before and after](../failure-detector.md) the new failure detector. `scale/simulated-1000-*.csv` have `--brokers 1000 --topics 5 --rate 75`, at 9df3b8a7.
