@@ -24,3 +24,19 @@ The author ran it from a script, so it does not show that a newcomer could follo
 
 In the second run the lag alert was still pending at three minutes behind, where in the first it had fired. The group's coordinator had moved, and a move leaves a gap in the series, which restarts an alert's wait.
 That cause was not confirmed, but the rule now looks back a minute, to bridge such a gap.
+
+## A second trial, from the documents alone
+
+Somebody who had not read the code unpacked the tarball of 20eda643, and ran three brokers and Prometheus. A killed broker and a full disk showed in `cluster status`, the logs and the alerts. These got in the way:
+
+| What | Now |
+|---|---|
+| A stalled consumer showed in no command, unless one knew its group. Its alert takes over three minutes | `keel group lag`, and advice in `group describe` |
+| A rolling restart had no exit status to wait on | `cluster status --wait` |
+| A full broker's state read `up`, a dead follower looked like any other, and a minority counted 0 topics | They read `up, full`, `b (down)` and `unknown` |
+| A broker with no cluster logged nothing, and a full one did not say how much space it needs | Each says so |
+| With `/tmp` read-only or `noexec`, a broker died with a stack trace from zstd | One sentence names the setting |
+| Ten links led to files that the tarball lacked, `keel.proto` among them | It holds the clients and `keel.proto`, and `ReleaseIT` follows every link |
+| `cluster status` could mix two sides of a partition | [Mended](bugs.md) |
+
+**Readiness is the broker's own state.** It used to mean that every vnode had a leader. That cost a request to each vnode for each probe, and one leaderless vnode would have taken every broker out of its load balancer.
