@@ -4,8 +4,13 @@ import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.GroupStatus;
+import dev.keel.client.internal.admin.SearchPage;
 import dev.keel.gateway.json.GroupJson;
+import dev.keel.gateway.json.GroupSearchJson;
 import dev.keel.protocol.group.GroupName;
+import dev.keel.protocol.search.GroupHit;
+import dev.keel.protocol.search.SearchQuery;
+import dev.keel.protocol.search.SortKey;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -18,6 +23,8 @@ import picocli.CommandLine.Parameters;
     description = "List, describe and delete consumer groups.",
     footer = "  keel group describe billing")
 public final class GroupCommands {
+  private static final int LAGGING_GROUPS_SHOWN = 20;
+
   @Mixin ServerOption server;
   @Mixin ResultPrinter output;
 
@@ -25,6 +32,13 @@ public final class GroupCommands {
   void list() {
     List<String> names = server.ask(ClusterAdmin::listGroups);
     output.print(Map.of("groups", names), String.join("\n", names));
+  }
+
+  @Command(description = "Show the groups that lag most.", footer = "  keel group lag")
+  void lag() {
+    var query = new SearchQuery("", SortKey.FIRST, LAGGING_GROUPS_SHOWN);
+    SearchPage<GroupHit> page = server.ask(admin -> admin.search().groups(query, null));
+    output.print(GroupSearchJson.of(page, query), StatusReports.lag(page));
   }
 
   @Command(

@@ -9,6 +9,7 @@ import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.TextTable;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.client.internal.admin.GroupStatus;
+import dev.keel.client.internal.admin.SearchPage;
 import dev.keel.common.TopicSettings;
 import dev.keel.gateway.json.ClusterJson;
 import dev.keel.gateway.json.ClusterProblem;
@@ -23,12 +24,14 @@ import dev.keel.protocol.group.GroupDescription;
 import dev.keel.protocol.group.Member;
 import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
+import dev.keel.protocol.search.GroupHit;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.Lag;
 import dev.keel.protocol.topic.OfflineRange;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.VnodeStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -209,6 +212,35 @@ final class StatusReports {
       return facts + "\n" + members;
     }
     return facts + (lag.records() == 0 ? "" : "\n" + problems(List.of(NO_MEMBERS)));
+  }
+
+  static String lag(SearchPage<GroupHit> page) {
+    TextTable groups = new TextTable().row("GROUP", "LAG", "RECORDS", "MEMBERS", "COORDINATOR");
+    for (GroupHit group : page.hits()) {
+      GroupHit.SampledLag lag = group.lag();
+      groups.row(
+          group.name(),
+          lag == null ? "unknown" : HumanUnit.MILLIS.format(lag.value().millis()),
+          lag == null ? "unknown" : lag.value().records(),
+          group.members(),
+          group.coordinator());
+    }
+    List<ClusterProblem> gaps = new ArrayList<>();
+    if (page.unsampled() > 0) {
+      gaps.add(
+          new ClusterProblem(
+              "Groups whose lag has not been measured yet: " + page.unsampled() + ".",
+              "Run this again: each run measures some more."));
+    }
+    if (page.unavailableVnodes() > 0) {
+      gaps.add(
+          new ClusterProblem(
+              "Vnodes that did not answer, so that their groups are missing: "
+                  + page.unavailableVnodes()
+                  + ".",
+              "See keel cluster status."));
+    }
+    return groups + (gaps.isEmpty() ? "" : "\n" + problems(gaps));
   }
 
   private static String replica(DiskId disk, ClusterView view) {

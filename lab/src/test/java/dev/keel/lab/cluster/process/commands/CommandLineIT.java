@@ -16,6 +16,7 @@ import dev.keel.protocol.cluster.VersionRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,12 @@ class CommandLineIT {
     assertThat(keel("group describe team").stdout())
         .containsPattern("Lag +6 records")
         .contains("! The group has records to read, and no members.");
+    Pattern sampled = Pattern.compile("team +\\S+ +6 +0 +broker-");
+    assertThat(
+            Deadline.after(TestProcess.PATIENCE)
+                .await(() -> sampled.matcher(keel("group lag").stdout()).find()))
+        .as("group lag shows the group's six records")
+        .isTrue();
     assertThat(keel("consume shared --group team --max 6").lines()).isEqualTo(sent.subList(4, 10));
 
     assertThat(keel("group delete team").lines()).containsExactly("Deleted group team.");
