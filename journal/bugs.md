@@ -168,3 +168,4 @@
 | A redirect to the child of a split vnode made a client doubt the parent's leader, and wait 250 ms for a later term, at each retry until it had the new ring. | In the stories, the new ring came before the first retry. Seed 304 had slower links. | Such a redirect leaves the parent's route as it is. | `VnodeSplitTest` |
 | Joins to an existing group grew its vnode's state on a full disk, until no topic could be deleted. | It was a known limit. The stories made new groups, whose members left at once. | A group may return to its size, but not grow. | `FullDiskClusterTest` |
 | Under overload the producers' windows overshot again and again, which caused refusals and failovers of live writers. | `OverloadTest` found it, and was changed to pass. | [The window grows slowly once responses are slow](overload.md#a-window-that-never-settled). | `OverloadTest` |
+| On two cores, `keel consume` did not leave its group when it was interrupted during a blocked write: the write held the common pool's only thread, which its timeout needed. | The tests had never run on two cores. | The write has a thread of its own. | `CommandLineIT.aMemberThatIsStuckInAWriteStillLeavesWhenInterrupted` |

@@ -16,6 +16,8 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** Writes records to standard output, and unlike {@code System.out} knows whether it has. */
@@ -25,6 +27,11 @@ final class RecordPrinter {
 
   private final OutputStream out =
       new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+
+  /** On two cores the common pool has one thread, and a blocked write would hold up its timeout. */
+  private final Executor writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("keel-stdout").daemon().factory());
+
   private final boolean json;
   private final CompletableFuture<Void> writeTimedOut;
 
@@ -42,7 +49,7 @@ final class RecordPrinter {
    * it has stopped reading and this process is interrupted.
    */
   boolean print(List<ReadRecord> records) {
-    var writing = CompletableFuture.supplyAsync(() -> writeAll(records));
+    var writing = CompletableFuture.supplyAsync(() -> writeAll(records), writer);
     CompletableFuture.anyOf(writing, writeTimedOut).join();
     return writing.getNow(false);
   }

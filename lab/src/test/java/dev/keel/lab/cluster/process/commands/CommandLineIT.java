@@ -141,6 +141,7 @@ class CommandLineIT {
         shell(
             """
             mkfifo pipe; exec 3<>pipe
+            export KEEL_JAVA_OPTS=-XX:ActiveProcessorCount=2 # The common pool then has one thread.
             "$0" consume stuck --group stuck --server %s >pipe &
             read -n 1 -u 3; kill -s INT $!; wait $!
             """
