@@ -12,6 +12,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `compression.csv` | [`CompressionCosts.java`](../compression/CompressionCosts.java), on a busy machine |
 | `bytes-written.txt` | [A quarter of `tidewater-one-machine`](../bytes-written.md), with a counter on each write |
 | `baseline.csv` | [The baseline](../the-baseline.md): one row of scores for each `bench` run of Keel at 4871260 and of Kafka |
+| `test-times.txt` | [`bin/test`](../test-time.md) on 32 cores, on 2, and twice on JDK 21 |
 | `operator-trial.txt` | [An operator's trial](../logs-and-metrics.md#a-trial-as-an-operator): alerts, status and the brokers' merged logs, on a busy machine |
 | `overload-scenarios-before.txt`, `overload-scenarios-after.txt` | [Three overloaded scenarios](../overload.md#the-race-for-room), each held fixed while the seed varied. That was done by replacing the `Simulation`'s scenario, so the replay commands in them give other runs |
 | `stalling-minority.txt` | [`MajoritySamplerTest`](../counting-the-reachable.md), with 400 seeds in place of 25 |
