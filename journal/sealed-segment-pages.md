@@ -48,3 +48,17 @@ The benchmark still rolls every topic hourly, which is half of its segments. A l
 - The journal holds the pages, so a start reads them. It rewrites them once each time that it has advanced by at least twice their size.
 - A new leader counts its segments, 8,192 in a turn, before it answers a request for status.
 - A vnode's split writes the child's pages to the journal in one turn.
+
+## A year of quiet topics
+
+`QuietYearBenchmark` gives three simulated brokers 20,000 topics, a record a day in each, and a new producer id each week. After 365 days it restarts them all and reads 20 topics back whole.
+One JVM holds all three brokers, their simulated disks and the client ([raw](results/quiet-year.csv)).
+
+| Day | Heap, MiB | Of which the disks, at least | The rest |
+|---|---|---|---|
+| 1 | 184 | 10 | 174 |
+| 100 | 922 | 596 | 326 |
+| 365 | 1,861 | 1,375 | 486 |
+
+So all three fit in one broker's default heap of 4 GiB, and the sampled topic sealed no segment. The rest grows with the producers that have gone, of which a range remembers 64 before it is rolled.
+It was 872 MiB while each copy kept a hash table of them.

@@ -48,18 +48,25 @@ The same run showed that a copy with 256 gaps copied them all at each further ga
 
 ## Numbers
 
-`keel-lab age --days 1,40,120,240,365` at 6b6d0d9d, one run, on a 32-core machine whose load average was over 20, so times are only indicative ([raw](results/age.jsonl), [plot](../docs/aging.svg)).
+`keel-lab age --days 1,40,120,365` at a0dc9cec, one run, on an idle 32-core machine ([raw](results/age.jsonl), [plot](../docs/aging.svg)). No record was refused, and no read was wrong.
 
-| Days | Sorted files | Copies | Heap, MiB | Longest turn, ms | Restart, s | Slowest cold read, ms | Open files | Deleting half: s, checkpoints, refusals |
-|---|---|---|---|---|---|---|---|---|
-| 1 | 1,149 | 5,760 | 7 | 34 | 1.1 | 47 | 36 | 14, 9, 0 |
-| 40 | 6,024 | 230,400 | 20 | 47 | 2.4 | 108 | 36 | 18, 13, 0 |
-| 365 | 46,649 | 2,102,400 | 113 | 22 | 2.3 | 63 | 38 | 107, 129, 0 |
+| Days | Sorted files | Copies | Vnode's segments | Heap, MiB: broker, storage alone | Longest turn, ms: elapsed, CPU | Restart, s | Slowest cold read, ms | Open files | Deleting half, s: metadata, files |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 1,149 | 5,760 | 11,232 | 15, 8 | 30, 14 | 1.8 | 42 | 37 | 2, 11 |
+| 40 | 6,024 | 230,400 | 449,280 | 28, 10 | 33, 31 | 3.1 | 43 | 37 | 3, 20 |
+| 120 | 16,024 | 691,200 | 1,347,840 | 57, 11 | **70**, 28 | 5.4 | 91 | 38 | 8, 32 |
+| 365 | 46,649 | 2,102,400 | 4,099,680 | 130, 13 | **95**, 28 | 8.2 | 109 | 38 | 16, 92 |
+
+**The longest turn misses 50 ms at 120 and 365 days.** Its thread ran for at most 28 ms of it. On a machine with a load average of over 100, a run at 365 days had a turn of 360 ms, a restart of 11 s and a cold read of 417 ms.
 
 ## Limits
 
-- **Memory and the restart are still linear in age**, at about 50 bytes a copy, and so is the checkpoint's list of files. The journal's scrub lists the directory once a minute.
-- The tool measures the storage engine alone, and the turns of its data loop. The compaction thread blocks on the disk by design.
+- **The heap is still linear in age.** A replica of a vnode holds [its pages](sealed-segment-pages.md#what-still-grows), about 110 MiB a year. The storage engine adds about 5 MiB a year, mostly its list of sorted files.
+- **So is the restart**, which reads those pages from the journal and verifies every catalog file. The checkpoint lists every sorted file, and the journal's scrub lists the directory once a minute.
+- **The data loop reads catalog blocks itself** in three cases: for the copies in a damaged region; for the first append to a segment that is older than an archived one of its topic; and for a row that has
+  left the cache since it was loaded. A look-up reads one block of each file, and a year adds about eight files.
+- A copy's 256 gaps take 8 KiB in each catalog, and are in every checkpoint. So 20,000 quiet copies beside a busy topic would take over 300 MiB. That was worked out, and not run.
+- The tool's vnode names three disks and has no splits, so its pages are a little smaller than Tidewater's, and its expiry reads no records. The compaction thread blocks on the disk by design.
 - The tool's number of files is worked out from the policy, which `AgingTest` checks at a small scale. Its files have small indexes, so real ones take longer to count and to delete.
   Their blocks were not in the page cache, but the directory, the checkpoint and the catalog files were.
 - A segment that is never rolled, and has over 256 gaps, may have a few hundred files searched for one read after a year.

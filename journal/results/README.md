@@ -8,7 +8,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `simulate.jsonl`, `chaos.jsonl` | The totals of `simulate --runs 1120` from each of 18 first seeds at 2b4c0f43, and of `chaos --brokers 5 --seconds 600` at 83427df0 |
 | `stalls-at-27925628.jsonl` | `bench --time-factor 0.5` on an otherwise idle virtual machine of 32 AMD EPYC cores. The host withheld 87 s of CPU time from seed 3, and under 10 s from the others |
 | `grow-and-drain/resize.txt` | Three runs of [`keel-lab resize`](../zones-load-and-drains.md#6-to-12-to-6-brokers), on an overloaded machine |
-| `age.jsonl` | [`keel-lab age`](../storage-after-a-year.md) at 6b6d0d9d, one line for each age, on a busy machine |
+| `age.jsonl` | [`keel-lab age`](../storage-after-a-year.md) at a0dc9cec, one line for each age, on an idle machine |
 | `compression.csv` | [`CompressionCosts.java`](../compression/CompressionCosts.java), on a busy machine |
 | `bytes-written.txt` | [A quarter of `tidewater-one-machine`](../bytes-written.md), with a counter on each write |
 | `baseline.csv` | [The baseline](../the-baseline.md): one row of scores for each `bench` run of Keel at 4871260 and of Kafka |
@@ -61,4 +61,6 @@ The host's own count of the seconds that the virtual CPUs waited, in the same or
 
 `client-throughput.txt` has six runs of `bin/client-throughput`, in the order run and with none discarded, on an otherwise idle virtual machine of 32 AMD EPYC cores, with JDK 25,
 Node.js 20.20 and Python 3.11. Its two commits have the same brokers and clients. `kafka-listener/without-linger.txt` says how it was made.
-| `age-before.txt` | [`keel-lab age`](../storage-after-a-year.md#a-whole-broker) before catalog rows moved to disk, and before expiry was paced, on a busy machine |
+| `age-before.txt` | [`keel-lab age`](../storage-after-a-year.md#a-whole-broker) before catalog rows moved to disk, and before expiry was paced; and one run after both. All on a busy machine |
+| `quiet-year.csv` | [`QuietYearBenchmark`](../sealed-segment-pages.md#a-year-of-quiet-topics), with the changes of dbb25673 to e7da4e35, and at 20eda643 |
+| `rolling-upgrade.txt` | [`RollingUpgradeIT`](../feature-level.md#on-real-processes), every run, on a busy machine |
