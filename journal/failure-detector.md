@@ -87,6 +87,20 @@ A change in one broker's condition still makes every broker build a new table, o
 That was 640,000 to 986,000 dials in one second. After a zone's loss, deliveries fell to a thousandth for the two seconds that were simulated ([raw](results/scale/simulated-1000-zone-loss-with-audit.csv)).
 Now an empty disk is not audited, and each page of an audit waits a random time that grows with the ring.
 
+## An overload that batching cannot absorb
+
+The first overload made each packet so costly that brokers would have needed two cores. **It was no overload**: more frames shared each packet, and deliveries kept pace with the records sent. It remains as `COSTLY_PACKETS`.
+
+`OVERLOAD` now sends ten times the usual rate, and `--disk-speed` sets what brokers can carry. With disks of 1 MB a second, records of 2 KB and five topics for each broker, 21 brokers kept up with 16 records a second
+in each topic, though with a standing backlog, and not with 20. So the usual rate is 3.25, and the overload 32.5. Even a perfect cluster would need 12.5 s to clear that backlog.
+
+At 400 brokers, nine tenths of the backlog had gone after 12 s, and all of it after 21 s. No member lost its session. During the overload, deliveries fell to little over half of the capacity, and there were 4,000 dials a second.
+The likely cause of the first is that these new brokers were still preallocating journal files, since the 21 brokers delivered as little in their first 12 s. Neither was looked into.
+Waits rose again, to 2.5 s, in the run's last seconds, and so its final check failed. They were late and not lost: the same run, with 7 s in place of 2 for the last deliveries, got them all ([raw](results/scale/slow-disks-400-overload-longer-drain.csv)).
+
+The write buffer is scaled with the disk, to one second of its writes, as the default is for a disk of 128 MB a second. A first trial left it at 16 MiB, with a disk of 0.5 MB a second and over four times the capacity.
+**That cluster had not recovered 20 s later.** Nothing bounds the time for which a disk's queue may last, only its bytes.
+
 ## Wrong guesses
 
 - That a pass in the simulator would carry over. Two of the four problems above came from hundreds of clients sharing one process, which it does not model.

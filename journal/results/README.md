@@ -36,6 +36,8 @@ Its frames, cores and connections are of the last 4 s before the pause, or befor
 In the files that have no `offered` column, "overload" is what is now `COSTLY_PACKETS`.
 `scale/simulated-400-*.csv` are runs of `keel-lab scale --topics 10 --rate 37.5`, [before and after](../failure-detector.md) the new failure detector. `scale/simulated-1000-*.csv` have `--brokers 1000 --topics 5 --rate 75`, at 9df3b8a7.
 `simulated-1000-zone-loss-with-audit.csv` is the same at 27925628, and `simulated-1000-profiles.txt` has profiles.
+`checked-1000-*.csv` have `--brokers 1000 --topics 5 --rate 15`, and `slow-disks-*.csv` have `--topics 5 --per-client 2 --padding 2100 --disk-speed 1000000`, both at a draft of a7b83757 that lacked the commits since 1a224ac7.
+The exception is `slow-disks-21-large-buffer.csv`, with `--rate 15 --padding 500 --disk-speed 500000` at a draft of 27925628.
 A file without `drain` rows is of a run that was stopped early, before its deliveries were checked.
 
 ## The producer's window
