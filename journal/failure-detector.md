@@ -96,7 +96,7 @@ in each topic, though with a standing backlog, and not with 20. So the usual rat
 
 At 400 brokers, nine tenths of the backlog had gone after 12 s, and all of it after 21 s. No member lost its session. During the overload, deliveries fell to little over half of the capacity, and there were 4,000 dials a second.
 The likely cause of the first is that these new brokers were still preallocating journal files, since the 21 brokers delivered as little in their first 12 s. Neither was looked into.
-Waits rose again, to 2.5 s, in the run's last seconds, and so its final check failed. They were late and not lost: the same run, with 7 s in place of 2 for the last deliveries, got them all ([raw](results/scale/slow-disks-400-overload-longer-drain.csv)).
+Waits rose again, to 2.5 s, in the run's last seconds, and so its final check failed. They were late and not lost: the same run, with 7 s in place of 2 for the last deliveries, got them all, the last after 6.5 s ([raw](results/scale/slow-disks-400-overload-longer-drain.csv)).
 
 The write buffer is scaled with the disk, to one second of its writes, as the default is for a disk of 128 MB a second. A first trial left it at 16 MiB, with a disk of 0.5 MB a second and over four times the capacity.
 **That cluster had not recovered 20 s later.** Nothing bounds the time for which a disk's queue may last, only its bytes.
