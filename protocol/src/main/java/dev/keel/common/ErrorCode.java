@@ -61,6 +61,12 @@ public enum ErrorCode {
   /** The brokers that would store the record have no free space. Libraries keep trying. */
   @Tag(20)
   DISK_FULL,
+  /** The caller gave no access token, or one that is wrong or has been revoked. */
+  @Tag(21)
+  UNAUTHENTICATED,
+  /** The caller's access token lacks a right that the operation needs. */
+  @Tag(22)
+  FORBIDDEN,
   /**
    * The other end is of another version: it does not know the request, or has answered with a code
    * that this build does not know.

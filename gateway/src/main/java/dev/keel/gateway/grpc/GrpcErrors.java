@@ -55,6 +55,8 @@ final class GrpcErrors {
     return switch (code) {
       case BAD_REQUEST, INVALID_CURSOR, TOO_LARGE -> Status.INVALID_ARGUMENT;
       case NO_SUCH_TOPIC, NO_SUCH_GROUP, UNKNOWN_MEMBER -> Status.NOT_FOUND;
+      case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+      case FORBIDDEN -> Status.PERMISSION_DENIED;
       case CONFLICT -> Status.FAILED_PRECONDITION;
       case STALE_TERM, STALE_GENERATION, NOT_OWNER -> Status.ABORTED;
       case CURSOR_EXPIRED -> Status.OUT_OF_RANGE;

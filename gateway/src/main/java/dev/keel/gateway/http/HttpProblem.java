@@ -62,6 +62,8 @@ record HttpProblem(HttpResponseStatus status, Failure failure, @Nullable String 
       case BAD_REQUEST, INVALID_CURSOR -> HttpResponseStatus.BAD_REQUEST;
       case NO_SUCH_TOPIC, NO_SUCH_GROUP, UNKNOWN_MEMBER -> HttpResponseStatus.NOT_FOUND;
       case CONFLICT, STALE_TERM, STALE_GENERATION, NOT_OWNER -> HttpResponseStatus.CONFLICT;
+      case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+      case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
       case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
       case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
       case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;

@@ -2,17 +2,21 @@ package dev.keel.protocol.search;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import dev.keel.protocol.access.NamePattern;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for one page of the topics or groups whose names contain a text.
  *
  * @param after the last hit of the previous page
+ * @param scope if set, only names that fit one of these patterns match
  */
-public record SearchQuery(String text, SortKey after, int limit) {
+public record SearchQuery(
+    String text, SortKey after, int limit, @Nullable List<NamePattern> scope) {
   public static final int MAX_LIMIT = 500;
 
   public SearchQuery {
@@ -22,8 +26,20 @@ public record SearchQuery(String text, SortKey after, int limit) {
     }
   }
 
-  /** Ignores case. */
+  public SearchQuery(String text, SortKey after, int limit) {
+    this(text, after, limit, null);
+  }
+
+  /** The same search, among only the names that a caller may see. */
+  public SearchQuery within(List<NamePattern> visible) {
+    return new SearchQuery(text, after, limit, visible);
+  }
+
+  /** The text's case is ignored. */
   public boolean matches(String name) {
+    if (scope != null && !NamePattern.anyMatches(scope, name)) {
+      return false;
+    }
     for (int offset = 0; offset + text.length() <= name.length(); offset++) {
       if (name.regionMatches(true, offset, text, 0, text.length())) {
         return true;

@@ -1,0 +1,30 @@
+package dev.keel.protocol.access;
+
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.protocol.topic.NameRules;
+import java.util.List;
+
+/**
+ * What an operator decides about an access token.
+ *
+ * @param name identifies the token in commands and in the audit log
+ * @param bytesPerSecond how much it may produce, and how much it may consume, at each broker; or
+ *     {@link #NO_QUOTA}
+ */
+public record AccessPolicy(String name, List<AccessRule> rules, long bytesPerSecond) {
+  public static final long NO_QUOTA = 0;
+  public static final int MAX_RULES = 100;
+
+  public AccessPolicy {
+    NameRules.require("token", name);
+    rules = rules.stream().distinct().toList();
+    if (rules.isEmpty() || rules.size() > MAX_RULES) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST, "Give an access token from 1 to " + MAX_RULES + " rights.");
+    }
+    if (bytesPerSecond < 0) {
+      throw KeelException.refused(ErrorCode.BAD_REQUEST, "A quota cannot be negative.");
+    }
+  }
+}

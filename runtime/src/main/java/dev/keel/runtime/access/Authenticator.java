@@ -1,0 +1,166 @@
+package dev.keel.runtime.access;
+
+import dev.keel.common.Bytes;
+import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.protocol.access.AccessList;
+import dev.keel.protocol.access.AccessPolicy;
+import dev.keel.protocol.access.AccessRule;
+import dev.keel.protocol.access.AccessSecret;
+import dev.keel.protocol.access.AccessToken;
+import dev.keel.protocol.access.Right;
+import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the secret that a caller presents into a {@link Principal}. A broker's process has one. */
+public final class Authenticator {
+  private static final Failure NO_TOKEN =
+      Failure.refused(
+          ErrorCode.UNAUTHENTICATED,
+          "The cluster needs an access token: get one from 'keel token create', and give it to the client.");
+  private static final Failure WRONG_TOKEN =
+      Failure.refused(ErrorCode.UNAUTHENTICATED, "The access token is not one of this cluster's.");
+
+  /** Transient, so that a client can use a token at once, while gossip still spreads it. */
+  private static final Failure NOT_KNOWN_YET =
+      Failure.refused(
+          ErrorCode.UNAVAILABLE,
+          "The broker has not heard of that access token yet: if this lasts, the token is of another cluster.");
+
+  private static final List<AccessRule> ALL_RIGHTS =
+      List.of(
+          AccessRule.topics(Right.PRODUCE, "*"),
+          AccessRule.topics(Right.CONSUME, "*"),
+          AccessRule.groups(Right.CONSUME, "*"),
+          AccessRule.cluster(Right.ADMIN));
+  private static final String BOOTSTRAP = "(bootstrap)";
+  private static final String GATEWAY = "(gateway)";
+
+  private record Known(AccessList list, Map<Long, TokenState> byId) {}
+
+  private final List<AccessSecret> bootstrap;
+  private final List<TokenState> operators;
+  private final List<TokenState> gateways;
+  private final Principal anyone = new Principal(unrestricted("(anyone)", Bytes.EMPTY), "", false);
+  private volatile Known known = new Known(AccessList.EMPTY, Map.of());
+
+  /**
+   * @param bootstrap the bootstrap tokens, or none to admit everyone. The broker accepts them all
+   *     and uses the first, so that a rolling restart can replace one
+   */
+  public Authenticator(List<AccessSecret> bootstrap) {
+    this.bootstrap = List.copyOf(bootstrap);
+    this.operators =
+        bootstrap.stream().map(secret -> unrestricted(BOOTSTRAP, secret.hash())).toList();
+    this.gateways =
+        derive(GATEWAY).stream().map(secret -> unrestricted(GATEWAY, secret.hash())).toList();
+  }
+
+  public Authenticator(AccessSecret bootstrap) {
+    this(List.of(bootstrap));
+  }
+
+  public static Authenticator disabled() {
+    return new Authenticator(List.of());
+  }
+
+  public boolean isEnabled() {
+    return !bootstrap.isEmpty();
+  }
+
+  /**
+   * The secret of the client that a broker's gateways share. It has every right, and its acts are
+   * not logged: a gateway checks and logs each of its own callers.
+   */
+  public Optional<AccessSecret> gatewaySecret() {
+    return derive(GATEWAY).stream().findFirst();
+  }
+
+  /** For each bootstrap token, a secret that every broker has and no client does. */
+  public List<AccessSecret> derive(String purpose) {
+    return bootstrap.stream().map(secret -> secret.derive(purpose)).toList();
+  }
+
+  /**
+   * As {@link #identify}, for a secret in its text form.
+   *
+   * @throws KeelException with {@code UNAUTHENTICATED}, or {@code UNAVAILABLE} for a token that is
+   *     newer than this broker's list
+   */
+  public Principal authenticate(@Nullable String secret, String origin) {
+    AccessSecret parsed;
+    try {
+      parsed = secret == null || !isEnabled() ? null : AccessSecret.parse(secret);
+    } catch (KeelException malformed) {
+      AuditLog.unauthenticated(origin, AccessSecret.MALFORMED);
+      throw malformed;
+    }
+    return switch (identify(parsed, origin)) {
+      case Result.Ok<Principal>(var principal) -> principal;
+      case Result.Failed<Principal>(var failure) -> throw failure.toException();
+    };
+  }
+
+  /**
+   * A refusal is logged. {@code origin} is the caller's protocol and address, for the audit log.
+   */
+  public Result<Principal> identify(@Nullable AccessSecret secret, String origin) {
+    if (!isEnabled()) {
+      return Result.ok(anyone);
+    }
+    Result<Principal> result = secret == null ? Result.failed(NO_TOKEN) : find(secret, origin);
+    if (result instanceof Result.Failed<Principal>(var failure)) {
+      AuditLog.unauthenticated(origin, failure);
+    }
+    return result;
+  }
+
+  /** Takes a later list, and tells the callers of the tokens that it revokes. */
+  public synchronized void update(AccessList list) {
+    Map<Long, TokenState> before = known.byId();
+    Map<Long, TokenState> byId = new LinkedHashMap<>();
+    for (AccessToken token : list.tokens()) {
+      TokenState state = before.get(token.id());
+      byId.put(
+          token.id(), state != null && state.hasHash(token.hash()) ? state : new TokenState(token));
+    }
+    known = new Known(list, byId);
+    before.forEach(
+        (id, state) -> {
+          if (!state.equals(byId.get(id))) {
+            state.revoke();
+          }
+        });
+  }
+
+  private Result<Principal> find(AccessSecret secret, String origin) {
+    Bytes hash = secret.hash();
+    if (secret.id() == AccessSecret.BOOTSTRAP_ID) {
+      return Stream.concat(operators.stream(), gateways.stream())
+          .filter(state -> state.hasHash(hash))
+          .findFirst()
+          .map(state -> Result.ok(new Principal(state, origin, operators.contains(state))))
+          .orElse(Result.failed(WRONG_TOKEN));
+    }
+    Known now = known;
+    TokenState state = now.byId().get(secret.id());
+    if (state != null && state.hasHash(hash)) {
+      return Result.ok(new Principal(state, origin, true));
+    }
+    if (now.list().isRevoked(secret.id())) {
+      return Result.refused(
+          ErrorCode.UNAUTHENTICATED, "Access token " + secret.id() + " has been revoked.");
+    }
+    return Result.failed(secret.id() > now.list().created() ? NOT_KNOWN_YET : WRONG_TOKEN);
+  }
+
+  private static TokenState unrestricted(String name, Bytes hash) {
+    return new TokenState(name, ALL_RIGHTS, AccessPolicy.NO_QUOTA, hash);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.keel.runtime.access;
+
+import dev.keel.common.Bytes;
+import dev.keel.protocol.access.AccessRule;
+import dev.keel.protocol.access.AccessToken;
+import java.security.MessageDigest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What all the callers with one access token share at a broker: its quotas and its revocation. */
+final class TokenState {
+  private final String name;
+  private final List<AccessRule> rules;
+  private final Bytes hash;
+  private final ByteQuota produceQuota;
+  private final ByteQuota consumeQuota;
+  private final Map<Object, Runnable> revocationListeners = new LinkedHashMap<>();
+  private volatile boolean revoked;
+
+  TokenState(AccessToken token) {
+    this(
+        token.policy().name(),
+        token.policy().rules(),
+        token.policy().bytesPerSecond(),
+        token.hash());
+  }
+
+  TokenState(String name, List<AccessRule> rules, long bytesPerSecond, Bytes hash) {
+    this.name = name;
+    this.rules = rules;
+    this.hash = hash;
+    this.produceQuota = new ByteQuota(bytesPerSecond);
+    this.consumeQuota = new ByteQuota(bytesPerSecond);
+  }
+
+  String name() {
+    return name;
+  }
+
+  List<AccessRule> rules() {
+    return rules;
+  }
+
+  ByteQuota produceQuota() {
+    return produceQuota;
+  }
+
+  ByteQuota consumeQuota() {
+    return consumeQuota;
+  }
+
+  boolean hasHash(Bytes other) {
+    return MessageDigest.isEqual(hash.toArray(), other.toArray());
+  }
+
+  boolean isRevoked() {
+    return revoked;
+  }
+
+  Runnable whenRevoked(Runnable listener) {
+    Object registration = new Object();
+    synchronized (this) {
+      if (!revoked) {
+        revocationListeners.put(registration, listener);
+        return () -> removeListener(registration);
+      }
+    }
+    listener.run();
+    return () -> {};
+  }
+
+  void revoke() {
+    List<Runnable> listeners;
+    synchronized (this) {
+      revoked = true;
+      listeners = List.copyOf(revocationListeners.values());
+      revocationListeners.clear();
+    }
+    listeners.forEach(Runnable::run);
+  }
+
+  private synchronized void removeListener(Object registration) {
+    revocationListeners.remove(registration);
+  }
+}
