@@ -57,7 +57,9 @@ The same run showed that a copy with 256 gaps copied them all at each further ga
 | 120 | 16,024 | 691,200 | 1,347,840 | 57, 11 | **70**, 28 | 5.4 | 91 | 38 | 8, 32 |
 | 365 | 46,649 | 2,102,400 | 4,099,680 | 130, 13 | **95**, 28 | 8.2 | 109 | 38 | 16, 92 |
 
-**The longest turn misses 50 ms at 120 and 365 days.** Its thread ran for at most 28 ms of it. On a machine with a load average of over 100, a run at 365 days had a turn of 360 ms, a restart of 11 s and a cold read of 417 ms.
+**The longest turn misses 50 ms at 120 and 365 days.** Its thread ran for at most 28 ms of it. That run lacked the collector's flags of `bin/jvm-flags.sh`, which the tool now uses. With them, one run at 365 days had a longest turn
+of 31 ms, a restart of 3.7 s and a cold read of 54 ms ([raw](results/age-broker-flags.jsonl)). It was on another machine, with a load average of about 15, so it does not prove that the flags were the cause.
+ On a machine with a load average of over 100, a run at 365 days had a turn of 360 ms, a restart of 11 s and a cold read of 417 ms.
 
 ## Limits
 

@@ -64,7 +64,7 @@ public final class AgeRun {
     }
   }
 
-  /** With a broker's default heap and collector. */
+  /** With the heap and the collector's flags of bin/jvm-flags.sh. */
   static Process launch(Class<?> main, String... arguments) throws IOException {
     Stream<String> java =
         Stream.of(
@@ -74,6 +74,14 @@ public final class AgeRun {
             "-XX:+UseG1GC",
             "-XX:MaxGCPauseMillis=20",
             "-XX:ParallelGCThreads=4",
+            "-XX:MaxTenuringThreshold=3",
+            "-XX:GCTimeRatio=1",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:G1NewSizePercent=40",
+            "-XX:G1MaxNewSizePercent=55",
+            "-XX:-G1UseAdaptiveIHOP",
+            "-XX:InitiatingHeapOccupancyPercent=35",
+            "-XX:MinHeapFreeRatio=55",
             "-XX:+PerfDisableSharedMem",
             "-Dio.netty.leakDetection.level=disabled",
             "--enable-native-access=ALL-UNNAMED",
