@@ -43,6 +43,11 @@
       <version>1.6.8</version>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
   </dependencies>
 
   <!-- bin/keel runs target/keel-cli.jar with target/lib, and takes the jar's time as the build's. -->

@@ -1,4 +1,5 @@
 import { randomInt } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client as Channel, connectivityState, credentials } from "@grpc/grpc-js";
 import { Call, type Method } from "./call.js";
@@ -23,9 +24,9 @@ export class Brokers {
   #current: number;
   #closed = false;
 
-  constructor(addresses: string[], timeoutMs: number) {
-    const plain = credentials.createInsecure();
-    this.#channels = addresses.map((address) => new Channel(address, plain, CHANNEL_OPTIONS));
+  constructor(addresses: string[], timeoutMs: number, tlsCa?: string) {
+    const security = tlsCa ? trusting(tlsCa) : credentials.createInsecure();
+    this.#channels = addresses.map((address) => new Channel(address, security, CHANNEL_OPTIONS));
     this.#current = randomInt(addresses.length);
     this.#timeoutMs = timeoutMs;
   }
@@ -77,6 +78,14 @@ export class Brokers {
     this.#closed = true;
     this.#channels.forEach((channel) => channel.close());
   }
+}
+
+function trusting(caFile: string) {
+  const roots = readFileSync(caFile);
+  if (!roots.includes("BEGIN CERTIFICATE")) {
+    throw new Error(`The file ${caFile} does not hold certificates in PEM.`);
+  }
+  return credentials.createSsl(roots);
 }
 
 async function connect(client: Channel): Promise<void> {

@@ -12,6 +12,8 @@ const DEV_CLUSTER = "127.0.0.1:7500,127.0.0.1:7502,127.0.0.1:7504";
 export interface ClientOptions {
   /** How long a call is retried. The default is a minute. */
   timeoutMs?: number;
+  /** Uses TLS, and trusts only the CAs in this PEM file. The default is the variable KEEL_TLS_CA. */
+  tlsCa?: string;
 }
 
 /** Those that are left out get their defaults. A retention of 0 is no limit. */
@@ -39,9 +41,9 @@ export class Client {
    * @param servers brokers' gRPC addresses, as "HOST:PORT,...". The default is the variable
    *   KEEL_GRPC, or else the dev cluster.
    */
-  constructor(servers?: string, { timeoutMs = 60_000 }: ClientOptions = {}) {
+  constructor(servers?: string, { timeoutMs = 60_000, tlsCa }: ClientOptions = {}) {
     const addresses = (servers || process.env.KEEL_GRPC || DEV_CLUSTER).trim().split(/\s*,\s*/);
-    this.#brokers = new Brokers(addresses, timeoutMs);
+    this.#brokers = new Brokers(addresses, timeoutMs, tlsCa || process.env.KEEL_TLS_CA);
   }
 
   /** Creates a topic, unless it exists with these settings. */

@@ -1,6 +1,8 @@
 import queue
 import random
 import time
+from pathlib import Path
+from typing import Optional
 
 import grpc
 
@@ -23,8 +25,8 @@ _CHANNEL_OPTIONS = [
 class Brokers:
     """Sends all calls to one broker, and moves to the next when that one fails."""
 
-    def __init__(self, addresses: list[str], timeout: float):
-        self._channels = [grpc.insecure_channel(a, _CHANNEL_OPTIONS) for a in addresses]
+    def __init__(self, addresses: list[str], timeout: float, tls_ca: Optional[str]):
+        self._channels = [_open(address, tls_ca) for address in addresses]
         random.shuffle(self._channels)
         self._current = 0
         self._timeout = timeout
@@ -107,6 +109,16 @@ class ConsumeStream:
         except BaseException:
             self.close()
             raise
+
+
+def _open(address, tls_ca):
+    if not tls_ca:
+        return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+    # Given no certificates, gRPC would trust the system's CAs.
+    roots = Path(tls_ca).read_bytes()
+    if b"BEGIN CERTIFICATE" not in roots:
+        raise ValueError(f"The file {tls_ca} does not hold certificates in PEM.")
+    return grpc.secure_channel(address, grpc.ssl_channel_credentials(roots), _CHANNEL_OPTIONS)
 
 
 def _start(channel, name, request, timeout):

@@ -19,12 +19,16 @@ class Client:
     """A connection to a cluster, which threads may share.
 
     `servers` lists brokers' gRPC addresses, as "HOST:PORT,...". The default is the variable
-    KEEL_GRPC, or else the dev cluster. A call is retried for `timeout` seconds.
+    KEEL_GRPC, or else the dev cluster. A call is retried for `timeout` seconds. With `tls_ca`, or
+    the variable KEEL_TLS_CA, it uses TLS and trusts only the CAs in that PEM file.
     """
 
-    def __init__(self, servers: Optional[str] = None, timeout: float = 60):
+    def __init__(
+        self, servers: Optional[str] = None, timeout: float = 60, tls_ca: Optional[str] = None
+    ):
         servers = servers or os.environ.get("KEEL_GRPC") or _DEV_CLUSTER
-        self._brokers = Brokers([address.strip() for address in servers.split(",")], timeout)
+        addresses = [address.strip() for address in servers.split(",")]
+        self._brokers = Brokers(addresses, timeout, tls_ca or os.environ.get("KEEL_TLS_CA"))
         self._opened = weakref.WeakSet()
 
     def create_topic(self, name: str, **settings: int) -> None:

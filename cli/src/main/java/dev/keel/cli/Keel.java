@@ -4,6 +4,7 @@ import dev.keel.cli.admin.ClusterCommands;
 import dev.keel.cli.admin.GroupCommands;
 import dev.keel.cli.admin.TopicCommands;
 import dev.keel.cli.broker.BrokerCommand;
+import dev.keel.cli.certs.CertsCommand;
 import dev.keel.cli.dev.DevCommand;
 import dev.keel.cli.records.ConsumeCommand;
 import dev.keel.cli.records.OrphanCommands;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DevCommand.class,
       BrokerCommand.class,
+      CertsCommand.class,
       ClusterCommands.class,
       TopicCommands.class,
       ProduceCommand.class,
@@ -45,6 +47,9 @@ import picocli.CommandLine.ScopeType;
 public final class Keel {
   @Option(names = ServerOption.FLAG, paramLabel = "ADDRS", description = ServerOption.HELP)
   @Nullable String server;
+
+  @Option(names = ServerOption.CA_FLAG, paramLabel = "FILE", description = ServerOption.CA_HELP)
+  @Nullable String tlsCa;
 
   @Option(
       names = {"-h", "--help"},

@@ -22,7 +22,8 @@ import picocli.CommandLine.Model.OptionSpec;
 /** Keeps docs/reference.md true. */
 class ReferenceTest {
   private static final Path REFERENCE = Path.of("..", "docs", "reference.md");
-  private static final Set<String> COMMON_FLAGS = Set.of("--help", "--server", "--json");
+  private static final Set<String> COMMON_FLAGS =
+      Set.of("--help", "--server", "--tls-ca", "--json");
 
   @ParameterizedTest
   @CsvSource({"A broker,broker", "A cluster,cluster init", "A topic,topic create"})
@@ -31,11 +32,14 @@ class ReferenceTest {
     for (String word : commandName.split(" ", -1)) {
       command = requireNonNull(command.getSubcommands().get(word));
     }
+    Map<String, String> rows = rowsUnder(heading);
     List<OptionSpec> flags =
         command.getCommandSpec().options().stream()
-            .filter(flag -> !COMMON_FLAGS.contains(flag.longestName()))
+            .filter(
+                flag ->
+                    !COMMON_FLAGS.contains(flag.longestName())
+                        || rows.containsKey(flag.longestName()))
             .toList();
-    Map<String, String> rows = rowsUnder(heading);
 
     assertThat(rows.keySet())
         .as("the flags in %s", REFERENCE)

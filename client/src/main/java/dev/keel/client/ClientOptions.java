@@ -16,15 +16,19 @@ import org.jspecify.annotations.Nullable;
  *     group, so that other members get its keys
  * @param handlerThreads makes the threads on which {@link RecordHandler}s run; if null, they are
  *     daemon threads
+ * @param tlsCaPem the CAs that sign the brokers' certificates, in PEM; if null, there is no TLS
  */
 public record ClientOptions(
-    String name, Duration maxPollInterval, @Nullable ThreadFactory handlerThreads) {
+    String name,
+    Duration maxPollInterval,
+    @Nullable ThreadFactory handlerThreads,
+    @Nullable String tlsCaPem) {
   private static final Duration SHORTEST_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration LONGEST_POLL_INTERVAL = Duration.ofDays(1);
 
   /** Threads named {@code keel-client}, and five minutes between polls. */
   public static final ClientOptions DEFAULT =
-      new ClientOptions("keel-client", Duration.ofMinutes(5), null);
+      new ClientOptions("keel-client", Duration.ofMinutes(5), null, null);
 
   public ClientOptions {
     requireNonNull(name);
@@ -36,15 +40,23 @@ public record ClientOptions(
   }
 
   public ClientOptions withName(String threadPrefix) {
-    return new ClientOptions(threadPrefix, maxPollInterval, handlerThreads);
+    return new ClientOptions(threadPrefix, maxPollInterval, handlerThreads, tlsCaPem);
   }
 
   public ClientOptions withMaxPollInterval(Duration interval) {
-    return new ClientOptions(name, interval, handlerThreads);
+    return new ClientOptions(name, interval, handlerThreads, tlsCaPem);
   }
 
   /** For virtual threads, pass {@code Thread.ofVirtual().factory()}. */
   public ClientOptions withHandlerThreads(ThreadFactory factory) {
-    return new ClientOptions(name, maxPollInterval, requireNonNull(factory));
+    return new ClientOptions(name, maxPollInterval, requireNonNull(factory), tlsCaPem);
+  }
+
+  /**
+   * Connects only over TLS, and only to a broker whose certificate is signed by a CA in {@code pem}
+   * and names the host that was dialled. Pass the text of {@code ca.pem}, not its path.
+   */
+  public ClientOptions withTlsCaPem(String pem) {
+    return new ClientOptions(name, maxPollInterval, handlerThreads, requireNonNull(pem));
   }
 }

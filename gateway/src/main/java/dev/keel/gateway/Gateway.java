@@ -8,6 +8,7 @@ import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.HttpServer;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.real.tls.BrokerTls;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP API and the console on one thread of its own, which never blocks. */
 public final class Gateway implements AutoCloseable {
@@ -31,6 +33,7 @@ public final class Gateway implements AutoCloseable {
   /**
    * Listens at once, whether or not the cluster has formed. The caller still owns the client.
    *
+   * @param tls null for plain HTTP
    * @param inMinority whether the broker that this gateway belongs to is in a minority
    * @param whyNotReady that broker's answer to a readiness probe
    * @param brokerRoutes served beside the API, for what only that broker knows
@@ -38,6 +41,7 @@ public final class Gateway implements AutoCloseable {
    */
   public static Gateway start(
       Address listen,
+      @Nullable BrokerTls tls,
       InternalClient client,
       BooleanSupplier inMinority,
       Supplier<Optional<Failure>> whyNotReady,
@@ -48,7 +52,8 @@ public final class Gateway implements AutoCloseable {
           new ArrayList<>(
               HttpApi.routes(client, inMinority, whyNotReady, gateway.thread, brokerRoutes));
       routes.addAll(ConsoleFiles.routes());
-      new HttpServer(routes, HttpLimits.DEFAULT).listen(gateway.thread, listen);
+      new HttpServer(routes, HttpLimits.DEFAULT)
+          .listen(gateway.thread, listen, tls == null ? null : tls.forGateway());
       return gateway;
     } catch (UncheckedIOException e) {
       gateway.close();

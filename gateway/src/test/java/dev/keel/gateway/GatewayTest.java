@@ -24,7 +24,7 @@ class GatewayTest {
   private final AtomicBoolean inMinority = new AtomicBoolean();
   private volatile Optional<Failure> whyNotReady = Optional.empty();
   private final Gateway gateway =
-      Gateway.start(address, client, inMinority::get, () -> whyNotReady);
+      Gateway.start(address, null, client, inMinority::get, () -> whyNotReady);
 
   @AfterEach
   void stop() {
@@ -144,14 +144,15 @@ class GatewayTest {
 
   @Test
   void aPortIsRefusedWhileTakenAndFreeOnceClosed() throws IOException {
-    assertThatThrownBy(() -> Gateway.start(address, client, inMinority::get, () -> whyNotReady))
+    assertThatThrownBy(
+            () -> Gateway.start(address, null, client, inMinority::get, () -> whyNotReady))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageStartingWith("Cannot serve HTTP at " + address + ": ");
 
     try (RawHttpClient lingering = new RawHttpClient(address)) {
       lingering.ask("GET /health/live", "");
       gateway.close();
-      Gateway.start(address, client, inMinority::get, () -> whyNotReady).close();
+      Gateway.start(address, null, client, inMinority::get, () -> whyNotReady).close();
     }
   }
 

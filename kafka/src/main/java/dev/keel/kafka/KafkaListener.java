@@ -11,10 +11,12 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves Kafka's producers on one thread of its own, which never blocks. */
 public final class KafkaListener {
@@ -39,11 +41,15 @@ public final class KafkaListener {
   /**
    * Listens at once, and for the life of the process.
    *
+   * @param tls null for plaintext
    * @param inMinority whether the broker that this listener belongs to is in a minority
    * @throws UncheckedIOException if it cannot listen at that address
    */
   public static void start(
-      KafkaListenerSettings settings, InternalClient client, BooleanSupplier inMinority) {
+      KafkaListenerSettings settings,
+      @Nullable SslContext tls,
+      InternalClient client,
+      BooleanSupplier inMinority) {
     EventLoopGroup thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("keel-kafka", true), NioIoHandler.newFactory());
@@ -59,6 +65,9 @@ public final class KafkaListener {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
                     listener.serve(channel);
                   }
                 })

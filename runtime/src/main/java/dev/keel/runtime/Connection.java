@@ -23,6 +23,14 @@ public interface Connection {
   long backlogBytes();
 
   /**
+   * Whether this connection came in over TLS, from a peer that did not prove itself a broker.
+   * Without TLS nobody can prove it, and this is false.
+   */
+  default boolean lacksBrokerCertificate() {
+    return false;
+  }
+
+  /**
    * Closes, after handing the network what it will take at once. The handler is not called again.
    */
   void close();

@@ -8,6 +8,7 @@ import dev.keel.cli.metrics.MetricsEndpoint;
 import dev.keel.cli.terminal.ArgumentConverters;
 import dev.keel.cli.terminal.KeelVersion;
 import dev.keel.cli.terminal.SignalHandler;
+import dev.keel.client.ClientOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
@@ -19,6 +20,7 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
+import dev.keel.runtime.real.tls.BrokerTls;
 import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,6 +104,8 @@ public final class BrokerCommand implements Runnable {
 
   @Mixin KafkaFlags kafka = new KafkaFlags();
 
+  @Mixin TlsFlags tlsFlags = new TlsFlags();
+
   @Option(
       names = "--scrub-rate",
       paramLabel = "MIB",
@@ -153,6 +157,7 @@ public final class BrokerCommand implements Runnable {
       PortCheck.requireFree(grpc, "choose another with --grpc");
     }
     Optional<KafkaListenerSettings> kafkaSettings = kafka.settings(at);
+    BrokerTls tls = tlsFlags.loadAndWatch(at.advertised().host());
 
     CompletableFuture<Done> stop = SignalHandler.watch();
     var metrics = new MetricsEndpoint();
@@ -170,20 +175,29 @@ public final class BrokerCommand implements Runnable {
                 StorageSettings.DEFAULT.withScrubBytesPerSecond((long) scrubMibPerSecond << 20),
                 MetadataSettings.DEFAULT,
                 VersionRange.FEATURE_LEVELS),
+            tls,
             metrics,
             stop);
     broker.start();
-    InternalClient client = InternalClient.connect(at.local().toString());
+    // The certificate need not name the loopback address.
+    Address self = tls == null ? at.local() : at.advertised();
+    InternalClient client = InternalClient.connect(self.toString(), ClientOptions.DEFAULT, tls);
     kafkaSettings.ifPresent(
-        settings -> KafkaListener.start(settings, client, () -> broker.node().inMinority()));
+        settings ->
+            KafkaListener.start(
+                settings,
+                tls == null ? null : tls.forGateway(),
+                client,
+                () -> broker.node().inMinority()));
     Gateway.start(
         at.http(),
+        tls,
         client,
         () -> broker.node().inMinority(),
         () -> broker.node().whyNotReady(),
         metrics.route(data, done -> broker.node().sampleMetrics(done)));
     if (grpc != null) {
-      GrpcGateway.start(grpc, client, () -> broker.node().inMinority());
+      GrpcGateway.start(grpc, tls, client, () -> broker.node().inMinority());
     }
     LOG.info(
         "Broker {} {} {}, with HTTP at {}. It runs Keel {}.",

@@ -12,6 +12,7 @@ import dev.keel.common.Done;
 import dev.keel.runtime.DiskFullException;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
+import dev.keel.runtime.real.tls.BrokerTls;
 import dev.keel.storage.space.DiskFullRetries;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ final class LocalBroker implements ProcessSupervisor {
 
   private final Path data;
   private final BrokerSettings settings;
+  private final @Nullable BrokerTls tls;
   private final MetricsEndpoint metrics;
   private final CompletableFuture<Done> stop;
   private volatile @Nullable BrokerNode node;
@@ -41,10 +43,15 @@ final class LocalBroker implements ProcessSupervisor {
 
   /** {@code stop} is failed if the broker cannot go on. */
   LocalBroker(
-      Path data, BrokerSettings settings, MetricsEndpoint metrics, CompletableFuture<Done> stop) {
+      Path data,
+      BrokerSettings settings,
+      @Nullable BrokerTls tls,
+      MetricsEndpoint metrics,
+      CompletableFuture<Done> stop) {
     this.metrics = metrics;
     this.data = data;
     this.settings = settings;
+    this.tls = tls;
     this.stop = stop;
   }
 
@@ -96,7 +103,8 @@ final class LocalBroker implements ProcessSupervisor {
     if (boot != null) {
       boot.end();
     }
-    boot = new Boot(new RealHost("keel", LocalBroker::halt, metrics.host()), RealDisk.open(data));
+    boot =
+        new Boot(new RealHost("keel", LocalBroker::halt, metrics.host(), tls), RealDisk.open(data));
     boot.disk().timeFlushes(metrics.host()::flushed);
     node = BrokerNode.start(boot.host(), boot.disk(), settings, metrics.broker(), this);
   }

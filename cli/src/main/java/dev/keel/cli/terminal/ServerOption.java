@@ -1,13 +1,16 @@
 package dev.keel.cli.terminal;
 
+import dev.keel.client.ClientOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
-import java.util.Objects;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -21,6 +24,10 @@ public final class ServerOption {
   public static final String HELP =
       "Any brokers, as HOST:PORT[,...]. Default: KEEL_SERVER, or else the dev cluster.";
 
+  public static final String CA_FLAG = "--tls-ca";
+  public static final String CA_HELP =
+      "Use TLS, and trust the CA in this PEM file. Default: KEEL_TLS_CA, or else no TLS.";
+
   private static final String DEV_CLUSTER =
       "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(DEV_PORT, DEV_PORT + 2, DEV_PORT + 4);
 
@@ -30,9 +37,17 @@ public final class ServerOption {
   @Option(names = FLAG, paramLabel = "ADDRS", description = HELP, scope = ScopeType.INHERIT)
   @Nullable String server;
 
+  @Option(names = CA_FLAG, paramLabel = "FILE", description = CA_HELP, scope = ScopeType.INHERIT)
+  @Nullable String tlsCa;
+
   public InternalClient connect() {
+    ClientOptions options =
+        given(tlsCa, CA_FLAG, "KEEL_TLS_CA")
+            .map(file -> ClientOptions.DEFAULT.withTlsCaPem(read(file)))
+            .orElse(ClientOptions.DEFAULT);
     try {
-      return InternalClient.connect(addresses());
+      return InternalClient.connect(
+          given(server, FLAG, "KEEL_SERVER").orElse(DEV_CLUSTER), options);
     } catch (IllegalArgumentException e) {
       throw KeelException.refused(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
@@ -45,12 +60,18 @@ public final class ServerOption {
     }
   }
 
-  private String addresses() {
-    String before = spec.root().findOption(FLAG).getValue();
-    String inherited = System.getenv().getOrDefault("KEEL_SERVER", "");
-    return Stream.of(server, before)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(inherited.isBlank() ? DEV_CLUSTER : inherited);
+  private static String read(String file) {
+    try {
+      return Files.readString(Path.of(file));
+    } catch (IOException e) {
+      throw new CommandException("The file " + file + " cannot be read.");
+    }
+  }
+
+  /** A flag's value after the command's name, or before it, or in the environment. */
+  private Optional<String> given(@Nullable String value, String flag, String variable) {
+    String before = spec.root().findOption(flag).getValue();
+    return Optional.ofNullable(value != null ? value : before)
+        .or(() -> Optional.ofNullable(System.getenv(variable)).filter(text -> !text.isBlank()));
   }
 }

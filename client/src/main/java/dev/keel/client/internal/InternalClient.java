@@ -31,7 +31,9 @@ import dev.keel.common.Done;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
+import dev.keel.runtime.real.HostObserver;
 import dev.keel.runtime.real.RealHost;
+import dev.keel.runtime.real.tls.TlsContext;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -82,9 +84,20 @@ public final class InternalClient implements KeelClient {
   }
 
   public static InternalClient connect(String servers, ClientOptions options) {
+    return connect(
+        servers,
+        options,
+        options.tlsCaPem() == null ? null : TlsContext.trusting(options.tlsCaPem()));
+  }
+
+  /**
+   * A broker's gateways pass the broker's own {@code tls}, which follows its files as they change.
+   */
+  public static InternalClient connect(
+      String servers, ClientOptions options, @Nullable TlsContext tls) {
     List<Address> seeds = Address.parseAll(servers);
     CompletableFuture<Throwable> fatal = new CompletableFuture<>();
-    RealHost host = new RealHost(options.name(), fatal::complete);
+    RealHost host = new RealHost(options.name(), fatal::complete, HostObserver.NONE, tls);
     InternalClient client =
         new InternalClient(host.newLoop("loop"), host.network(), seeds, options, host::close);
     var unused =

@@ -4,6 +4,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.runtime.real.tls.BrokerTls;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.protobuf.services.HealthStatusManager;
@@ -24,6 +25,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import keel.v1.AdminGrpc;
 import keel.v1.KeelGrpc;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the gRPC API, with the standard health and reflection services. */
 public final class GrpcGateway {
@@ -44,11 +46,13 @@ public final class GrpcGateway {
   /**
    * Listens at once, whether or not the cluster has formed, and until the process ends.
    *
+   * @param tls null for plaintext
    * @param inMinority whether the broker that this gateway belongs to is in a minority
    * @throws UncheckedIOException if it cannot listen at that address
    */
   @SuppressWarnings("deprecation") // Many tools still speak only the first version of reflection.
-  public static void start(Address listen, InternalClient client, BooleanSupplier inMinority) {
+  public static void start(
+      Address listen, @Nullable BrokerTls tls, InternalClient client, BooleanSupplier inMinority) {
     GRPC_LOG.setLevel(Level.SEVERE);
     EventLoopGroup thread =
         new MultiThreadIoEventLoopGroup(
@@ -62,6 +66,7 @@ public final class GrpcGateway {
           .channelType(NioServerSocketChannel.class)
           .bossEventLoopGroup(thread)
           .workerEventLoopGroup(thread)
+          .sslContext(tls == null ? null : tls.forGrpc())
           .directExecutor()
           .maxInboundMessageSize(MAX_MESSAGE_BYTES)
           .flowControlWindow(WINDOW_BYTES)

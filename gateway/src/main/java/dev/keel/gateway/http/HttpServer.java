@@ -10,6 +10,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -17,6 +18,7 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts connections, up to the limit, and gives each an {@link HttpConnection}. */
 public final class HttpServer {
@@ -47,7 +49,7 @@ public final class HttpServer {
   }
 
   /** Serves on {@code thread}, which must be a single one, until that is shut down. */
-  public void listen(EventLoopGroup thread, Address address) {
+  public void listen(EventLoopGroup thread, Address address, @Nullable SslContext tls) {
     InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
     if (local.isUnresolved()) {
       throw cannotListen(address, new UnknownHostException("no host has that name"));
@@ -61,7 +63,7 @@ public final class HttpServer {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    accept(channel);
+                    accept(channel, tls);
                   }
                 })
             .bind(local)
@@ -71,13 +73,16 @@ public final class HttpServer {
     }
   }
 
-  private void accept(SocketChannel channel) {
+  private void accept(SocketChannel channel, @Nullable SslContext tls) {
     if (connections == limits.connections()) {
       var unused = channel.close();
       return;
     }
     connections++;
     channel.closeFuture().addListener(closed -> connections--);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_URL_BYTES)

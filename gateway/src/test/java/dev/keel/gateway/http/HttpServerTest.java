@@ -198,7 +198,7 @@ class HttpServerTest {
                   return PendingResponse.waiting(
                       slowAnswer, Duration.ZERO, () -> slowCleanedUp.complete(Done.DONE));
                 }));
-    new HttpServer(routes, limits).listen(thread, address);
+    new HttpServer(routes, limits).listen(thread, address, null);
     return new RawHttpClient(address);
   }
 }

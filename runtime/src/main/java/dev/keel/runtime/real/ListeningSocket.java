@@ -8,6 +8,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -16,8 +18,12 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** A listening socket. It has a loop to itself, so a busy plane delays no other's connections. */
+/**
+ * A listening socket. It has a loop to itself, so a busy plane delays no other's connections, and
+ * TLS handshakes take one core at most and no time from any plane.
+ */
 final class ListeningSocket extends ChannelInitializer<Channel> {
   static final Duration PREAMBLE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -25,12 +31,15 @@ final class ListeningSocket extends ChannelInitializer<Channel> {
   private final IoThreads ioThreads;
   private final Map<Plane, Acceptor> acceptors;
   private final Duration preambleTimeout;
+  private final @Nullable SslContext tls;
 
   ListeningSocket(
       RealLoop loop,
       IoThreads ioThreads,
       Map<Plane, Acceptor> acceptors,
-      Duration preambleTimeout) {
+      Duration preambleTimeout,
+      @Nullable SslContext tls) {
+    this.tls = tls;
     this.loop = loop;
     this.ioThreads = ioThreads;
     this.acceptors = Map.copyOf(acceptors);
@@ -62,6 +71,12 @@ final class ListeningSocket extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
+    if (tls != null) {
+      SslHandler handler = tls.newHandler(channel.alloc());
+      handler.setHandshakeTimeoutMillis(0); // The preamble's timeout covers the handshake.
+      handler.setCloseNotifyFlushTimeoutMillis(TlsDialer.CLOSE_TIMEOUT.toMillis());
+      channel.pipeline().addLast(handler);
+    }
     channel
         .pipeline()
         .addLast(new PreambleHandler(loop, ioThreads, channel, acceptors, preambleTimeout));

@@ -6,16 +6,22 @@ import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network.Acceptor;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.Timer;
+import dev.keel.runtime.real.tls.BrokerCertificates;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.time.Duration;
 import java.util.Map;
+import javax.net.ssl.SSLEngine;
 
 /**
  * Reads an incoming socket's preamble, and then moves the socket to the loop that serves its plane.
+ * Under TLS the handshake comes first, within the same timeout, and only a broker may ask for a
+ * plane other than the clients'.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails ends up closed.
 final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
@@ -28,6 +34,7 @@ final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final ByteBuf received = Unpooled.buffer();
 
   private boolean decided;
+  private boolean lacksBrokerCertificate;
 
   PreambleHandler(
       Loop loop,
@@ -38,12 +45,21 @@ final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
     this.ioThreads = ioThreads;
     this.channel = channel;
     this.acceptors = acceptors;
+    this.lacksBrokerCertificate = channel.pipeline().get(SslHandler.class) != null;
     this.deadline = loop.schedule(timeout, channel::close);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel.read();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      SSLEngine engine = channel.pipeline().get(SslHandler.class).engine();
+      lacksBrokerCertificate = !BrokerCertificates.isPeerABroker(engine.getSession());
+    }
   }
 
   @Override
@@ -60,6 +76,7 @@ final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
       deadline.cancel();
       Preamble.read(received)
           .filter(acceptors::containsKey)
+          .filter(plane -> plane == Plane.CLIENTS || !lacksBrokerCertificate)
           .ifPresentOrElse(this::moveTo, channel::close);
     }
   }
@@ -95,7 +112,8 @@ final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void serve(Acceptor acceptor, RealLoop socketLoop) {
-    RealConnection connection = new RealConnection((RealLoop) acceptor.loop(), socketLoop);
+    RealConnection connection =
+        new RealConnection((RealLoop) acceptor.loop(), socketLoop, lacksBrokerCertificate);
     connection.attach(channel);
     connection.reportTo(acceptor.accept());
     connection.receive(received);

@@ -10,6 +10,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ final class RealConnection implements Connection {
 
   private final RealLoop loop;
   private final RealLoop socketLoop;
+  private final boolean lacksBrokerCertificate;
   private final FrameReader reader = new FrameReader();
   private final SocketWriter socketWriter;
   private @Nullable Handler handler;
@@ -41,7 +43,8 @@ final class RealConnection implements Connection {
   private volatile boolean closed;
   private boolean closeReported;
 
-  RealConnection(RealLoop loop, RealLoop socketLoop) {
+  RealConnection(RealLoop loop, RealLoop socketLoop, boolean lacksBrokerCertificate) {
+    this.lacksBrokerCertificate = lacksBrokerCertificate;
     this.loop = loop;
     this.socketLoop = socketLoop;
     this.socketWriter = new SocketWriter(socketLoop);
@@ -69,6 +72,11 @@ final class RealConnection implements Connection {
   @Override
   public long backlogBytes() {
     return closed ? 0 : sentBytes - socketWriter.writtenBytes();
+  }
+
+  @Override
+  public boolean lacksBrokerCertificate() {
+    return lacksBrokerCertificate;
   }
 
   @Override
@@ -171,7 +179,8 @@ final class RealConnection implements Connection {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (cause instanceof IOException) {
+      // A TLS record that fails its check is the peer's fault or the network's, and no bug.
+      if (cause instanceof IOException || cause instanceof DecoderException) {
         context.close();
       } else {
         loop.fail(cause);

@@ -4,10 +4,12 @@ import dev.keel.protocol.Invariant;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
+import dev.keel.runtime.real.tls.TlsContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Loops that are threads, and a network that is TCP. No thread keeps the JVM alive. */
 public final class RealHost implements Host, AutoCloseable {
@@ -32,19 +34,29 @@ public final class RealHost implements Host, AutoCloseable {
   }
 
   public RealHost(String threadPrefix, Consumer<Throwable> onFatal, HostObserver observer) {
-    this(threadPrefix, onFatal, observer, ListeningSocket.PREAMBLE_TIMEOUT);
+    this(threadPrefix, onFatal, observer, null);
+  }
+
+  /** With {@code tls}, every connection that the host makes or accepts uses TLS. */
+  public RealHost(
+      String threadPrefix,
+      Consumer<Throwable> onFatal,
+      HostObserver observer,
+      @Nullable TlsContext tls) {
+    this(threadPrefix, onFatal, observer, tls, ListeningSocket.PREAMBLE_TIMEOUT);
   }
 
   RealHost(
       String threadPrefix,
       Consumer<Throwable> onFatal,
       HostObserver observer,
+      @Nullable TlsContext tls,
       Duration preambleTimeout) {
     this.observer = observer;
     this.threadPrefix = threadPrefix;
     this.fatalErrorLatch = new FatalErrorLatch(onFatal);
     this.resolver = new HostNameResolver(new DaemonThreadFactory(threadPrefix + "-resolver"));
-    this.network = new RealNetwork(this, resolver, preambleTimeout);
+    this.network = new RealNetwork(this, resolver, tls, preambleTimeout);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writing end of a socket, on the socket's own loop. All that it is given in a turn leaves
  * together, so the further that loop falls behind, the less each frame costs it. A few frames with
- * nothing queued before them go straight to the kernel, which is cheaper than Netty's queue.
+ * nothing queued before them go straight to the kernel, which is cheaper than Netty's queue. Under
+ * TLS none may, since that would bypass the encryption.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The connection hears of a close.
 final class SocketWriter {
@@ -46,7 +48,11 @@ final class SocketWriter {
 
   void attach(Channel connected) {
     channel = connected;
-    socket = connected instanceof UnixChannel unix && unix.fd() instanceof Socket raw ? raw : null;
+    if (connected.pipeline().get(SslHandler.class) == null
+        && connected instanceof UnixChannel unix
+        && unix.fd() instanceof Socket raw) {
+      socket = raw;
+    }
     flush();
   }
 

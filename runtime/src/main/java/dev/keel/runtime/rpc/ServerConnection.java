@@ -176,7 +176,9 @@ public final class ServerConnection implements Connection.Handler {
   }
 
   private void onHello(Frame.Hello first) {
-    if (!first.versions().overlaps(VersionRange.PROTOCOL)) {
+    if (first.from() != null && connection.lacksBrokerCertificate()) {
+      reject("a broker's greeting without a broker's certificate");
+    } else if (!first.versions().overlaps(VersionRange.PROTOCOL)) {
       // The caller closes the connection, once it has read why. Any call of its own closes it too.
       send(Frame.CODEC.encode(new Frame.Welcome()));
     } else if (first.from() == null && connections.areTooMany()) {

@@ -28,7 +28,7 @@ final class Loopback implements AutoCloseable {
   final Address address = freeAddress();
 
   Loopback(Duration preambleTimeout) {
-    host = new RealHost("test", fatal::complete, HostObserver.NONE, preambleTimeout);
+    host = new RealHost("test", fatal::complete, HostObserver.NONE, null, preambleTimeout);
     client = host.newLoop("client");
   }
 
