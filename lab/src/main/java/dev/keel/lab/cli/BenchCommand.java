@@ -34,7 +34,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--system",
       paramLabel = "NAME",
-      description = "keel (the default), kafka or kafka-flush.")
+      description = "keel (the default), keel-tls, kafka or kafka-flush.")
   String system = "keel";
 
   @Option(names = "--seed", paramLabel = "N", description = "In place of the file's.")
@@ -92,13 +92,14 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    RunSpec runSpec = runSpec();
+    Path data = Workspace.within(directory);
+    RunSpec runSpec = runSpec(data.resolve("certs"));
     Deployment deployment =
         new Deployment(
             servers,
             generators,
             listen == null ? null : Address.parse(listen),
-            Workspace.within(directory),
+            data,
             Workspace.within(scratch));
     RunResult result = capacity ? searchCapacity(runSpec, deployment) : run(runSpec, deployment);
     System.out.println(json ? ResultJson.print(result) : ResultTable.print(result).stripTrailing());
@@ -106,7 +107,7 @@ final class BenchCommand implements Callable<Integer> {
     return result.correct() ? 0 : 1;
   }
 
-  private RunSpec runSpec() throws IOException {
+  private RunSpec runSpec(Path certificates) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new IllegalArgumentException("There is no workload file at " + file + ".");
     }
@@ -116,6 +117,9 @@ final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "Factors must be above 0; --listen needs --generators; and --capacity needs brokers and generators of its own.");
     }
+    if (system.equals("keel-tls") && (listen != null || !servers.isEmpty())) {
+      throw new IllegalArgumentException("keel-tls needs brokers and generators of its own.");
+    }
     String text = Files.readString(file);
     long ownSeed = WorkloadFile.parse(text).seed();
     return new RunSpec(
@@ -123,14 +127,15 @@ final class BenchCommand implements Callable<Integer> {
         text,
         seed == null ? ownSeed : seed,
         Double.toString(rateFactor),
-        Double.toString(timeFactor));
+        Double.toString(timeFactor),
+        certificates.toString());
   }
 
   private RunResult run(RunSpec runSpec, Deployment deployment)
       throws IOException, InterruptedException {
     String name = file.getFileName().toString().replaceFirst("\\.json$", "");
     return new BenchmarkRun(
-            name, runSpec, SystemsUnderTest.named(system), deployment, System.err::println)
+            name, runSpec, SystemsUnderTest.of(runSpec), deployment, System.err::println)
         .run();
   }
 

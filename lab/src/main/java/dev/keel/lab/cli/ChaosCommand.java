@@ -68,6 +68,9 @@ final class ChaosCommand implements Callable<Integer> {
       description = "For disks and logs, which a breach leaves there.")
   Path directory = Workspace.temporary();
 
+  @Option(names = "--tls", description = "Use TLS on every connection. Not with --server.")
+  boolean tls;
+
   @Option(names = "--json", description = "Print one JSON object in place of the list.")
   boolean json;
 
@@ -114,6 +117,9 @@ final class ChaosCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "A run needs at least a second, three brokers and a slack of 1.");
     }
+    if (tls && !servers.isEmpty()) {
+      throw new IllegalArgumentException("--tls needs brokers of its own.");
+    }
     return new ChaosPlan(
         seed,
         Duration.ofSeconds(seconds),
@@ -121,6 +127,7 @@ final class ChaosCommand implements Callable<Integer> {
         faultKinds.isEmpty() ? ChaosFaults.KINDS : faultKinds,
         !faultKinds.isEmpty(),
         slack,
+        tls,
         servers.stream().map(Address::parse).toList(),
         Path.of(System.getProperty("keel.home", ".")));
   }

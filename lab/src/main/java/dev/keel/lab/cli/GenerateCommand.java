@@ -22,7 +22,7 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    GeneratorProcess.work(Address.parse(controller), scratch, SystemsUnderTest::named);
+    GeneratorProcess.work(Address.parse(controller), scratch, SystemsUnderTest::of);
     return 0;
   }
 }

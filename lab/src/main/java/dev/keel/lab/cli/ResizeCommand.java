@@ -34,12 +34,13 @@ final class ResizeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String text = Files.readString(file);
     var spec =
-        new RunSpec("keel", text, seed == null ? WorkloadFile.parse(text).seed() : seed, "1", "1");
+        new RunSpec(
+            "keel", text, seed == null ? WorkloadFile.parse(text).seed() : seed, "1", "1", "");
     List<String> misses =
         new ResizeRun(
                 file.getFileName().toString().replaceFirst("\\.json$", ""),
                 spec,
-                SystemsUnderTest.named("keel"),
+                SystemsUnderTest.keel(null),
                 Workspace.within(directory),
                 Workspace.within(Workspace.forTraces()))
             .run(System.out::println);

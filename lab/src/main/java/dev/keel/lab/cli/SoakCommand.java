@@ -42,7 +42,7 @@ final class SoakCommand implements Callable<Integer> {
     Workload workload = WorkloadFile.parse(Files.readString(file));
     List<String> errors =
         Soak.run(
-            SystemsUnderTest.named("keel"),
+            SystemsUnderTest.keel(null),
             workload.varied(workload.seed(), 1, timeFactor),
             Duration.ofSeconds(retentionSeconds),
             Workspace.within(directory),

@@ -22,7 +22,7 @@ public final class GeneratorProcess {
 
   /** Returns when the run is over, and throws if the controller goes away before. */
   public static void work(
-      Address controller, Path scratch, Function<String, SystemUnderTest> systemUnderTests)
+      Address controller, Path scratch, Function<RunSpec, SystemUnderTest> systemUnderTests)
       throws IOException, InterruptedException {
     Path trace = Files.createTempFile(scratch, "keel-trace-", "");
     trace.toFile().deleteOnExit();
@@ -32,7 +32,7 @@ public final class GeneratorProcess {
       Population population = Population.of(setUp.runSpec().workload());
       SystemClients clients =
           systemUnderTests
-              .apply(setUp.runSpec().system())
+              .apply(setUp.runSpec())
               .connect(setUp.brokers(), Runtime.getRuntime().availableProcessors());
       try (TraceRecorder recorder = new TraceRecorder(trace, population)) {
         follow(controlConnection, new Generator(population, setUp.share(), clients, recorder));

@@ -88,6 +88,15 @@ public final class Namespaces implements FleetNetwork {
     return address(zone, Integer.parseInt(host.substring(host.lastIndexOf('.') + 1)));
   }
 
+  /** All the addresses of the server whose first is {@code host}, in the order of the zones. */
+  public static List<String> addressesOf(String host) {
+    String[] bytes = host.split("\\.", -1);
+    return IntStream.range(0, ZONES)
+        .mapToObj(
+            zone -> "127.%d.%s.%s".formatted(Integer.parseInt(bytes[1]) + zone, bytes[2], bytes[3]))
+        .toList();
+  }
+
   /** Where clients call from. */
   public String clients() {
     return address(0, CLIENTS);

@@ -19,7 +19,9 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.real.HostObserver;
 import dev.keel.runtime.real.RealHost;
+import dev.keel.runtime.real.tls.TlsContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One process's Keel clients, which share a few loops. */
 final class KeelClients implements SystemClients {
@@ -50,7 +53,7 @@ final class KeelClients implements SystemClients {
   private final Map<String, Tapped> clients = new ConcurrentHashMap<>();
   private final AtomicInteger made = new AtomicInteger();
 
-  KeelClients(List<Address> brokers, int threads) {
+  KeelClients(List<Address> brokers, int threads, @Nullable TlsContext tls) {
     this.brokers = brokers;
     this.host =
         new RealHost(
@@ -58,7 +61,9 @@ final class KeelClients implements SystemClients {
             bug -> {
               bug.printStackTrace();
               Runtime.getRuntime().halt(1);
-            });
+            },
+            HostObserver.NONE,
+            tls);
     this.loops =
         IntStream.range(0, Math.max(1, threads * 3 / 4))
             .mapToObj(i -> host.newLoop("loop-" + i))

@@ -1,5 +1,6 @@
 package dev.keel.lab.benchmark.keel;
 
+import dev.keel.client.ClientOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
@@ -12,6 +13,7 @@ import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.topic.TopicDescription;
 import dev.keel.protocol.wire.VnodeStatus;
+import dev.keel.runtime.real.tls.TlsContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a Keel cluster through its admin interface. */
 final class KeelOperator implements SystemOperator {
@@ -36,9 +39,9 @@ final class KeelOperator implements SystemOperator {
   private final InternalClient client;
   private final ClusterAdmin admin;
 
-  KeelOperator(List<String> addresses) {
+  KeelOperator(List<String> addresses, @Nullable TlsContext tls) {
     this.brokers = addresses.stream().map(Address::parse).toList();
-    this.client = InternalClient.connect(String.join(",", addresses));
+    this.client = InternalClient.connect(String.join(",", addresses), ClientOptions.DEFAULT, tls);
     this.admin = client.clusterAdmin();
   }
 

@@ -12,19 +12,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keel, with nothing set that a user would not get by default but each topic's first ranges. */
 public final class KeelSystem implements SystemUnderTest {
   private static final int SEEDS = 3;
 
   private final Path home;
+  private final @Nullable LabTls tls;
   private final List<String> flags;
 
   /**
    * @param home the directory that holds {@code bin/keel}
+   * @param tls null for plaintext
    * @param flags further flags for each broker, of which a measurement has none
    */
-  public KeelSystem(Path home, String... flags) {
+  public KeelSystem(Path home, @Nullable LabTls tls, String... flags) {
+    this.tls = tls;
     this.home = home;
     this.flags = List.of(flags);
   }
@@ -42,6 +46,7 @@ public final class KeelSystem implements SystemUnderTest {
   @Override
   public Server server(Site site, List<Site> all, int brokers) {
     String seeds = all.stream().limit(SEEDS).map(this::address).collect(Collectors.joining(","));
+    List<String> tlsFlags = tls == null ? List.of() : tls.flagsFor(site);
     return new Server() {
       @Override
       public void prepare() {}
@@ -62,7 +67,7 @@ public final class KeelSystem implements SystemUnderTest {
                 address(site),
                 "--seeds",
                 seeds);
-        return Stream.concat(usual, flags.stream()).toList();
+        return Stream.of(usual, tlsFlags.stream(), flags.stream()).flatMap(more -> more).toList();
       }
     };
   }
@@ -74,12 +79,13 @@ public final class KeelSystem implements SystemUnderTest {
 
   @Override
   public SystemOperator operate(List<String> addresses) {
-    return new KeelOperator(addresses);
+    return new KeelOperator(addresses, tls == null ? null : tls.trust());
   }
 
   @Override
   public SystemClients connect(List<String> addresses, int threads) {
-    return new KeelClients(addresses.stream().map(Address::parse).toList(), threads);
+    return new KeelClients(
+        addresses.stream().map(Address::parse).toList(), threads, tls == null ? null : tls.trust());
   }
 
   /** A client reaches at most every broker, and a lone feed or member only a few. */
@@ -108,6 +114,9 @@ public final class KeelSystem implements SystemUnderTest {
     settings.put(
         "extra requests",
         "look-ups of the cluster, a leader, a segment or an assignment; refusals; streams that failed; calls cut off");
+    if (tls != null) {
+      settings.put("TLS", "1.3 on every connection, and mutual between brokers");
+    }
     return settings;
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param eachOnce whether to go on for longer, if need be, until each of {@code faultKinds} has
  *     been done
  * @param slack multiplies the deadlines for progress
+ * @param tls whether the brokers that are started, and all clients, use TLS
  * @param servers all the brokers of a cluster that runs already, or none to start {@code brokers}
  * @param home the directory that holds {@code bin/keel}
  */
@@ -23,6 +24,7 @@ public record ChaosPlan(
     List<FaultKind> faultKinds,
     boolean eachOnce,
     int slack,
+    boolean tls,
     List<Address> servers,
     Path home) {
   public ChaosPlan {

@@ -1,5 +1,8 @@
 package dev.keel.lab.cluster.chaos;
 
+import static dev.keel.protocol.Invariant.check;
+
+import dev.keel.client.ClientOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.lab.checker.CoverageCase;
 import dev.keel.lab.checker.History;
@@ -57,7 +60,9 @@ public final class ChaosRun {
             InternalClient.connect(
                 chaosCluster.brokers().stream()
                     .map(Address::toString)
-                    .collect(Collectors.joining(",")))) {
+                    .collect(Collectors.joining(",")),
+                ClientOptions.DEFAULT,
+                chaosCluster.trust())) {
       return new ChaosRun(plan, chaosCluster, operator, chaosLog).playRounds(directory);
     }
   }

@@ -4,6 +4,7 @@ import dev.keel.lab.benchmark.fleet.FleetServer;
 import dev.keel.lab.benchmark.fleet.Namespaces;
 import dev.keel.lab.benchmark.fleet.ServerFleet;
 import dev.keel.lab.benchmark.keel.KeelSystem;
+import dev.keel.lab.benchmark.keel.LabTls;
 import dev.keel.lab.benchmark.system.SystemOperator;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.lab.fault.FaultKind;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Brokers that are started on this machine, and harmed by a {@link ChaosNemesis}. */
 final class LocalCluster implements ChaosCluster {
@@ -32,13 +34,19 @@ final class LocalCluster implements ChaosCluster {
   private static final long LONGEST_LOG_BYTES = 64 << 20;
 
   private final ServerFleet fleet;
+  private final @Nullable LabTls tls;
   private final boolean cuttable;
   private final boolean eachOnce;
   private final ChaosNemesis nemesis;
 
   private LocalCluster(
-      ServerFleet fleet, ChaosPlan plan, List<FaultKind> faultKinds, Consumer<String> progress) {
+      ServerFleet fleet,
+      @Nullable LabTls tls,
+      ChaosPlan plan,
+      List<FaultKind> faultKinds,
+      Consumer<String> progress) {
     this.fleet = fleet;
+    this.tls = tls;
     this.cuttable = ChaosFaults.needCuts(faultKinds);
     this.eachOnce = plan.eachOnce();
     this.nemesis =
@@ -51,7 +59,8 @@ final class LocalCluster implements ChaosCluster {
     if (faultKinds.isEmpty()) {
       throw new IllegalStateException("None of those faults can be done on this machine.");
     }
-    KeelSystem keel = new KeelSystem(plan.home(), QUICK_REPAIR_FLAGS);
+    LabTls tls = plan.tls() ? new LabTls(directory.resolve("certs")) : null;
+    KeelSystem keel = new KeelSystem(plan.home(), tls, QUICK_REPAIR_FLAGS);
     ServerFleet fleet =
         ServerFleet.start(keel, plan.brokers(), ChaosFaults.needCuts(faultKinds), directory);
     try (SystemOperator operator = keel.operate(fleet.addresses())) {
@@ -60,7 +69,12 @@ final class LocalCluster implements ChaosCluster {
       fleet.close();
       throw e;
     }
-    return new LocalCluster(fleet, plan, faultKinds, progress);
+    return new LocalCluster(fleet, tls, plan, faultKinds, progress);
+  }
+
+  @Override
+  public @Nullable LabTls tls() {
+    return tls;
   }
 
   @Override

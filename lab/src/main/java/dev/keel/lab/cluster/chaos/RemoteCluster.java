@@ -1,12 +1,14 @@
 package dev.keel.lab.cluster.chaos;
 
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.lab.benchmark.keel.LabTls;
 import dev.keel.lab.fault.FaultKind;
 import dev.keel.protocol.cluster.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brokers that run elsewhere, and whose faults come from outside. The history knows nothing of
@@ -14,6 +16,11 @@ import java.util.function.Consumer;
  */
 record RemoteCluster(List<Address> brokers, Consumer<String> progress) implements ChaosCluster {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
+  @Override
+  public @Nullable LabTls tls() {
+    return null;
+  }
 
   @Override
   public Address addressFor(ClientZone clientZone, Address broker) {

@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.chaos;
 
+import dev.keel.lab.benchmark.keel.LabTls;
 import dev.keel.lab.checker.AppRecord;
 import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.cluster.chaos.http.RoundRobinHttpClient;
@@ -10,6 +11,7 @@ import dev.keel.lab.cluster.traffic.Traffic;
 import dev.keel.lab.cluster.traffic.TrafficMix;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.real.HostObserver;
 import dev.keel.runtime.real.RealHost;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -26,13 +28,9 @@ final class RoundClients implements AutoCloseable {
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(15);
 
   private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
-  private final RealHost host = new RealHost("clients", fatal::complete);
-  private final Loop loop = host.newLoop("loop");
-  private final HttpClient http =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(2))
-          .build();
+  private final RealHost host;
+  private final Loop loop;
+  private final HttpClient http;
   private final List<HostClients> hostClients = new ArrayList<>();
   private final ChaosCluster chaosCluster;
   private final HistoryRecorder recorder;
@@ -42,6 +40,14 @@ final class RoundClients implements AutoCloseable {
 
   RoundClients(
       ChaosCluster chaosCluster, TrafficMix mix, HistoryRecorder recorder, ClusterWaiter waiter) {
+    this.host = new RealHost("clients", fatal::complete, HostObserver.NONE, chaosCluster.trust());
+    this.loop = host.newLoop("loop");
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(2));
+    LabTls tls = chaosCluster.tls();
+    this.http = (tls == null ? builder : builder.sslContext(tls.trustForHttp())).build();
     this.chaosCluster = chaosCluster;
     this.recorder = recorder;
     this.waiter = waiter;
@@ -60,7 +66,7 @@ final class RoundClients implements AutoCloseable {
   }
 
   RoundRobinHttpClient callerOf(List<Address> brokers) {
-    return new RoundRobinHttpClient(http, brokers);
+    return new RoundRobinHttpClient(http, chaosCluster.tls() == null ? "http" : "https", brokers);
   }
 
   void startOperator() {

@@ -30,11 +30,13 @@ public final class RoundRobinHttpClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final HttpClient client;
+  private final String scheme;
   private final List<Address> brokers;
   private final AtomicLong turn = new AtomicLong();
 
   /** A broker serves HTTP on the port after that of its address. */
-  public RoundRobinHttpClient(HttpClient client, List<Address> brokers) {
+  public RoundRobinHttpClient(HttpClient client, String scheme, List<Address> brokers) {
+    this.scheme = scheme;
     this.client = client;
     this.brokers = brokers;
   }
@@ -43,7 +45,7 @@ public final class RoundRobinHttpClient {
     Address broker = brokers.get(Math.floorMod(turn.getAndIncrement(), brokers.size()));
     HttpRequest request =
         HttpRequest.newBuilder(
-                URI.create("http://" + new Address(broker.host(), broker.port() + 1) + path))
+                URI.create(scheme + "://" + new Address(broker.host(), broker.port() + 1) + path))
             .method(method, HttpRequest.BodyPublishers.ofString(JSON.valueToTree(body).toString()))
             .timeout(TIMEOUT)
             .build();
