@@ -37,6 +37,9 @@ final class SessionTimeouts {
     long committedNanos;
     long knownTick;
     boolean sentHeartbeat;
+
+    /** Caches a yes from the table, which stays true for as long as the member does. */
+    boolean periodic;
   }
 
   private final Loop loop;
@@ -169,20 +172,29 @@ final class SessionTimeouts {
     return overdue;
   }
 
-  /** Emits the changes that the replicated table lacks, at most one for each member. */
+  /**
+   * Emits the changes that the replicated table lacks, at most one for each member. This runs at
+   * every tick, so a member whose heartbeats are on time costs no look-up in the table.
+   */
   void forEachChange(Consumer<MissedHeartbeatRecord.OfMember> out) {
+    Map<MemberRef, Long> overdue = table.lastHeard();
+    overdue.forEach(
+        (memberRef, recorded) -> {
+          Entry entry = entries.get(memberRef);
+          if (entry != null && recorded != entry.heardTick) {
+            out.accept(new MissedHeartbeatRecord.Heard(memberRef));
+          }
+        });
     entries.forEach(
         (memberRef, entry) -> {
-          Long recorded = table.lastHeard().get(memberRef);
-          boolean periodic = table.isPeriodic(memberRef);
-          if (recorded != null) {
-            if (recorded != entry.heardTick) {
-              out.accept(new MissedHeartbeatRecord.Heard(memberRef));
-            }
-          } else if (isLate(entry, periodic)) {
-            out.accept(new MissedHeartbeatRecord.Overdue(memberRef, entry.heardTick));
-          } else if (!periodic && entry.sentHeartbeat && isPastJoinGrace(entry)) {
-            out.accept(new MissedHeartbeatRecord.Periodic(memberRef));
+          entry.periodic = entry.periodic || table.isPeriodic(memberRef);
+          boolean late = isLate(entry);
+          boolean newlyPeriodic = !entry.periodic && entry.sentHeartbeat && isPastJoinGrace(entry);
+          if ((late || newlyPeriodic) && !overdue.containsKey(memberRef)) {
+            out.accept(
+                late
+                    ? new MissedHeartbeatRecord.Overdue(memberRef, entry.heardTick)
+                    : new MissedHeartbeatRecord.Periodic(memberRef));
           }
         });
   }
@@ -190,8 +202,8 @@ final class SessionTimeouts {
   /**
    * The library's members first get a heartbeat period to find a new leader, or all would be late.
    */
-  private boolean isLate(Entry entry, boolean periodic) {
-    return periodic
+  private boolean isLate(Entry entry) {
+    return entry.periodic
         ? now - Math.max(entry.heardTick, firstTick) >= SessionTicks.MISSED_HEARTBEAT
         : now - entry.heardTick >= SessionTicks.MAX_UNREPLICATED;
   }
