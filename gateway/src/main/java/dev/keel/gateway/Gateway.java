@@ -8,6 +8,7 @@ import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.HttpServer;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.tls.BrokerTls;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -34,6 +35,7 @@ public final class Gateway implements AutoCloseable {
    * Listens at once, whether or not the cluster has formed. The caller still owns the client.
    *
    * @param tls null for plain HTTP
+   * @param authenticator checks each caller, since the client has every right
    * @param inMinority whether the broker that this gateway belongs to is in a minority
    * @param whyNotReady that broker's answer to a readiness probe
    * @param brokerRoutes served beside the API, for what only that broker knows
@@ -43,6 +45,7 @@ public final class Gateway implements AutoCloseable {
       Address listen,
       @Nullable BrokerTls tls,
       InternalClient client,
+      Authenticator authenticator,
       BooleanSupplier inMinority,
       Supplier<Optional<Failure>> whyNotReady,
       HttpRoute... brokerRoutes) {
@@ -52,7 +55,7 @@ public final class Gateway implements AutoCloseable {
           new ArrayList<>(
               HttpApi.routes(client, inMinority, whyNotReady, gateway.thread, brokerRoutes));
       routes.addAll(ConsoleFiles.routes());
-      new HttpServer(routes, HttpLimits.DEFAULT)
+      new HttpServer(routes, HttpLimits.DEFAULT, authenticator)
           .listen(gateway.thread, listen, tls == null ? null : tls.forGateway());
       return gateway;
     } catch (UncheckedIOException e) {

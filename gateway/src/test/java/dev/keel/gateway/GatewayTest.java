@@ -7,6 +7,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.RawHttpClient;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.access.Authenticator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -24,7 +25,8 @@ class GatewayTest {
   private final AtomicBoolean inMinority = new AtomicBoolean();
   private volatile Optional<Failure> whyNotReady = Optional.empty();
   private final Gateway gateway =
-      Gateway.start(address, null, client, inMinority::get, () -> whyNotReady);
+      Gateway.start(
+          address, null, client, Authenticator.disabled(), inMinority::get, () -> whyNotReady);
 
   @AfterEach
   void stop() {
@@ -145,14 +147,23 @@ class GatewayTest {
   @Test
   void aPortIsRefusedWhileTakenAndFreeOnceClosed() throws IOException {
     assertThatThrownBy(
-            () -> Gateway.start(address, null, client, inMinority::get, () -> whyNotReady))
+            () ->
+                Gateway.start(
+                    address,
+                    null,
+                    client,
+                    Authenticator.disabled(),
+                    inMinority::get,
+                    () -> whyNotReady))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageStartingWith("Cannot serve HTTP at " + address + ": ");
 
     try (RawHttpClient lingering = new RawHttpClient(address)) {
       lingering.ask("GET /health/live", "");
       gateway.close();
-      Gateway.start(address, null, client, inMinority::get, () -> whyNotReady).close();
+      Gateway.start(
+              address, null, client, Authenticator.disabled(), inMinority::get, () -> whyNotReady)
+          .close();
     }
   }
 

@@ -79,6 +79,7 @@ final class BatchDecoder {
       decompressedBytesLeft = limit - body.remaining();
       heapBytes = body.remaining();
     }
+    int uncompressedBytes = body.remaining();
     int elementsBefore = elements;
     List<NewRecord> decoded = new ArrayList<>();
     while (body.hasRemaining()) {
@@ -91,7 +92,12 @@ final class BatchDecoder {
     }
     heapBytes += (long) (elements - elementsBefore) * HEAP_BYTES_PER_ELEMENT;
     return new DecodedBatch(
-        batch.producerId(), batch.producerEpoch(), batch.baseSequence(), decoded, heapBytes);
+        batch.producerId(),
+        batch.producerEpoch(),
+        batch.baseSequence(),
+        decoded,
+        uncompressedBytes,
+        heapBytes);
   }
 
   private NewRecord readRecord(ByteBuffer body) {

@@ -9,7 +9,12 @@ import java.util.List;
  * @param heapBytes about how much heap the records take until they are acknowledged
  */
 record DecodedBatch(
-    long producerId, short epoch, int baseSequence, List<NewRecord> records, long heapBytes) {
+    long producerId,
+    short epoch,
+    int baseSequence,
+    List<NewRecord> records,
+    int uncompressedBytes,
+    long heapBytes) {
   boolean isIdempotent() {
     return producerId >= 0;
   }

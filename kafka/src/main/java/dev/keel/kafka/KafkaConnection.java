@@ -1,6 +1,7 @@
 package dev.keel.kafka;
 
 import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.runtime.access.ByteQuota;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -24,15 +25,22 @@ import org.slf4j.LoggerFactory;
 /**
  * One producer's connection. It cuts frames, begins their requests at once, and writes the
  * responses in the same order, as Kafka's protocol requires. It stops reading while too much is in
- * flight.
+ * flight, or the access token is over its quota.
  */
 final class KafkaConnection extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaListener.class);
   private static final int MAX_FRAME_BYTES = 16 << 20;
+
+  /** A caller without an access token must not take up the memory of those that have one. */
+  private static final int MAX_UNAUTHENTICATED_FRAME_BYTES = 4 << 10;
+
   private static final int PAUSE_AT_REQUESTS = 64;
   private static final long PAUSE_AT_BYTES = 8 << 20;
 
-  /** For a frame to arrive, and for a response to be taken, since both hold shared memory. */
+  /**
+   * For a frame to arrive, and for a response to be taken, since both hold shared memory; and for
+   * authentication.
+   */
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
   /** An empty {@code response} is that of a produce with {@code acks=0}. */
@@ -46,6 +54,9 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private final BooleanSupplier inMinority;
   private final Deque<Pending> pending = new ArrayDeque<>();
   private @Nullable ScheduledFuture<?> frameTimeout;
+  private int maxFrameBytes = MAX_UNAUTHENTICATED_FRAME_BYTES;
+  private ByteQuota quota = ByteQuota.UNLIMITED;
+  private boolean throttled;
   private int openRequests;
   private long openBytes;
   private boolean discardingInput;
@@ -63,18 +74,42 @@ final class KafkaConnection extends ByteToMessageDecoder {
     this.inMinority = inMinority;
   }
 
+  /** Closes the connection unless it is authenticated soon, and when its token is revoked. */
+  void awaitAuthentication(SaslSession sasl) {
+    ScheduledFuture<?> timeout = closeAfterTimeout();
+    var unused = channel.closeFuture().addListener(closed -> timeout.cancel(false));
+    var unusedResult =
+        sasl.authenticated()
+            .thenAccept(
+                caller -> {
+                  timeout.cancel(false);
+                  maxFrameBytes = MAX_FRAME_BYTES;
+                  quota = caller.produceQuota();
+                  Runnable stopWatching =
+                      caller.whenRevoked(
+                          () ->
+                              channel
+                                  .eventLoop()
+                                  .execute(() -> drop("its access token has been revoked")));
+                  var unusedListener =
+                      channel.closeFuture().addListener(closed -> stopWatching.run());
+                });
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     if (discardingInput) {
       input.skipBytes(input.readableBytes());
       return;
     }
-    if (input.readableBytes() < Integer.BYTES) {
+    if (input.readableBytes() < Integer.BYTES || (frameTimeout == null && isThrottled(context))) {
       return;
     }
     int length = input.getInt(input.readerIndex());
     if (length <= 0 || length > MAX_FRAME_BYTES) {
       drop("a request must be plain text in Kafka's protocol, of at most 16 MiB");
+    } else if (length > maxFrameBytes) {
+      drop("it must first authenticate, with SASL PLAIN");
     } else if (inMinority.getAsBoolean()) {
       drop("this broker is in a minority");
     } else if (input.readableBytes() - Integer.BYTES >= length) {
@@ -104,6 +139,28 @@ final class KafkaConnection extends ByteToMessageDecoder {
   public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
     LOG.debug("The connection of Kafka client {} failed.", channel.remoteAddress(), thrown);
     var unused = channel.close();
+  }
+
+  /** Whether the next frame must wait for the quota. If so, decoding resumes by itself. */
+  private boolean isThrottled(ChannelHandlerContext context) {
+    long delayNanos = quota.delayNanos(System.nanoTime());
+    if (delayNanos > 0 && !throttled) {
+      throttled = true;
+      updateAutoRead();
+      var unused =
+          channel.eventLoop().schedule(() -> resume(context), delayNanos, TimeUnit.NANOSECONDS);
+    }
+    return throttled;
+  }
+
+  private void resume(ChannelHandlerContext context) {
+    throttled = false;
+    updateAutoRead();
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+    } catch (Exception thrown) {
+      exceptionCaught(context, thrown);
+    }
   }
 
   private void begin(ByteBuffer frame) {
@@ -183,10 +240,15 @@ final class KafkaConnection extends ByteToMessageDecoder {
   private void account(int requestCount, long bytes) {
     openRequests += requestCount;
     openBytes += bytes;
+    updateAutoRead();
+  }
+
+  private void updateAutoRead() {
     channel
         .config()
         .setAutoRead(
-            discardingInput || (openRequests < PAUSE_AT_REQUESTS && openBytes < PAUSE_AT_BYTES));
+            discardingInput
+                || (!throttled && openRequests < PAUSE_AT_REQUESTS && openBytes < PAUSE_AT_BYTES));
   }
 
   private void endPartialFrame() {

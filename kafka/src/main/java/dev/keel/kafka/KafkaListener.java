@@ -1,7 +1,9 @@
 package dev.keel.kafka;
 
 import dev.keel.client.internal.InternalClient;
+import dev.keel.gateway.http.BearerTokens;
 import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.runtime.access.Authenticator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -26,13 +28,18 @@ public final class KafkaListener {
   private static final long MAX_STREAM_STATE_BYTES = 64 << 20;
 
   private final InternalClient client;
+  private final Authenticator authenticator;
   private final BooleanSupplier inMinority;
   private final MetadataResponder metadata;
   private final MemoryBudget budget = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
   private final MemoryBudget streamsBudget = new MemoryBudget(MAX_STREAM_STATE_BYTES);
 
   private KafkaListener(
-      KafkaListenerSettings settings, InternalClient client, BooleanSupplier inMinority) {
+      KafkaListenerSettings settings,
+      InternalClient client,
+      Authenticator authenticator,
+      BooleanSupplier inMinority) {
+    this.authenticator = authenticator;
     this.client = client;
     this.inMinority = inMinority;
     this.metadata = new MetadataResponder(settings, client.admin());
@@ -42,6 +49,7 @@ public final class KafkaListener {
    * Listens at once, and for the life of the process.
    *
    * @param tls null for plaintext
+   * @param authenticator checks each caller, since the client has every right
    * @param inMinority whether the broker that this listener belongs to is in a minority
    * @throws UncheckedIOException if it cannot listen at that address
    */
@@ -49,11 +57,12 @@ public final class KafkaListener {
       KafkaListenerSettings settings,
       @Nullable SslContext tls,
       InternalClient client,
+      Authenticator authenticator,
       BooleanSupplier inMinority) {
     EventLoopGroup thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("keel-kafka", true), NioIoHandler.newFactory());
-    KafkaListener listener = new KafkaListener(settings, client, inMinority);
+    KafkaListener listener = new KafkaListener(settings, client, authenticator, inMinority);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(thread)
@@ -99,10 +108,13 @@ public final class KafkaListener {
                           client, view.map().maxRecordBytes(), metadata, streamsBudget);
                   var unusedListener =
                       channel.closeFuture().addListener(closed -> produces.close());
-                  var requests = new KafkaRequestDispatcher(metadata, produces);
-                  channel
-                      .pipeline()
-                      .addLast(new KafkaConnection(channel, requests, budget, inMinority));
+                  var sasl =
+                      new SaslSession(
+                          authenticator, BearerTokens.originOf("Kafka", channel.remoteAddress()));
+                  var requests = new KafkaRequestDispatcher(sasl, metadata, produces);
+                  var connection = new KafkaConnection(channel, requests, budget, inMinority);
+                  connection.awaitAuthentication(sasl);
+                  channel.pipeline().addLast(connection);
                   channel.config().setAutoRead(true);
                 },
                 channel.eventLoop());

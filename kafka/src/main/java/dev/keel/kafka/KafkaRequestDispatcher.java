@@ -21,6 +21,8 @@ import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.SaslAuthenticateRequest;
+import org.apache.kafka.common.requests.SaslHandshakeRequest;
 
 /** Parses one connection's requests, and says which of Kafka's APIs the listener has. */
 final class KafkaRequestDispatcher {
@@ -37,22 +39,31 @@ final class KafkaRequestDispatcher {
           new Api(ApiKeys.LIST_OFFSETS, 1, 7),
           new Api(ApiKeys.METADATA, 0, 9),
           new Api(ApiKeys.FIND_COORDINATOR, 0, 3),
+          new Api(ApiKeys.SASL_HANDSHAKE, 0, 1),
+          new Api(ApiKeys.SASL_AUTHENTICATE, 0, 2),
           new Api(ApiKeys.API_VERSIONS, 0, 4),
           new Api(ApiKeys.INIT_PRODUCER_ID, 0, 4));
 
   private static final SecureRandom PRODUCER_IDS = new SecureRandom();
 
+  private final SaslSession sasl;
   private final MetadataResponder metadata;
   private final ProduceResponder produces;
 
-  KafkaRequestDispatcher(MetadataResponder metadata, ProduceResponder produces) {
+  KafkaRequestDispatcher(SaslSession sasl, MetadataResponder metadata, ProduceResponder produces) {
+    this.sasl = sasl;
     this.metadata = metadata;
     this.produces = produces;
   }
 
   /** Throws if the request cannot be answered at all, and so its connection must close. */
   CompletableFuture<Optional<ByteBuffer>> dispatch(ByteBuffer frame, KafkaExchange exchange) {
+    if (sasl.awaitsBareFrame()) {
+      sasl.authenticateBare(frame);
+      return CompletableFuture.completedFuture(Optional.of(ByteBuffer.allocate(0)));
+    }
     ApiKeys key = ApiKeys.forId(frame.getShort(0));
+    sasl.admit(key);
     short version = frame.getShort(Short.BYTES);
     BoundedRequestReader reader = new BoundedRequestReader(frame);
     int correlationId =
@@ -82,8 +93,12 @@ final class KafkaRequestDispatcher {
   private CompletableFuture<? extends ApiMessage> answer(
       AbstractRequest request, KafkaExchange exchange) {
     return switch (request) {
-      case ProduceRequest produce -> produces.produce(produce.data(), exchange);
-      case MetadataRequest topics -> metadata.describe(topics);
+      case ProduceRequest produce -> produces.produce(produce.data(), sasl.caller(), exchange);
+      case MetadataRequest topics -> metadata.describe(topics, sasl.caller());
+      case SaslHandshakeRequest handshake ->
+          CompletableFuture.completedFuture(sasl.handshake(handshake, exchange));
+      case SaslAuthenticateRequest credentials ->
+          CompletableFuture.completedFuture(sasl.authenticate(credentials, exchange));
       case ApiVersionsRequest unused -> CompletableFuture.completedFuture(apiVersions());
       case InitProducerIdRequest init when init.data().transactionalId() == null ->
           CompletableFuture.completedFuture(

@@ -1,7 +1,10 @@
 package dev.keel.kafka;
 
 import dev.keel.client.Admin;
+import dev.keel.protocol.access.Permission;
+import dev.keel.protocol.access.Right;
 import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.access.Principal;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,14 +41,20 @@ final class MetadataResponder {
     this.admin = admin;
   }
 
-  CompletableFuture<MetadataResponseData> describe(MetadataRequest request) {
+  CompletableFuture<MetadataResponseData> describe(MetadataRequest request, Principal caller) {
     if (request.isAllTopics()) {
       return admin
           .listTopics()
-          .thenApply(names -> response(names.stream().map(this::existing).toList()));
+          .thenApply(
+              names ->
+                  response(
+                      names.stream()
+                          .filter(name -> caller.may(Permission.topic(Right.DESCRIBE, name)))
+                          .map(this::existing)
+                          .toList()));
     }
     List<CompletableFuture<MetadataResponseTopic>> topics =
-        request.topics().stream().distinct().map(this::lookUp).toList();
+        request.topics().stream().distinct().map(topic -> lookUp(topic, caller)).toList();
     return CompletableFuture.allOf(topics.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> response(topics.stream().map(CompletableFuture::join).toList()));
   }
@@ -59,7 +68,10 @@ final class MetadataResponder {
     knownTopics.remove(topic);
   }
 
-  private CompletableFuture<MetadataResponseTopic> lookUp(String topic) {
+  private CompletableFuture<MetadataResponseTopic> lookUp(String topic, Principal caller) {
+    if (caller.refusalOf(Permission.topic(Right.DESCRIBE, topic)) != null) {
+      return CompletableFuture.completedFuture(failed(topic, Errors.TOPIC_AUTHORIZATION_FAILED));
+    }
     if (knownTopics.contains(topic)) {
       return CompletableFuture.completedFuture(existing(topic));
     }
@@ -68,8 +80,7 @@ final class MetadataResponder {
         .handle(
             (info, thrown) -> {
               if (thrown != null) {
-                Errors error = KafkaErrors.of(thrown, Errors.LEADER_NOT_AVAILABLE);
-                return new MetadataResponseTopic().setName(topic).setErrorCode(error.code());
+                return failed(topic, KafkaErrors.of(thrown, Errors.LEADER_NOT_AVAILABLE));
               }
               if (knownTopics.size() >= MAX_KNOWN_TOPICS) {
                 knownTopics.clear();
@@ -77,6 +88,10 @@ final class MetadataResponder {
               knownTopics.add(topic);
               return existing(topic);
             });
+  }
+
+  private static MetadataResponseTopic failed(String topic, Errors error) {
+    return new MetadataResponseTopic().setName(topic).setErrorCode(error.code());
   }
 
   private MetadataResponseTopic existing(String topic) {

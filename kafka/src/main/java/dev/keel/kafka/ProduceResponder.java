@@ -5,7 +5,11 @@ import dev.keel.client.ProducerOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.KeelException;
 import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.protocol.access.Permission;
+import dev.keel.protocol.access.Right;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.NameRules;
+import dev.keel.runtime.access.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +22,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownProducerIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -81,7 +86,7 @@ final class ProduceResponder {
 
   /** Whatever {@code acks} asks for, an acknowledgment means that a majority has flushed. */
   CompletableFuture<ProduceResponseData> produce(
-      ProduceRequestData request, KafkaExchange exchange) {
+      ProduceRequestData request, Principal caller, KafkaExchange exchange) {
     ProduceResponseData response = new ProduceResponseData();
     BatchDecoder decoder = new BatchDecoder(maxRecordBytes);
     List<CompletableFuture<?>> batches = new ArrayList<>();
@@ -97,12 +102,10 @@ final class ProduceResponder {
                 .setLogStartOffset(0);
         topicResponse.partitionResponses().add(result);
         try {
-          batches.add(
-              store(
-                  topic.name(),
-                  decode(topic.name(), partition, decoder, exchange),
-                  result,
-                  exchange));
+          authorize(caller, topic.name());
+          DecodedBatch batch = decode(topic.name(), partition, decoder, exchange);
+          caller.produceQuota().charge(batch.uncompressedBytes(), System.nanoTime());
+          batches.add(store(topic.name(), batch, result, exchange));
         } catch (ApiException refusal) {
           result
               .setErrorCode(Errors.forException(refusal).code())
@@ -119,6 +122,13 @@ final class ProduceResponder {
   void close() {
     streams.values().forEach(stream -> stream.producer.close());
     streamsShare.release();
+  }
+
+  private static void authorize(Principal caller, String topic) {
+    Failure refusal = caller.refusalOf(Permission.topic(Right.PRODUCE, topic));
+    if (refusal != null) {
+      throw new TopicAuthorizationException(refusal.message());
+    }
   }
 
   private DecodedBatch decode(

@@ -6,6 +6,7 @@ import dev.keel.broker.group.state.SubscribedTopic;
 import dev.keel.broker.monitoring.GroupLagSampler;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.search.GroupHit;
+import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.VnodeRequest.SearchGroups;
 import java.util.List;
@@ -18,22 +19,24 @@ record GroupSearch(GroupStateMachine groups, GroupLagSampler lag, BrokerId coord
         groups.all().stream()
             .filter(group -> search.query().matches(group.name().value()))
             .filter(group -> topic == null || group.subscribedTopic(topic).isPresent())
-            .map(this::hitOf)
+            .map(group -> hitOf(group, search.query()))
             .toList();
     int unsampled = (int) hits.stream().filter(hit -> hit.lag() == null).count();
     return new SearchGroups.Hits(search.query().pageOf(hits.stream()), hits.size(), unsampled);
   }
 
-  private GroupHit hitOf(Group group) {
+  private GroupHit hitOf(Group group, SearchQuery query) {
+    List<TopicName> shown =
+        group.subscribedTopics().stream()
+            .map(SubscribedTopic::topic)
+            .filter(topic -> query.showsTopic(topic.value()))
+            .toList();
     return new GroupHit(
         group.name(),
         coordinator,
         group.members().size(),
-        group.subscribedTopics().size(),
-        group.subscribedTopics().stream()
-            .limit(GroupHit.TOPICS_NAMED)
-            .map(SubscribedTopic::topic)
-            .toList(),
-        lag.lastSampleOf(group.name()));
+        shown.size(),
+        shown.stream().limit(GroupHit.TOPICS_NAMED).toList(),
+        shown.size() == group.subscribedTopics().size() ? lag.lastSampleOf(group.name()) : null);
   }
 }

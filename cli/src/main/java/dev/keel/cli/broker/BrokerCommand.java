@@ -20,6 +20,7 @@ import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.tls.BrokerTls;
 import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
@@ -179,6 +180,7 @@ public final class BrokerCommand implements Runnable {
             metrics,
             stop);
     broker.start();
+    Authenticator authenticator = Authenticator.disabled();
     // The certificate need not name the loopback address.
     Address self = tls == null ? at.local() : at.advertised();
     InternalClient client = InternalClient.connect(self.toString(), ClientOptions.DEFAULT, tls);
@@ -188,16 +190,18 @@ public final class BrokerCommand implements Runnable {
                 settings,
                 tls == null ? null : tls.forGateway(),
                 client,
+                authenticator,
                 () -> broker.node().inMinority()));
     Gateway.start(
         at.http(),
         tls,
         client,
+        authenticator,
         () -> broker.node().inMinority(),
         () -> broker.node().whyNotReady(),
         metrics.route(data, done -> broker.node().sampleMetrics(done)));
     if (grpc != null) {
-      GrpcGateway.start(grpc, tls, client, () -> broker.node().inMinority());
+      GrpcGateway.start(grpc, tls, client, authenticator, () -> broker.node().inMinority());
     }
     LOG.info(
         "Broker {} {} {}, with HTTP at {}. It runs Keel {}.",

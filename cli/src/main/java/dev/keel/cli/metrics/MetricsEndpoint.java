@@ -7,6 +7,8 @@ import dev.keel.common.Done;
 import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RawBody;
+import dev.keel.gateway.http.RouteAccess;
+import dev.keel.protocol.access.Right;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -52,6 +54,7 @@ public final class MetricsEndpoint {
     return new HttpRoute(
         "GET",
         "/metrics",
+        RouteAccess.cluster(Right.DESCRIBE),
         request -> {
           CompletableFuture<Done> sampled = new CompletableFuture<>();
           sampler.accept(() -> sampled.complete(Done.DONE));

@@ -8,13 +8,18 @@ import java.util.Map;
 
 /** Lists, describes and deletes groups. */
 record GroupAdminEndpoints(ClusterAdmin admin) {
-  PendingResponse list() {
-    return PendingResponse.reading(admin.listGroups().thenApply(names -> Map.of("groups", names)));
+  PendingResponse list(RoutedRequest request) {
+    return PendingResponse.reading(
+        new ScopedListings(admin, request.caller())
+            .groups()
+            .thenApply(names -> Map.of("groups", names)));
   }
 
   PendingResponse describe(RoutedRequest request) {
     return PendingResponse.reading(
-        admin.describeGroup(request.name("group")).thenApply(GroupJson::of));
+        new ScopedListings(admin, request.caller())
+            .describeGroup(request.name("group"))
+            .thenApply(GroupJson::of));
   }
 
   PendingResponse delete(RoutedRequest request) {

@@ -1,8 +1,19 @@
 package dev.keel.gateway.api;
 
+import static dev.keel.gateway.http.RouteAccess.ANY_TOKEN;
+import static dev.keel.gateway.http.RouteAccess.PUBLIC;
+import static dev.keel.gateway.http.RouteAccess.cluster;
+import static dev.keel.gateway.http.RouteAccess.group;
+import static dev.keel.gateway.http.RouteAccess.topic;
+import static dev.keel.protocol.access.Right.ADMIN;
+import static dev.keel.protocol.access.Right.CONSUME;
+import static dev.keel.protocol.access.Right.DESCRIBE;
+import static dev.keel.protocol.access.Right.PRODUCE;
+
 import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.PendingResponse;
+import dev.keel.gateway.http.RouteAccess;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.result.Failure;
 import java.util.List;
@@ -15,7 +26,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The route table of the HTTP API. Each route is also described in {@code openapi.yaml}. */
+/**
+ * The route table of the HTTP API, with the right that each route needs. Each route is also
+ * described in {@code openapi.yaml}.
+ */
 public final class HttpApi {
   private static final String TOPIC = "/v1/topics/{topic}";
   private static final String GROUP = "/v1/groups/{group}";
@@ -38,51 +52,60 @@ public final class HttpApi {
     GroupAdminEndpoints groups = new GroupAdminEndpoints(client.clusterAdmin());
     BrokerEndpoints brokers = new BrokerEndpoints(client.clusterAdmin().drains());
     MemberEndpoints members = new MemberEndpoints(client.groupCalls());
-    ClusterEndpoints cluster = new ClusterEndpoints(client.clusterAdmin(), whyNotReady);
+    ClusterEndpoints status = new ClusterEndpoints(client.clusterAdmin(), whyNotReady);
     SearchEndpoints search = new SearchEndpoints(client.clusterAdmin().search());
     return indexed(
         brokerRoutes,
         List.of(
-            withoutFields("GET", "/v1/topics", request -> topics.list()),
-            withBody("PUT", TOPIC, topics::put),
-            withoutFields("GET", TOPIC, topics::describe),
-            withoutFields("DELETE", TOPIC, topics::delete),
+            withoutFields("GET", "/v1/topics", ANY_TOKEN, topics::list),
+            withBody("PUT", TOPIC, topic(ADMIN), topics::put),
+            withoutFields("GET", TOPIC, topic(DESCRIBE), topics::describe),
+            withoutFields("DELETE", TOPIC, topic(ADMIN), topics::delete),
             refuseInMinority(
-                inMinority, withBody("POST", TOPIC + "/records", publishEndpoint::publish)),
-            new HttpRoute("GET", TOPIC + "/records", readEndpoint::read),
-            new HttpRoute("GET", TOPIC + "/activity", topics::activity),
-            withBody("POST", TOPIC + "/split", topics::split),
-            withBody("POST", TOPIC + "/merge", topics::merge),
-            withBody("POST", TOPIC + "/revive", topics::revive),
-            withoutFields("GET", "/v1/groups", request -> groups.list()),
-            withoutFields("GET", GROUP, groups::describe),
-            withoutFields("DELETE", GROUP, groups::delete),
-            refuseInMinority(inMinority, withBody("POST", GROUP + "/members", members::join)),
+                inMinority,
+                withBody("POST", TOPIC + "/records", topic(PRODUCE), publishEndpoint::publish)),
+            new HttpRoute("GET", TOPIC + "/records", topic(CONSUME), readEndpoint::read),
+            new HttpRoute("GET", TOPIC + "/activity", topic(DESCRIBE), topics::activity),
+            withBody("POST", TOPIC + "/split", topic(ADMIN), topics::split),
+            withBody("POST", TOPIC + "/merge", topic(ADMIN), topics::merge),
+            withBody("POST", TOPIC + "/revive", topic(ADMIN), topics::revive),
+            withoutFields("GET", "/v1/groups", ANY_TOKEN, groups::list),
+            withoutFields("GET", GROUP, group(DESCRIBE), groups::describe),
+            withoutFields("DELETE", GROUP, group(ADMIN), groups::delete),
             refuseInMinority(
-                inMinority, withoutFields("POST", MEMBER + "/heartbeat", members::heartbeat)),
-            withBody("POST", MEMBER + "/fetch", members::fetch),
-            refuseInMinority(inMinority, withBody("POST", MEMBER + "/commit", members::commit)),
-            withoutFields("DELETE", MEMBER, members::leave),
-            withoutFields("POST", BROKER + "/drain", brokers::drain),
-            withoutFields("GET", BROKER + "/drain", brokers::describeDrain),
-            withoutFields("DELETE", BROKER + "/drain", brokers::cancelDrain),
-            withoutFields("DELETE", BROKER, brokers::remove),
-            new HttpRoute("GET", "/v1/search/topics", search::topics),
-            new HttpRoute("GET", "/v1/search/groups", search::groups),
-            withoutFields("GET", "/v1/cluster", request -> cluster.describe()),
+                inMinority, withBody("POST", GROUP + "/members", group(CONSUME), members::join)),
             refuseInMinority(
-                inMinority, withBody("POST", "/v1/cluster/split-vnode", cluster::splitVnode)),
-            new HttpRoute("GET", "/openapi.yaml", request -> openApi.describe()),
-            new HttpRoute("GET", "/health/live", request -> cluster.live()),
-            new HttpRoute("GET", "/health/ready", request -> cluster.ready())));
+                inMinority,
+                withoutFields("POST", MEMBER + "/heartbeat", group(CONSUME), members::heartbeat)),
+            withBody("POST", MEMBER + "/fetch", group(CONSUME), members::fetch),
+            refuseInMinority(
+                inMinority, withBody("POST", MEMBER + "/commit", group(CONSUME), members::commit)),
+            withoutFields("DELETE", MEMBER, group(CONSUME), members::leave),
+            withoutFields("POST", BROKER + "/drain", cluster(ADMIN), brokers::drain),
+            withoutFields("GET", BROKER + "/drain", cluster(DESCRIBE), brokers::describeDrain),
+            withoutFields("DELETE", BROKER + "/drain", cluster(ADMIN), brokers::cancelDrain),
+            withoutFields("DELETE", BROKER, cluster(ADMIN), brokers::remove),
+            new HttpRoute("GET", "/v1/search/topics", ANY_TOKEN, search::topics),
+            new HttpRoute("GET", "/v1/search/groups", ANY_TOKEN, search::groups),
+            withoutFields("GET", "/v1/cluster", cluster(DESCRIBE), request -> status.describe()),
+            refuseInMinority(
+                inMinority,
+                withBody("POST", "/v1/cluster/split-vnode", cluster(ADMIN), status::splitVnode)),
+            new HttpRoute("GET", "/openapi.yaml", PUBLIC, request -> openApi.describe()),
+            new HttpRoute("GET", "/health/live", PUBLIC, request -> status.live()),
+            new HttpRoute("GET", "/health/ready", PUBLIC, request -> status.ready())));
   }
 
   /** A call that takes its fields from the body, and so none from the query. */
   private static HttpRoute withBody(
-      String method, String path, Function<RoutedRequest, PendingResponse> handler) {
+      String method,
+      String path,
+      RouteAccess access,
+      Function<RoutedRequest, PendingResponse> handler) {
     return new HttpRoute(
         method,
         path,
+        access,
         request -> {
           RequestFields.ofQuery(request);
           return handler.apply(request);
@@ -91,10 +114,14 @@ public final class HttpApi {
 
   /** A call that takes no fields at all. */
   private static HttpRoute withoutFields(
-      String method, String path, Function<RoutedRequest, PendingResponse> handler) {
+      String method,
+      String path,
+      RouteAccess access,
+      Function<RoutedRequest, PendingResponse> handler) {
     return withBody(
         method,
         path,
+        access,
         request -> {
           RequestFields.ofBody(request);
           return handler.apply(request);
@@ -106,6 +133,7 @@ public final class HttpApi {
     return new HttpRoute(
         route.method(),
         route.path(),
+        route.access(),
         request -> {
           if (inMinority.getAsBoolean()) {
             throw Failure.MINORITY.toException();
@@ -121,6 +149,7 @@ public final class HttpApi {
         new HttpRoute(
             "GET",
             "/",
+            PUBLIC,
             request -> PendingResponse.reading(CompletableFuture.completedFuture(index)));
     return Stream.concat(calls.stream(), Stream.of(root)).toList();
   }

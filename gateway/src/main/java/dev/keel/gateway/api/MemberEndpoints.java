@@ -7,6 +7,8 @@ import dev.keel.common.Cursor;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.RecordJson;
+import dev.keel.protocol.access.Permission;
+import dev.keel.protocol.access.Right;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
@@ -15,12 +17,15 @@ import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.MemberRef;
+import dev.keel.runtime.access.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The endpoints of a group's member. Each passes on the HTTP client's token exactly as it came. */
+/**
+ * The endpoints of a group's member. Each passes on the member's fencing token exactly as it came.
+ */
 record MemberEndpoints(GroupCalls calls) {
   record MembershipResponse(String member, long term, long generation, boolean revoking) {
     static MembershipResponse of(Assignment assignment) {
@@ -44,9 +49,11 @@ record MemberEndpoints(GroupCalls calls) {
 
   PendingResponse join(RoutedRequest request) {
     RequestFields body = RequestFields.ofBody(request, "topics", "from");
+    List<String> topics = body.texts("topics");
+    topics.forEach(topic -> request.caller().require(Permission.topic(Right.CONSUME, topic)));
     return PendingResponse.changing(
         calls
-            .join(request.name("group"), body.texts("topics"), ReadEndpoint.startIn(body))
+            .join(request.name("group"), topics, ReadEndpoint.startIn(body))
             .thenApply(MembershipResponse::of));
   }
 
@@ -60,6 +67,8 @@ record MemberEndpoints(GroupCalls calls) {
         RequestFields.ofBody(
             request, "term", "generation", "cursor", "max", "waitMs", "skipExpired");
     FetchLimits fetchLimits = FetchLimits.in(body);
+    Principal caller = request.caller();
+    HttpQuotas.requireWithin(caller.consumeQuota());
     CompletableFuture<Delivery> delivery =
         calls.fetch(
             new FetchRequest(
@@ -68,9 +77,16 @@ record MemberEndpoints(GroupCalls calls) {
                 cursorIn(body),
                 fetchLimits.max(),
                 fetchLimits.maxWait(),
-                fetchLimits.skipExpired()));
+                fetchLimits.skipExpired()),
+            topic -> caller.refusalOf(Permission.topic(Right.CONSUME, topic.value())));
     return PendingResponse.waiting(
-        delivery.thenApply(FetchResponse::of), fetchLimits.maxWait(), () -> delivery.cancel(false));
+        delivery.thenApply(
+            fetched -> {
+              HttpQuotas.charge(caller.consumeQuota(), fetched.records());
+              return FetchResponse.of(fetched);
+            }),
+        fetchLimits.maxWait(),
+        () -> delivery.cancel(false));
   }
 
   PendingResponse commit(RoutedRequest request) {

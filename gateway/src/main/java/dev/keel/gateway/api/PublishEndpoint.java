@@ -11,6 +11,7 @@ import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.access.ByteQuota;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,6 +32,9 @@ final class PublishEndpoint {
   }
 
   PendingResponse publish(RoutedRequest request) {
+    ByteQuota quota = request.caller().produceQuota();
+    HttpQuotas.requireWithin(quota);
+    quota.charge(request.body().length(), System.nanoTime());
     PublishRequest publishRequest = PublishRequest.in(request, SharedProducer.OPTIONS);
     MemoryBudget.Share share = inFlight.share();
     if (!share.resize(publishRequest.memoryBytes())) {

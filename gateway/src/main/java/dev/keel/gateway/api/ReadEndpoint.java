@@ -7,6 +7,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.RecordJson;
+import dev.keel.runtime.access.ByteQuota;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,9 +23,17 @@ record ReadEndpoint(InternalClient client) {
   PendingResponse read(RoutedRequest request) {
     RequestFields query = RequestFields.ofQuery(request, "from", "max", "waitMs", "skipExpired");
     FetchLimits fetchLimits = FetchLimits.in(query);
+    ByteQuota quota = request.caller().consumeQuota();
+    HttpQuotas.requireWithin(quota);
     CompletableFuture<Reader> opened = client.read(TopicEndpoints.nameIn(request), startIn(query));
     return PendingResponse.waiting(
-        opened.thenCompose(fetchLimits::poll).thenApply(ReadResponse::of),
+        opened
+            .thenCompose(fetchLimits::poll)
+            .thenApply(
+                page -> {
+                  HttpQuotas.charge(quota, page.records());
+                  return ReadResponse.of(page);
+                }),
         fetchLimits.maxWait(),
         () -> {
           var unused = opened.thenAccept(Reader::close);

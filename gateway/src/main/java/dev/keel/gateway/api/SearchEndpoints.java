@@ -6,24 +6,37 @@ import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.gateway.json.GroupSearchJson;
 import dev.keel.gateway.json.PageTokens;
 import dev.keel.gateway.json.TopicSearchJson;
+import dev.keel.protocol.access.Permission;
+import dev.keel.protocol.access.ResourceType;
+import dev.keel.protocol.access.Right;
 import dev.keel.protocol.search.SearchQuery;
 import dev.keel.protocol.search.SortKey;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.runtime.access.Principal;
 
 /** Searches topics and groups, a page at a time. */
 record SearchEndpoints(ClusterSearch search) {
   private static final long DEFAULT_LIMIT = 50;
 
   PendingResponse topics(RoutedRequest request) {
-    SearchQuery query = queryIn(RequestFields.ofQuery(request, "text", "after", "limit"));
+    SearchQuery query =
+        queryIn(RequestFields.ofQuery(request, "text", "after", "limit"))
+            .within(request.caller().visible(ResourceType.TOPIC));
     return PendingResponse.reading(
         search.topics(query).thenApply(page -> TopicSearchJson.of(page, query)));
   }
 
   PendingResponse groups(RoutedRequest request) {
     RequestFields fields = RequestFields.ofQuery(request, "text", "topic", "after", "limit");
-    SearchQuery query = queryIn(fields);
+    Principal caller = request.caller();
+    SearchQuery query =
+        queryIn(fields)
+            .within(caller.visible(ResourceType.GROUP))
+            .showingTopics(caller.visible(ResourceType.TOPIC));
     TopicName topic = fields.text("topic").map(TopicName::new).orElse(null);
+    if (topic != null) {
+      caller.require(Permission.topic(Right.DESCRIBE, topic.value()));
+    }
     return PendingResponse.reading(
         search.groups(query, topic).thenApply(page -> GroupSearchJson.of(page, query)));
   }

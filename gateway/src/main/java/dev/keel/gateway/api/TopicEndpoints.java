@@ -22,8 +22,11 @@ import java.util.concurrent.CompletionException;
 record TopicEndpoints(ClusterAdmin admin) {
   private static final long DEFAULT_WINDOW_MILLIS = 300_000;
 
-  PendingResponse list() {
-    return PendingResponse.reading(admin.listTopics().thenApply(names -> Map.of("topics", names)));
+  PendingResponse list(RoutedRequest request) {
+    return PendingResponse.reading(
+        new ScopedListings(admin, request.caller())
+            .topics()
+            .thenApply(names -> Map.of("topics", names)));
   }
 
   /** Creates the topic, or changes just the settings that are given. */

@@ -8,6 +8,7 @@ import dev.keel.gateway.http.NoSuchRoute;
 import dev.keel.gateway.http.PendingResponse;
 import dev.keel.gateway.http.RawBody;
 import dev.keel.gateway.http.Redirect;
+import dev.keel.gateway.http.RouteAccess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -37,9 +38,13 @@ public final class ConsoleFiles {
   public static List<HttpRoute> routes() {
     ConsoleFiles files = new ConsoleFiles();
     return List.of(
-        new HttpRoute("GET", "/console", request -> answer(new Redirect("console/"))),
         new HttpRoute(
-            "GET", "/console/{file}", request -> answer(files.find(request.name("file")))));
+            "GET", "/console", RouteAccess.PUBLIC, request -> answer(new Redirect("console/"))),
+        new HttpRoute(
+            "GET",
+            "/console/{file}",
+            RouteAccess.PUBLIC,
+            request -> answer(files.find(request.name("file")))));
   }
 
   private static PendingResponse answer(Object response) {

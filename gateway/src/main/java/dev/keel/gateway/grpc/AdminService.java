@@ -4,7 +4,9 @@ import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.GroupStatus;
 import dev.keel.common.Done;
 import dev.keel.common.TopicSettings;
+import dev.keel.gateway.api.ScopedListings;
 import dev.keel.gateway.json.GroupJson;
+import dev.keel.protocol.access.Right;
 import dev.keel.protocol.topic.TopicDescription;
 import io.grpc.ServerServiceDefinition;
 import java.util.List;
@@ -20,28 +22,50 @@ import keel.v1.Topic;
 record AdminService(ClusterAdmin admin) {
   ServerServiceDefinition bind(CallResources resources) {
     return new ServiceBinder(AdminGrpc.getServiceDescriptor(), resources)
-        .changing(AdminGrpc.getCreateTopicMethod(), Topic.parser(), this::create)
-        .changing(AdminGrpc.getAlterTopicMethod(), Topic.parser(), this::alter)
+        .changing(
+            AdminGrpc.getCreateTopicMethod(),
+            Topic.parser(),
+            RpcAccess.topic(Right.ADMIN, Topic::getName),
+            this::create)
+        .changing(
+            AdminGrpc.getAlterTopicMethod(),
+            Topic.parser(),
+            RpcAccess.topic(Right.ADMIN, Topic::getName),
+            this::alter)
         .reading(
             AdminGrpc.getDescribeTopicMethod(),
             Name.parser(),
-            () -> name -> admin.describeTopic(name.getName()).thenApply(AdminService::topicOf))
+            RpcAccess.topic(Right.DESCRIBE, Name::getName),
+            caller -> name -> admin.describeTopic(name.getName()).thenApply(AdminService::topicOf))
         .changing(
             AdminGrpc.getDeleteTopicMethod(),
             Name.parser(),
+            RpcAccess.topic(Right.ADMIN, Name::getName),
             name -> empty(admin.deleteTopic(name.getName())))
         .reading(
-            AdminGrpc.getListTopicsMethod(), Empty.parser(), () -> all -> names(admin.listTopics()))
+            AdminGrpc.getListTopicsMethod(),
+            Empty.parser(),
+            RpcAccess.anyToken(),
+            caller -> all -> names(new ScopedListings(admin, caller).topics()))
         .reading(
             AdminGrpc.getDescribeGroupMethod(),
             Name.parser(),
-            () -> name -> admin.describeGroup(name.getName()).thenApply(AdminService::groupOf))
+            RpcAccess.group(Right.DESCRIBE, Name::getName),
+            caller ->
+                name ->
+                    new ScopedListings(admin, caller)
+                        .describeGroup(name.getName())
+                        .thenApply(AdminService::groupOf))
         .changing(
             AdminGrpc.getDeleteGroupMethod(),
             Name.parser(),
+            RpcAccess.group(Right.ADMIN, Name::getName),
             name -> empty(admin.deleteGroup(name.getName())))
         .reading(
-            AdminGrpc.getListGroupsMethod(), Empty.parser(), () -> all -> names(admin.listGroups()))
+            AdminGrpc.getListGroupsMethod(),
+            Empty.parser(),
+            RpcAccess.anyToken(),
+            caller -> all -> names(new ScopedListings(admin, caller).groups()))
         .build();
   }
 

@@ -2,6 +2,7 @@ package dev.keel.gateway.grpc;
 
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.access.Authenticator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -17,14 +18,21 @@ import org.jspecify.annotations.Nullable;
  */
 record CallResources(
     ScheduledExecutorService thread,
+    Authenticator authenticator,
     BooleanSupplier inMinority,
     MemoryBudget inFlight,
     Semaphore permits) {
   private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
   private static final int MAX_CALLS = 4096;
 
-  CallResources(ScheduledExecutorService thread, BooleanSupplier inMinority) {
-    this(thread, inMinority, new MemoryBudget(MAX_IN_FLIGHT_BYTES), new Semaphore(MAX_CALLS));
+  CallResources(
+      ScheduledExecutorService thread, Authenticator authenticator, BooleanSupplier inMinority) {
+    this(
+        thread,
+        authenticator,
+        inMinority,
+        new MemoryBudget(MAX_IN_FLIGHT_BYTES),
+        new Semaphore(MAX_CALLS));
   }
 
   /** Refuses at once in a minority, so that the caller can try another broker. */

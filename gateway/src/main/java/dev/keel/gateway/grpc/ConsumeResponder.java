@@ -6,6 +6,10 @@ import dev.keel.client.internal.group.FetchSession;
 import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.common.Cursor;
 import dev.keel.gateway.api.FetchLimits;
+import dev.keel.protocol.access.Permission;
+import dev.keel.protocol.access.Right;
+import dev.keel.runtime.access.ByteQuota;
+import dev.keel.runtime.access.Principal;
 import java.util.concurrent.CompletableFuture;
 import keel.v1.ConsumeRequest;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delivery> {
   private final FetchSession session;
+  private final ByteQuota quota;
   private volatile @Nullable Cursor lastCursor;
 
-  ConsumeResponder(GroupCalls calls) {
-    this.session = calls.openFetchSession();
+  ConsumeResponder(GroupCalls calls, Principal caller) {
+    this.quota = caller.consumeQuota();
+    this.session =
+        calls.openFetchSession(
+            topic -> caller.refusalOf(Permission.topic(Right.CONSUME, topic.value())));
   }
 
   @Override
@@ -46,6 +54,11 @@ final class ConsumeResponder implements Responder<ConsumeRequest, keel.v1.Delive
               .setRevoking(delivery.revoking())
               .build();
         });
+  }
+
+  @Override
+  public ByteQuota quota() {
+    return quota;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.tls.BrokerTls;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
@@ -27,7 +28,10 @@ import keel.v1.AdminGrpc;
 import keel.v1.KeelGrpc;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the gRPC API, with the standard health and reflection services. */
+/**
+ * Serves the gRPC API, with the standard health and reflection services, which need no access
+ * token.
+ */
 public final class GrpcGateway {
   private static final int MAX_MESSAGE_BYTES = ClusterMap.HIGHEST_MAX_RECORD_BYTES + (1 << 20);
 
@@ -47,17 +51,22 @@ public final class GrpcGateway {
    * Listens at once, whether or not the cluster has formed, and until the process ends.
    *
    * @param tls null for plaintext
+   * @param authenticator checks each caller, since the client has every right
    * @param inMinority whether the broker that this gateway belongs to is in a minority
    * @throws UncheckedIOException if it cannot listen at that address
    */
   @SuppressWarnings("deprecation") // Many tools still speak only the first version of reflection.
   public static void start(
-      Address listen, @Nullable BrokerTls tls, InternalClient client, BooleanSupplier inMinority) {
+      Address listen,
+      @Nullable BrokerTls tls,
+      InternalClient client,
+      Authenticator authenticator,
+      BooleanSupplier inMinority) {
     GRPC_LOG.setLevel(Level.SEVERE);
     EventLoopGroup thread =
         new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("keel-grpc", true), NioIoHandler.newFactory());
-    var resources = new CallResources(thread, inMinority);
+    var resources = new CallResources(thread, authenticator, inMinority);
     var arriving = new MemoryBudget(MAX_ARRIVING_BYTES);
     var health = new HealthStatusManager();
     report(health, false);

@@ -1,9 +1,12 @@
 package dev.keel.gateway.grpc;
 
+import com.google.protobuf.Message;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.common.Cursor;
 import dev.keel.gateway.api.SharedProducer;
+import dev.keel.protocol.access.Permission;
+import dev.keel.protocol.access.Right;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
@@ -13,7 +16,10 @@ import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.group.MemberRef;
 import io.grpc.ServerServiceDefinition;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import keel.v1.CommitRequest;
 import keel.v1.ConsumeRequest;
 import keel.v1.Empty;
@@ -25,23 +31,42 @@ import keel.v1.ReadRequest;
 import keel.v1.Token;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code Keel} service. It passes on a member's token exactly as it came. */
+/** The {@code Keel} service. It passes on a member's fencing token exactly as it came. */
 record KeelService(GroupCalls calls) {
   static ServerServiceDefinition of(InternalClient client, CallResources resources) {
     var members = new KeelService(client.groupCalls());
     var shared = new SharedProducer(client);
     return new ServiceBinder(KeelGrpc.getServiceDescriptor(), resources)
         .streaming(
-            KeelGrpc.getProduceMethod(), call -> new ProduceStream(call, resources, client, shared))
-        .reading(KeelGrpc.getReadMethod(), ReadRequest.parser(), () -> new ReadResponder(client))
-        .changing(KeelGrpc.getJoinMethod(), JoinRequest.parser(), members::join)
-        .changing(KeelGrpc.getHeartbeatMethod(), Member.parser(), members::heartbeat)
+            KeelGrpc.getProduceMethod(),
+            (call, caller) -> new ProduceStream(call, caller, resources, client, shared))
+        .reading(
+            KeelGrpc.getReadMethod(),
+            ReadRequest.parser(),
+            RpcAccess.topic(Right.CONSUME, ReadRequest::getTopic),
+            caller -> new ReadResponder(client, caller))
+        .changing(
+            KeelGrpc.getJoinMethod(),
+            JoinRequest.parser(),
+            KeelService::neededToJoin,
+            members::join)
+        .changing(
+            KeelGrpc.getHeartbeatMethod(),
+            Member.parser(),
+            asMember(member -> member),
+            members::heartbeat)
         .reading(
             KeelGrpc.getConsumeMethod(),
             ConsumeRequest.parser(),
-            () -> new ConsumeResponder(client.groupCalls()))
-        .changing(KeelGrpc.getCommitMethod(), CommitRequest.parser(), members::commit)
-        .changing(KeelGrpc.getLeaveMethod(), Member.parser(), members::leave)
+            asMember(ConsumeRequest::getMember),
+            caller -> new ConsumeResponder(client.groupCalls(), caller))
+        .changing(
+            KeelGrpc.getCommitMethod(),
+            CommitRequest.parser(),
+            asMember(CommitRequest::getMember),
+            members::commit)
+        .changing(
+            KeelGrpc.getLeaveMethod(), Member.parser(), asMember(member -> member), members::leave)
         .build();
   }
 
@@ -58,6 +83,17 @@ record KeelService(GroupCalls calls) {
 
   static @Nullable Cursor cursorOf(String text) {
     return text.isEmpty() ? null : DecodedCursor.parse(text);
+  }
+
+  private static List<Permission> neededToJoin(JoinRequest request) {
+    return Stream.concat(
+            Stream.of(Permission.group(Right.CONSUME, request.getGroup())),
+            request.getTopicsList().stream().map(topic -> Permission.topic(Right.CONSUME, topic)))
+        .toList();
+  }
+
+  private static <Q extends Message> RpcAccess<Q> asMember(Function<Q, Member> member) {
+    return RpcAccess.group(Right.CONSUME, member.andThen(Member::getGroup));
   }
 
   private CompletableFuture<Membership> join(JoinRequest request) {

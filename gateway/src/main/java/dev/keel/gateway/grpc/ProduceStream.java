@@ -13,8 +13,11 @@ import dev.keel.gateway.api.PublishOutcome;
 import dev.keel.gateway.api.PublishRequest;
 import dev.keel.gateway.api.SharedProducer;
 import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.protocol.access.Permission;
+import dev.keel.protocol.access.Right;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.topic.TopicName;
+import dev.keel.runtime.access.Principal;
 import io.grpc.ServerCall;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -49,10 +52,11 @@ final class ProduceStream extends ServedCall<ProduceResponse> {
 
   ProduceStream(
       ServerCall<byte[], ProduceResponse> call,
+      Principal caller,
       CallResources resources,
       InternalClient client,
       SharedProducer shared) {
-    super(call, resources);
+    super(call, caller, resources);
     this.client = client;
     this.shared = shared;
     this.share = resources.inFlight().share();
@@ -73,7 +77,10 @@ final class ProduceStream extends ServedCall<ProduceResponse> {
     try {
       if (failure == null) {
         resources.requireMajority();
-        publish(RequestParser.parseProduce(bytes));
+        ProduceRequest message = RequestParser.parseProduce(bytes);
+        caller.require(Permission.topic(Right.PRODUCE, message.getTopic()));
+        caller.produceQuota().charge(bytes.length, System.nanoTime());
+        publish(message);
       }
     } catch (KeelException refusal) {
       failure = Failure.of(refusal);
@@ -89,11 +96,17 @@ final class ProduceStream extends ServedCall<ProduceResponse> {
     if (!isOpen()) {
       return;
     }
+    if (failure == null && caller.isRevoked() && !hasNoMoreRequests()) {
+      failure = Principal.REVOKED;
+    }
     if (inFlight.isEmpty() && failure != null) {
       fail(failure);
     } else if (inFlight.isEmpty() && hasNoMoreRequests()) {
       succeed();
-    } else if (failure == null && maxRecordBytes > 0 && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
+    } else if (failure == null
+        && maxRecordBytes > 0
+        && inFlightBytes < MAX_IN_FLIGHT_BYTES
+        && !isThrottled(caller.produceQuota())) {
       requestNext();
     }
   }

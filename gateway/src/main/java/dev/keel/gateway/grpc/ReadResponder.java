@@ -3,6 +3,8 @@ package dev.keel.gateway.grpc;
 import dev.keel.client.Reader;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.api.FetchLimits;
+import dev.keel.runtime.access.ByteQuota;
+import dev.keel.runtime.access.Principal;
 import java.util.concurrent.CompletableFuture;
 import keel.v1.ReadRequest;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +15,11 @@ final class ReadResponder implements Responder<ReadRequest, keel.v1.Page> {
   private static final int WAIT_MILLIS = 1000;
 
   private final InternalClient client;
+  private final ByteQuota quota;
   private @Nullable CompletableFuture<Reader> opened;
 
-  ReadResponder(InternalClient client) {
+  ReadResponder(InternalClient client, Principal caller) {
+    this.quota = caller.consumeQuota();
     this.client = client;
   }
 
@@ -35,6 +39,11 @@ final class ReadResponder implements Responder<ReadRequest, keel.v1.Page> {
                     .addAllRecords(RecordMessages.messagesOf(page.records()))
                     .setCursor(page.cursor().toString())
                     .build());
+  }
+
+  @Override
+  public ByteQuota quota() {
+    return quota;
   }
 
   @Override

@@ -1,11 +1,17 @@
 package dev.keel.gateway.grpc;
 
+import dev.keel.runtime.access.ByteQuota;
 import java.util.concurrent.CompletableFuture;
 
 /** Works out the responses of one call, one at a time. */
 interface Responder<Q, R> {
   /** It may throw a {@link dev.keel.common.KeelException}, before it has had any effect. */
   CompletableFuture<R> respond(Q request);
+
+  /** What its responses are charged to. */
+  default ByteQuota quota() {
+    return ByteQuota.UNLIMITED;
+  }
 
   default void close() {}
 }

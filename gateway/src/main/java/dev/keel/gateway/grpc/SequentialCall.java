@@ -7,6 +7,7 @@ import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.access.Principal;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SequentialCall<Q extends Message, R extends Message> extends ServedCall<R> {
   private final MethodDescriptor.MethodType type;
+  private final String method;
   private final Parser<Q> parser;
+  private final RpcAccess<Q> access;
   private final Responder<Q, R> responder;
   private final boolean changesState;
   private @Nullable Q request;
@@ -26,11 +29,15 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
 
   SequentialCall(
       ServerCall<byte[], R> call,
+      Principal caller,
       CallResources resources,
       Parser<Q> parser,
+      RpcAccess<Q> access,
       Responder<Q, R> responder,
       boolean changesState) {
-    super(call, resources);
+    super(call, caller, resources);
+    this.method = call.getMethodDescriptor().getFullMethodName();
+    this.access = access;
     this.type = call.getMethodDescriptor().getType();
     this.parser = parser;
     this.responder = responder;
@@ -40,7 +47,9 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
   @Override
   void receive(byte[] bytes) {
     try {
-      request = RequestParser.parse(bytes, parser);
+      Q parsed = RequestParser.parse(bytes, parser);
+      access.authorize(caller, method, parsed);
+      request = parsed;
     } catch (KeelException refusal) {
       fail(Failure.of(refusal));
     }
@@ -49,11 +58,17 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
 
   @Override
   void proceed() {
+    // A change that has begun cannot be refused any more, so its caller gets the answer.
+    if (isOpen() && caller.isRevoked() && !(busy && changesState)) {
+      fail(Principal.REVOKED);
+    }
     if (busy || !isReady()) {
       return;
     }
     if (request != null) {
-      respond(request);
+      if (!isThrottled(responder.quota())) {
+        respond(request);
+      }
     } else if (!hasNoMoreRequests()) {
       requestNext();
     } else if (type.clientSendsOneMessage()) {
@@ -91,6 +106,7 @@ final class SequentialCall<Q extends Message, R extends Message> extends ServedC
     } else if (!changesState && !reserve(response)) {
       fail(MemoryBudget.EXHAUSTED); // Only a read can still be refused, or be very large.
     } else {
+      responder.quota().charge(response.getSerializedSize(), System.nanoTime());
       send(response);
       if (type.serverSendsOneMessage()) {
         succeed();

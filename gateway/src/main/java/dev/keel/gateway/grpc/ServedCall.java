@@ -3,31 +3,44 @@ package dev.keel.gateway.grpc;
 import com.google.protobuf.Message;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.access.ByteQuota;
+import dev.keel.runtime.access.Principal;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What every call has: its permit, the memory of its unread responses, and one ending. */
+/**
+ * What every call has: its caller, its permit, the memory of its unread responses, and one ending.
+ */
 abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]> {
   final CallResources resources;
+  final Principal caller;
   private final ServerCall<byte[], R> call;
+  private final Runnable stopWatchingToken;
   private final TransferLimits transferLimits = TransferLimits.ofCurrentCall();
   private final MemoryBudget.Share unread;
   private @Nullable Future<?> unreadTimer;
+  private @Nullable Future<?> quotaTimer;
   private boolean sentHeaders;
   private boolean open = true;
   private boolean requesting;
   private boolean halfClosed;
 
-  ServedCall(ServerCall<byte[], R> call, CallResources resources) {
+  ServedCall(ServerCall<byte[], R> call, Principal caller, CallResources resources) {
+    this.caller = caller;
     this.call = call;
     this.resources = resources;
     this.unread = resources.inFlight().share();
+    this.stopWatchingToken = caller.whenRevoked(() -> resources.thread().execute(this::proceed));
   }
 
-  /** Takes the call's next step, if there is one. It is called whenever anything has changed. */
+  /**
+   * Takes the call's next step, if there is one. It is called whenever anything has changed, and
+   * must end the call if the caller's access token has been revoked.
+   */
   abstract void proceed();
 
   abstract void receive(byte[] request);
@@ -66,6 +79,10 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
   public final void onComplete() {
     open = false;
     releaseUnread();
+    stopWatchingToken.run();
+    if (quotaTimer != null) {
+      quotaTimer.cancel(false);
+    }
     resources.permits().release();
     ended();
   }
@@ -81,6 +98,24 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
   /** Whether the caller is keeping up with the responses. */
   final boolean isReady() {
     return open && call.isReady();
+  }
+
+  /** Whether the caller is over its quota. If so, the call proceeds once that has ended. */
+  final boolean isThrottled(ByteQuota quota) {
+    long delayNanos = quota.delayNanos(System.nanoTime());
+    if (delayNanos > 0 && quotaTimer == null) {
+      quotaTimer =
+          resources
+              .thread()
+              .schedule(
+                  () -> {
+                    quotaTimer = null;
+                    proceed();
+                  },
+                  delayNanos,
+                  TimeUnit.NANOSECONDS);
+    }
+    return delayNanos > 0;
   }
 
   /** Flow control holds the caller back until this is called, and no sooner than it reads. */

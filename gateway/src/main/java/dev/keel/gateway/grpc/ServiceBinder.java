@@ -3,7 +3,12 @@ package dev.keel.gateway.grpc;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import dev.keel.common.ErrorCode;
+import dev.keel.common.KeelException;
+import dev.keel.gateway.http.BearerTokens;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.access.Principal;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -12,13 +17,16 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
-/** Gives each method of a generated service its handler. */
+/** Gives each method of a generated service its handler, and authenticates every call. */
 final class ServiceBinder {
   private static final Failure TOO_MANY_CALLS =
       Failure.refused(ErrorCode.OVERLOADED, "This broker has too many calls open: try another.");
+
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   private final ServiceDescriptor.Builder descriptor;
   private final CallResources resources;
@@ -33,33 +41,50 @@ final class ServiceBinder {
 
   /** A method without effects, which is refused however it fails. */
   <Q extends Message, R extends Message> ServiceBinder reading(
-      MethodDescriptor<Q, R> method, Parser<Q> parser, Supplier<Responder<Q, R>> responders) {
+      MethodDescriptor<Q, R> method,
+      Parser<Q> parser,
+      RpcAccess<Q> access,
+      Function<Principal, Responder<Q, R>> responders) {
     return streaming(
-        method, call -> new SequentialCall<>(call, resources, parser, responders.get(), false));
+        method,
+        (call, caller) ->
+            new SequentialCall<>(
+                call, caller, resources, parser, access, responders.apply(caller), false));
   }
 
   <Q extends Message, R extends Message> ServiceBinder changing(
-      MethodDescriptor<Q, R> method, Parser<Q> parser, Responder<Q, R> responder) {
+      MethodDescriptor<Q, R> method,
+      Parser<Q> parser,
+      RpcAccess<Q> access,
+      Responder<Q, R> responder) {
     Responder<Q, R> inMajority =
         request -> {
           resources.requireMajority();
           return responder.respond(request);
         };
     return streaming(
-        method, call -> new SequentialCall<>(call, resources, parser, inMajority, true));
+        method,
+        (call, caller) ->
+            new SequentialCall<>(call, caller, resources, parser, access, inMajority, true));
   }
 
+  /** The call that {@code start} makes must authorize each of its requests. */
   <R extends Message> ServiceBinder streaming(
-      MethodDescriptor<?, R> method, Function<ServerCall<byte[], R>, ServedCall<R>> start) {
+      MethodDescriptor<?, R> method,
+      BiFunction<ServerCall<byte[], R>, Principal, ServedCall<R>> start) {
     MethodDescriptor<byte[], R> unparsed =
         method.toBuilder(RequestParser.UNPARSED, method.getResponseMarshaller()).build();
     ServerCallHandler<byte[], R> handler =
         (call, headers) -> {
-          if (resources.permits().tryAcquire()) {
-            return start.apply(call);
+          Principal caller;
+          try {
+            caller = authenticate(call, headers);
+          } catch (KeelException refusal) {
+            return refuse(call, Failure.of(refusal));
           }
-          GrpcErrors.close(call, TOO_MANY_CALLS);
-          return new ServerCall.Listener<>() {};
+          return resources.permits().tryAcquire()
+              ? start.apply(call, caller)
+              : refuse(call, TOO_MANY_CALLS);
         };
     descriptor.addMethod(unparsed);
     methods.add(ServerMethodDefinition.create(unparsed, handler));
@@ -70,5 +95,17 @@ final class ServiceBinder {
     var service = ServerServiceDefinition.builder(descriptor.build());
     methods.forEach(service::addMethod);
     return service.build();
+  }
+
+  private Principal authenticate(ServerCall<?, ?> call, Metadata headers) {
+    return BearerTokens.authenticate(
+        resources.authenticator(),
+        headers.get(AUTHORIZATION),
+        BearerTokens.originOf("gRPC", call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+  }
+
+  private static ServerCall.Listener<byte[]> refuse(ServerCall<?, ?> call, Failure failure) {
+    GrpcErrors.close(call, failure);
+    return new ServerCall.Listener<>() {};
   }
 }

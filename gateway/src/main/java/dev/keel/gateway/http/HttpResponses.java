@@ -41,6 +41,9 @@ final class HttpResponses {
     if (problem.allow() != null) {
       response.headers().set(HttpHeaderNames.ALLOW, problem.allow());
     }
+    if (problem.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer realm=\"keel\"");
+    }
     return response;
   }
 

@@ -11,10 +11,14 @@ import java.util.function.Function;
  * A method and a path pattern, with their handler.
  *
  * @param path such as {@code /v1/topics/{topic}}
+ * @param access which {@link HttpAuthorizer} checks before the handler runs
  * @param handler checks the request, throwing a {@link KeelException} before it has any effect
  */
 public record HttpRoute(
-    String method, String path, Function<RoutedRequest, PendingResponse> handler) {
+    String method,
+    String path,
+    RouteAccess access,
+    Function<RoutedRequest, PendingResponse> handler) {
   /** The value of each path parameter, if the path's parts match this route. */
   Optional<Map<String, String>> match(List<String> parts) {
     String[] wanted = path.split("/", -1);

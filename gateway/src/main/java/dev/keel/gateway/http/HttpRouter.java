@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Finds the route that a request names, and starts its work. */
-record HttpRouter(List<HttpRoute> all) {
+record HttpRouter(List<HttpRoute> all, HttpAuthorizer authorizer) {
   /** Throws if the request is refused before it has begun. */
   PendingResponse start(HttpRequest head, Bytes body) {
     if (head.uri().equals("/")
@@ -39,9 +39,8 @@ record HttpRouter(List<HttpRoute> all) {
     for (HttpRoute route : all) {
       Optional<Map<String, String>> names = route.match(parts);
       if (names.isPresent() && route.method().equals(method)) {
-        return route
-            .handler()
-            .apply(new RoutedRequest(names.get(), decoded(target::parameters), body));
+        return authorizer.call(
+            route, head, new RoutedRequest(names.get(), decoded(target::parameters), body, null));
       }
       names.ifPresent(found -> allowed.add(route.method()));
     }

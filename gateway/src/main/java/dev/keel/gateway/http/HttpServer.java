@@ -1,6 +1,7 @@
 package dev.keel.gateway.http;
 
 import dev.keel.protocol.cluster.Address;
+import dev.keel.runtime.access.Authenticator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -30,7 +31,8 @@ public final class HttpServer {
   /** More than one read from a socket can bring; a connection reads no more while any wait. */
   private static final int MAX_PIPELINED = 8192;
 
-  private final HttpRouter router;
+  private final List<HttpRoute> routes;
+  private final Authenticator authenticator;
   private final HttpLimits limits;
   private final MemoryBudget memoryBudget;
 
@@ -41,8 +43,9 @@ public final class HttpServer {
 
   private int connections;
 
-  public HttpServer(List<HttpRoute> routes, HttpLimits limits) {
-    this.router = new HttpRouter(routes);
+  public HttpServer(List<HttpRoute> routes, HttpLimits limits, Authenticator authenticator) {
+    this.routes = routes;
+    this.authenticator = authenticator;
     this.limits = limits;
     this.requestPermits = new Semaphore(2 * limits.connections());
     this.memoryBudget = new MemoryBudget(limits.bytesInFlight());
@@ -54,6 +57,8 @@ public final class HttpServer {
     if (local.isUnresolved()) {
       throw cannotListen(address, new UnknownHostException("no host has that name"));
     }
+    boolean trustsLoopback = local.getAddress().isLoopbackAddress() && !authenticator.isEnabled();
+    var crossSite = new CrossSiteCheck(trustsLoopback ? address.host() : null);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(thread)
@@ -63,7 +68,7 @@ public final class HttpServer {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    accept(channel, tls);
+                    accept(channel, tls, crossSite);
                   }
                 })
             .bind(local)
@@ -73,7 +78,7 @@ public final class HttpServer {
     }
   }
 
-  private void accept(SocketChannel channel, @Nullable SslContext tls) {
+  private void accept(SocketChannel channel, @Nullable SslContext tls, CrossSiteCheck crossSite) {
     if (connections == limits.connections()) {
       var unused = channel.close();
       return;
@@ -83,6 +88,10 @@ public final class HttpServer {
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
+    var authorizer =
+        new HttpAuthorizer(
+            authenticator, crossSite, BearerTokens.originOf("HTTP", channel.remoteAddress()));
+    var router = new HttpRouter(routes, authorizer);
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_URL_BYTES)
@@ -91,7 +100,7 @@ public final class HttpServer {
         .pipeline()
         .addLast(
             new HttpServerCodec(decoding, MAX_PIPELINED),
-            new RequestAssembler(limits.bodyBytes(), memoryBudget),
+            new RequestAssembler(limits.bodyBytes(), memoryBudget, authorizer),
             new HttpConnection(channel, router, limits, memoryBudget, requestPermits));
   }
 

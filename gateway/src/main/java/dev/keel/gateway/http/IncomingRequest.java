@@ -12,6 +12,6 @@ sealed interface IncomingRequest {
   /** A whole request, with the memory that it holds. */
   record Whole(HttpRequest head, Bytes body, MemoryBudget.Share share) implements IncomingRequest {}
 
-  /** A request that is malformed or over a limit. All later input is discarded. */
+  /** A request that is malformed, over a limit or not allowed. All later input is discarded. */
   record Refused(Failure failure) implements IncomingRequest {}
 }

@@ -31,10 +31,12 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
 
   private final int maxBodyBytes;
   private final MemoryBudget memoryBudget;
+  private final HttpAuthorizer authorizer;
   private @Nullable Partial partial;
   private boolean discarding;
 
-  RequestAssembler(int maxBodyBytes, MemoryBudget memoryBudget) {
+  RequestAssembler(int maxBodyBytes, MemoryBudget memoryBudget, HttpAuthorizer authorizer) {
+    this.authorizer = authorizer;
     this.maxBodyBytes = maxBodyBytes;
     this.memoryBudget = memoryBudget;
   }
@@ -61,8 +63,12 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    if (HttpUtil.getContentLength(head, 0L) > maxBodyBytes) {
-      refuse(context, bodyTooLarge());
+    Failure refusal =
+        HttpUtil.getContentLength(head, 0L) > maxBodyBytes
+            ? bodyTooLarge()
+            : authorizer.refusalOf(head);
+    if (refusal != null) {
+      refuse(context, refusal);
       return;
     }
     partial = new Partial(head, new ByteArrayOutputStream(), memoryBudget.share());

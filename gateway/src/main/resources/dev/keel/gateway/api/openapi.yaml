@@ -9,7 +9,7 @@ info:
     rules for resends and for a group's members.
 servers:
   - {url: /, description: The broker that served this description.}
-security: []
+security: [{accessToken: []}]
 tags:
   - {name: topics, description: "Creates, changes and describes topics."}
   - {name: records, description: "Publishes records, and reads them outside any group."}
@@ -38,6 +38,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/topic"}]
     put:
       operationId: putTopic
+      security: [{accessToken: ["admin:topic"]}]
       tags: [topics]
       summary: Creates a topic, or changes only the settings that are given.
       requestBody:
@@ -47,6 +48,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: describeTopic
+      security: [{accessToken: ["describe:topic"]}]
       tags: [topics]
       summary: Gives a topic's settings and ranges.
       responses:
@@ -54,6 +56,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteTopic
+      security: [{accessToken: ["admin:topic"]}]
       tags: [topics]
       summary: Deletes a topic and its records.
       responses:
@@ -63,6 +66,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/topic"}]
     post:
       operationId: publish
+      security: [{accessToken: ["produce:topic"]}]
       tags: [records]
       summary: Publishes records, and answers once a majority of replicas has flushed them all.
       requestBody:
@@ -81,6 +85,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: read
+      security: [{accessToken: ["consume:topic"]}]
       tags: [records]
       summary: Gives records as soon as there are any, or none after waitMs.
       parameters:
@@ -95,6 +100,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/topic"}]
     get:
       operationId: measureActivity
+      security: [{accessToken: ["describe:topic"]}]
       tags: [topics]
       summary: Counts the topic's recent records, by segment and time.
       parameters:
@@ -108,6 +114,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/topic"}]
     post:
       operationId: splitRange
+      security: [{accessToken: ["admin:topic"]}]
       tags: [topics]
       summary: Splits the range that holds a key.
       requestBody:
@@ -120,6 +127,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/topic"}]
     post:
       operationId: mergeRange
+      security: [{accessToken: ["admin:topic"]}]
       tags: [topics]
       summary: Merges the range that holds a key with its neighbour.
       requestBody:
@@ -132,6 +140,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/topic"}]
     post:
       operationId: reviveTopic
+      security: [{accessToken: ["admin:topic"]}]
       tags: [topics]
       summary: Brings offline ranges back, and loses the records that only their lost replicas had.
       requestBody:
@@ -161,6 +170,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/group"}]
     get:
       operationId: describeGroup
+      security: [{accessToken: ["describe:group"]}]
       tags: [groups]
       summary: Gives a group's members, committed cursor and lag.
       responses:
@@ -168,6 +178,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteGroup
+      security: [{accessToken: ["admin:group"]}]
       tags: [groups]
       summary: Deletes a group that has no members.
       responses:
@@ -177,6 +188,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/group"}]
     post:
       operationId: join
+      security: [{accessToken: ["consume:group", "consume:topic"]}]
       tags: [groups]
       summary: Adds a member, and creates the group if need be.
       requestBody:
@@ -189,6 +201,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/group"}, {$ref: "#/components/parameters/member"}]
     delete:
       operationId: leave
+      security: [{accessToken: ["consume:group"]}]
       tags: [groups]
       summary: Leaves the group, so that others get the member's keys at once.
       responses:
@@ -198,6 +211,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/group"}, {$ref: "#/components/parameters/member"}]
     post:
       operationId: heartbeat
+      security: [{accessToken: ["consume:group"]}]
       tags: [groups]
       summary: Gives the current term and generation. A member is expelled after 10 s without one.
       responses:
@@ -207,6 +221,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/group"}, {$ref: "#/components/parameters/member"}]
     post:
       operationId: fetch
+      security: [{accessToken: ["consume:group", "consume:topic"]}]
       tags: [groups]
       summary: Reads the member's keys. A waiting fetch counts as a heartbeat.
       description: >
@@ -222,6 +237,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/group"}, {$ref: "#/components/parameters/member"}]
     post:
       operationId: commit
+      security: [{accessToken: ["consume:group"]}]
       tags: [groups]
       summary: Commits every record that was delivered up to a cursor.
       description: >
@@ -266,6 +282,7 @@ paths:
   /v1/cluster:
     get:
       operationId: describeCluster
+      security: [{accessToken: ["describe:cluster"]}]
       tags: [cluster]
       summary: Gives the brokers, the vnodes and any problems.
       responses:
@@ -274,6 +291,7 @@ paths:
   /v1/cluster/split-vnode:
     post:
       operationId: splitVnode
+      security: [{accessToken: ["admin:cluster"]}]
       tags: [cluster]
       summary: Splits the fullest vnode, or each.
       requestBody:
@@ -293,6 +311,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/broker"}]
     delete:
       operationId: removeBroker
+      security: [{accessToken: ["admin:cluster"]}]
       tags: [cluster]
       summary: Begins to drain a broker, which then leaves the roster.
       responses:
@@ -302,6 +321,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/broker"}]
     post:
       operationId: drainBroker
+      security: [{accessToken: ["admin:cluster"]}]
       tags: [cluster]
       summary: Begins to move a broker's replicas to others.
       responses:
@@ -309,6 +329,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: describeDrain
+      security: [{accessToken: ["describe:cluster"]}]
       tags: [cluster]
       summary: Gives a drain's progress.
       responses:
@@ -316,6 +337,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: cancelDrain
+      security: [{accessToken: ["admin:cluster"]}]
       tags: [cluster]
       summary: Cancels a drain.
       responses:
@@ -325,6 +347,7 @@ paths:
   /health/live:
     get:
       operationId: live
+      security: []
       tags: [monitoring]
       summary: Succeeds if the process runs.
       responses:
@@ -341,6 +364,7 @@ paths:
   /health/ready:
     get:
       operationId: ready
+      security: []
       tags: [monitoring]
       summary: Succeeds if this broker has its cluster, is in no minority and is not stopping. Otherwise it is a 503.
       responses:
@@ -357,6 +381,7 @@ paths:
   /metrics:
     get:
       operationId: metrics
+      security: [{accessToken: ["describe:cluster"]}]
       tags: [monitoring]
       summary: Gives this broker's metrics.
       responses:
@@ -367,6 +392,7 @@ paths:
   /openapi.yaml:
     get:
       operationId: describeApi
+      security: []
       tags: [monitoring]
       summary: Gives this description.
       responses:
@@ -377,6 +403,7 @@ paths:
   /:
     get:
       operationId: listCalls
+      security: []
       tags: [monitoring]
       summary: Lists the other calls.
       responses:
@@ -392,6 +419,16 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 
 components:
+  securitySchemes:
+    accessToken:
+      type: http
+      scheme: bearer
+      description: >
+        A secret from `keel token create`, which only a cluster with access tokens asks for. Each operation
+        lists the rights that it needs, on the topics and the group that it uses. Listings and searches take
+        any token, and show only what it may describe. A missing or revoked token gets 401, a missing right
+        403, and a token over its quota 429.
+
   parameters:
     topic: {name: topic, in: path, required: true, schema: {type: string}}
     group: {name: group, in: path, required: true, schema: {type: string}}

@@ -1,5 +1,6 @@
 // The sidebar, and the choice of a page by the URL's fragment.
 
+import { unauthenticated } from "./api.js";
 import { brokersPage } from "./brokers.js";
 import { startClusterPoll, watchCluster } from "./cluster-status.js";
 import { h, svg, update } from "./dom.js";
@@ -8,6 +9,7 @@ import { groupPage } from "./group.js";
 import { groupsPage } from "./groups.js";
 import { overviewPage } from "./overview.js";
 import { restarter } from "./poll.js";
+import { savedToken, signInPage, signOut } from "./sign-in.js";
 import { topicPage } from "./topic.js";
 import { topicsPage } from "./topics.js";
 import { badge } from "./widgets.js";
@@ -44,7 +46,8 @@ const SECTIONS = [
   },
 ];
 
-const lifetime = new AbortController().signal;
+const session = new AbortController();
+const lifetime = session.signal;
 const leavePage = restarter(lifetime);
 
 function showPage() {
@@ -75,6 +78,7 @@ function showSidebar(current, cluster, error) {
     document.getElementById("cluster-summary"),
     h("a", { href: "#/" }, health(cluster, error)),
     h("small", location.host),
+    savedToken() && h("button", { onclick: signOut }, "Sign out"),
   );
 }
 
@@ -85,6 +89,12 @@ function health(cluster, error) {
   return badge(cluster.serving ? "warning" : "bad", plural(cluster.problems.length, "problem"));
 }
 
-addEventListener("hashchange", showPage);
+unauthenticated.then((refusal) => {
+  session.abort();
+  update(document.getElementById("navigation"));
+  update(document.getElementById("cluster-summary"), h("small", location.host));
+  document.getElementById("page").replaceChildren(...signInPage(refusal));
+});
+addEventListener("hashchange", showPage, { signal: lifetime });
 startClusterPoll(lifetime);
 showPage();

@@ -4,7 +4,7 @@ const MAX_BACKOFF_MS = 30_000;
 
 /**
  * Runs `refresh` until the signal aborts: one call at a time, none in a hidden tab, and less often if calls are slow.
- * `report` gets each call's error, or null.
+ * `report` gets each call's error, or null. An access token's rights never change, so FORBIDDEN ends it.
  */
 export async function poll({ signal, periodMs, refresh, report }) {
   while (!signal.aborted) {
@@ -15,6 +15,7 @@ export async function poll({ signal, periodMs, refresh, report }) {
     );
     if (signal.aborted) return;
     report(error);
+    if (error?.code === "FORBIDDEN") return;
     await pause(Math.max(periodMs(), Math.min(5 * (performance.now() - began), MAX_BACKOFF_MS)));
   }
 }

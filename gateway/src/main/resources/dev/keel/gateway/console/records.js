@@ -56,6 +56,7 @@ export function recordsTab({ name, signal }) {
         if (tailSignal.aborted) return;
         if (error.code === "INVALID_CURSOR") from = "latest";
         errors.report(error);
+        if (error.code === "FORBIDDEN") return;
         await pause(RETRY_MS);
       }
     }
@@ -78,6 +79,7 @@ export function recordsTab({ name, signal }) {
         return;
       } catch (error) {
         if (!pageSignal.aborted) errors.report(error);
+        if (error.code === "FORBIDDEN") return;
         await pause(RETRY_MS);
       }
     }

@@ -151,9 +151,10 @@ export function errorArea() {
   function report(error) {
     const missing = error?.code === "NO_SUCH_TOPIC" || error?.code === "NO_SUCH_GROUP";
     element.classList.toggle("missing", missing);
+    const retrying = !missing && error?.code !== "FORBIDDEN";
     update(
       element,
-      error && notice("bad", error.message, !missing && "Retrying. Anything shown below is out of date."),
+      error && notice("bad", error.message, retrying && "Retrying. Anything shown below is out of date."),
     );
   }
   return { element, report };

@@ -9,6 +9,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.access.Authenticator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -181,24 +182,35 @@ class HttpServerTest {
             new HttpRoute(
                 "POST",
                 "/echo/{word}",
+                RouteAccess.PUBLIC,
                 request ->
                     PendingResponse.changing(
                         completedFuture(request.name("word") + ":" + request.body().toUtf8()))),
             new HttpRoute(
-                "GET", "/large", request -> PendingResponse.reading(completedFuture(LARGE))),
+                "GET",
+                "/large",
+                RouteAccess.PUBLIC,
+                request -> PendingResponse.reading(completedFuture(LARGE))),
             new HttpRoute(
-                "POST", "/moved", request -> PendingResponse.changing(failedFuture(moved))),
+                "POST",
+                "/moved",
+                RouteAccess.PUBLIC,
+                request -> PendingResponse.changing(failedFuture(moved))),
             new HttpRoute(
-                "POST", "/stuck", request -> PendingResponse.changing(new CompletableFuture<>())),
+                "POST",
+                "/stuck",
+                RouteAccess.PUBLIC,
+                request -> PendingResponse.changing(new CompletableFuture<>())),
             new HttpRoute(
                 "POST",
                 "/slow",
+                RouteAccess.PUBLIC,
                 request -> {
                   slowBegun.complete(Done.DONE);
                   return PendingResponse.waiting(
                       slowAnswer, Duration.ZERO, () -> slowCleanedUp.complete(Done.DONE));
                 }));
-    new HttpServer(routes, limits).listen(thread, address, null);
+    new HttpServer(routes, limits, Authenticator.disabled()).listen(thread, address, null);
     return new RawHttpClient(address);
   }
 }

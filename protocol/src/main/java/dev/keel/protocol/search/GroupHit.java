@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A group in a search's answer.
  *
  * @param firstTopics at most {@link #TOPICS_NAMED} of its {@code topics}
- * @param lag null if its coordinator has no recent sample
+ * @param lag null if its coordinator has no recent sample, or the caller may not see all its topics
  */
 public record GroupHit(
     GroupName name,

@@ -14,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param after the last hit of the previous page
  * @param scope if set, only names that fit one of these patterns match
+ * @param topicScope if set, a group's hit tells only of the topics that fit one of these
  */
 public record SearchQuery(
-    String text, SortKey after, int limit, @Nullable List<NamePattern> scope) {
+    String text,
+    SortKey after,
+    int limit,
+    @Nullable List<NamePattern> scope,
+    @Nullable List<NamePattern> topicScope) {
   public static final int MAX_LIMIT = 500;
 
   public SearchQuery {
@@ -27,12 +32,21 @@ public record SearchQuery(
   }
 
   public SearchQuery(String text, SortKey after, int limit) {
-    this(text, after, limit, null);
+    this(text, after, limit, null, null);
   }
 
   /** The same search, among only the names that a caller may see. */
   public SearchQuery within(List<NamePattern> visible) {
-    return new SearchQuery(text, after, limit, visible);
+    return new SearchQuery(text, after, limit, visible, topicScope);
+  }
+
+  /** The same search for groups, by a caller who may see only these topics. */
+  public SearchQuery showingTopics(List<NamePattern> visible) {
+    return new SearchQuery(text, after, limit, scope, visible);
+  }
+
+  public boolean showsTopic(String topic) {
+    return topicScope == null || NamePattern.anyMatches(topicScope, topic);
   }
 
   /** The text's case is ignored. */

@@ -25,7 +25,7 @@ public final class AuditLog {
     LOG.warn("Refused token '{}' from {}: {}", token, origin, printable(failure.message()));
   }
 
-  static void unauthenticated(String origin, Failure failure) {
+  public static void unauthenticated(String origin, Failure failure) {
     LOG.warn("Refused a caller from {}: {}", origin, failure.message());
   }
 

@@ -62,6 +62,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -310,12 +311,17 @@ public final class ClusterAdmin {
   }
 
   public CompletableFuture<GroupStatus> describeGroup(String group) {
+    return describeGroup(group, topic -> true);
+  }
+
+  /** Describes the group as if it read only the topics that are {@code shown}. */
+  public CompletableFuture<GroupStatus> describeGroup(String group, Predicate<TopicName> shown) {
     requireNonNull(group);
     return session.submit(
         done ->
             session.call(
                 new DescribeGroup(new GroupName(group)),
-                done.delegateFailure(description -> status(description, done))));
+                done.delegateFailure(description -> status(description.showing(shown), done))));
   }
 
   /** Deletes a group, which must have no members, and with it its committed cursor. */

@@ -44,6 +44,7 @@ final class FetchOperation {
 
   private final ClientSession session;
   private final AcknowledgedPositions acknowledged;
+  private final TopicAuthorizer authorizer;
   private final FetchRequest fetch;
   private final Callback<Delivery> done;
   private final StreamOwner owner;
@@ -57,11 +58,13 @@ final class FetchOperation {
       ClientSession session,
       RecordStreams streams,
       AcknowledgedPositions acknowledged,
+      TopicAuthorizer authorizer,
       FetchRequest fetch,
       @Nullable FetchOperation previous,
       Callback<Delivery> done) {
     this.session = session;
     this.acknowledged = acknowledged;
+    this.authorizer = authorizer;
     this.fetch = fetch;
     if (previous != null && previous.isContinuedBy(fetch)) {
       this.continues = true;
@@ -228,14 +231,24 @@ final class FetchOperation {
         new Sync(fetch.memberRef().group(), fetch.memberRef().member(), recheck),
         Callback.of(
             assignment -> {
-              Failure stale = fetch.token().refusalIfStale(assignment.token());
-              if (stale != null) {
-                done.fail(stale);
+              Failure refusal = refusalOf(assignment);
+              if (refusal != null) {
+                done.fail(refusal);
               } else if (!finished) {
                 next.accept(assignment);
               }
             },
             done::fail));
+  }
+
+  private @Nullable Failure refusalOf(Assignment assignment) {
+    for (Assignment.TopicAssignment share : assignment.topics()) {
+      Failure forbidden = authorizer.refusalOf(share.ownedKeys().topic());
+      if (forbidden != null) {
+        return forbidden;
+      }
+    }
+    return fetch.token().refusalIfStale(assignment.token());
   }
 
   private void finish(@Nullable Delivery delivery) {

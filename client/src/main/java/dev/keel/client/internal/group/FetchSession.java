@@ -17,9 +17,15 @@ public final class FetchSession implements AutoCloseable {
   private final ClientSession session;
   private final RecordStreams streams;
   private final AcknowledgedPositions acknowledged;
+  private final TopicAuthorizer authorizer;
   private @Nullable FetchOperation last;
 
-  FetchSession(ClientSession session, RecordStreams streams, AcknowledgedPositions acknowledged) {
+  FetchSession(
+      ClientSession session,
+      RecordStreams streams,
+      AcknowledgedPositions acknowledged,
+      TopicAuthorizer authorizer) {
+    this.authorizer = authorizer;
     this.session = session;
     this.streams = streams;
     this.acknowledged = acknowledged;
@@ -30,7 +36,7 @@ public final class FetchSession implements AutoCloseable {
     requireNonNull(fetch);
     return session.submit(
         done -> {
-          last = new FetchOperation(session, streams, acknowledged, fetch, last, done);
+          last = new FetchOperation(session, streams, acknowledged, authorizer, fetch, last, done);
           last.start();
         });
   }

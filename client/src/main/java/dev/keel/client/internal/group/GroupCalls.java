@@ -63,14 +63,18 @@ public final class GroupCalls {
    * once the member has gone.
    */
   public CompletableFuture<Delivery> fetch(FetchRequest fetch) {
-    FetchSession once = openFetchSession();
+    return fetch(fetch, TopicAuthorizer.ALLOW_ALL);
+  }
+
+  public CompletableFuture<Delivery> fetch(FetchRequest fetch, TopicAuthorizer authorizer) {
+    FetchSession once = openFetchSession(authorizer);
     CompletableFuture<Delivery> delivery = once.fetch(fetch);
     var unused = delivery.whenComplete((records, thrown) -> once.close());
     return delivery;
   }
 
-  public FetchSession openFetchSession() {
-    return new FetchSession(session, streams, acknowledged);
+  public FetchSession openFetchSession(TopicAuthorizer authorizer) {
+    return new FetchSession(session, streams, acknowledged, authorizer);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.keel.client.Start;
 import dev.keel.client.internal.group.FetchRequest;
 import dev.keel.client.internal.group.FetchSession;
 import dev.keel.client.internal.group.GroupCalls;
+import dev.keel.client.internal.group.TopicAuthorizer;
 import dev.keel.common.Cursor;
 import dev.keel.common.Done;
 import dev.keel.protocol.group.Assignment;
@@ -38,7 +39,7 @@ public final class StreamingMemberCalls implements MemberCalls {
   @Override
   public CompletableFuture<Delivery> fetch(FetchRequest fetch) {
     FetchSession kept = idle.remove(fetch.memberRef());
-    FetchSession session = kept != null ? kept : calls.openFetchSession();
+    FetchSession session = kept != null ? kept : calls.openFetchSession(TopicAuthorizer.ALLOW_ALL);
     return session
         .fetch(fetch)
         .whenComplete(

@@ -13,6 +13,7 @@ import dev.keel.gateway.http.HttpRoute;
 import dev.keel.gateway.http.RoutedRequest;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.group.Member;
+import dev.keel.runtime.access.Authenticator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,10 @@ class HttpCommitTest {
         routes.stream().filter(each -> each.toString().endsWith(ending)).findFirst().orElseThrow();
     var request =
         new RoutedRequest(
-            Map.of("group", "billing", "member", member), Map.of(), Bytes.utf8(body.toString()));
+            Map.of("group", "billing", "member", member),
+            Map.of(),
+            Bytes.utf8(body.toString()),
+            Authenticator.disabled().authenticate(null, "test"));
     return JSON.valueToTree(cluster.await(route.handler().apply(request).answer()));
   }
 }

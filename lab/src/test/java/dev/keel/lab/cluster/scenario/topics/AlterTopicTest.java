@@ -16,6 +16,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Frame;
 import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.simulator.Machine;
 import java.time.Duration;
 import java.util.Map;
@@ -82,7 +83,12 @@ class AlterTopicTest {
     ResentAdminCallsTest.loseAnswerTo(CreateTopic.class, cluster, gateway);
     var answer =
         put.handler()
-            .apply(new RoutedRequest(Map.of("topic", "arrivals"), Map.of(), Bytes.EMPTY))
+            .apply(
+                new RoutedRequest(
+                    Map.of("topic", "arrivals"),
+                    Map.of(),
+                    Bytes.EMPTY,
+                    Authenticator.disabled().authenticate(null, "test")))
             .answer();
     cluster.runFor(Duration.ofSeconds(2));
     cluster.await(cluster.admin().alterTopic("arrivals", old -> old.withSegments(1024, 1000)));

@@ -21,6 +21,7 @@ import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
 import dev.keel.protocol.wire.TopicRequest.Merge;
 import dev.keel.protocol.wire.TopicRequest.Split;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.simulator.Transmission;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +75,11 @@ class ResentAdminCallsTest {
             .findFirst()
             .orElseThrow();
     var request =
-        new RoutedRequest(Map.of("topic", TOPIC), Map.of(), Bytes.utf8("{\"retentionMs\":60000}"));
+        new RoutedRequest(
+            Map.of("topic", TOPIC),
+            Map.of(),
+            Bytes.utf8("{\"retentionMs\":60000}"),
+            Authenticator.disabled().authenticate(null, "test"));
     var resent = unanswered(CreateTopic.class, () -> put.handler().apply(request).answer());
 
     cluster.await(other.alterTopic(TOPIC, old -> TopicSettings.DEFAULT));
