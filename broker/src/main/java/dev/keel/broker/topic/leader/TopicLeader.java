@@ -151,7 +151,7 @@ public final class TopicLeader {
               taskRunner.wake();
               rereplicator.noteSealed(segment);
             });
-    this.orphans = new OrphanAudit(context);
+    this.orphans = new OrphanAudit(context, taskRunner);
     this.rounds = context.loop().every(ROUND, this::runRound);
     sealer.resume();
   }
@@ -227,7 +227,7 @@ public final class TopicLeader {
   }
 
   /**
-   * For each draining disk, how many segments would lack a copy without it, plus its suspect
+   * For each draining disk, how many segments would lack a copy without it, plus its possible
    * orphaned tails. Call it only in {@link #replicationStatus}'s callback, when the census is
    * current.
    */
@@ -237,7 +237,9 @@ public final class TopicLeader {
       needed.putAll(
           ReplicationStatus.measure(context.topics(), census, ClusterFitness.afterDrains(context))
               .lostDisks());
-      orphans.suspects().forEach(tail -> needed.merge(tail.holder(), 1, Integer::sum));
+      orphans
+          .possibleTailsOfDrainingDisks()
+          .forEach((disk, n) -> needed.merge(disk, n, Integer::sum));
       needed.keySet().retainAll(context.map().departures().keySet());
     }
     return needed;

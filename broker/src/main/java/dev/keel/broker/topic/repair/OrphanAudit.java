@@ -7,6 +7,8 @@ import dev.keel.broker.topic.TopicContext;
 import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.cluster.ClusterView;
+import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
@@ -18,6 +20,7 @@ import dev.keel.protocol.wire.TopicRequest.ReadOrphans;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -39,10 +42,12 @@ public final class OrphanAudit {
   private record Replicas(DiskId holder, List<DiskId> peers) {}
 
   private final TopicContext context;
+  private final ReplicaTaskRunner taskRunner;
   private final Set<Replicas> auditing = new HashSet<>();
 
-  public OrphanAudit(TopicContext context) {
+  public OrphanAudit(TopicContext context, ReplicaTaskRunner taskRunner) {
     this.context = context;
+    this.taskRunner = taskRunner;
   }
 
   /** The tails that may have been acknowledged. */
@@ -51,6 +56,31 @@ public final class OrphanAudit {
     return context.topics().orphans().all().stream()
         .filter(tail -> tail.revived() || !tail.peers().stream().allMatch(map::isServing))
         .toList();
+  }
+
+  /**
+   * For each draining disk, how many of its copies may hold acknowledged records beyond the sealed
+   * end: its tails, audited or not, and the copies whose end it has yet to report. A broker that is
+   * down cannot be audited, so once it is lost or to be removed, only its suspect tails count.
+   */
+  public Map<DiskId, Integer> possibleTailsOfDrainingDisks() {
+    ClusterView view = context.view().get();
+    Map<DiskId, Integer> counts = new LinkedHashMap<>();
+    view.map()
+        .departures()
+        .forEach(
+            (disk, departure) -> {
+              boolean auditable =
+                  view.isUp(disk) || (departure == Departure.DRAIN && !view.map().isLost(disk));
+              List<OrphanedTail> tails = auditable ? context.topics().orphans().all() : suspects();
+              long count =
+                  tails.stream().filter(tail -> tail.holder().equals(disk)).count()
+                      + (auditable ? taskRunner.copiesWithUnknownEnd(disk) : 0);
+              if (count > 0) {
+                counts.put(disk, (int) count);
+              }
+            });
+    return counts;
   }
 
   public void runRound() {

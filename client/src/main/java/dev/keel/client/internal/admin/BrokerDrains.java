@@ -126,7 +126,9 @@ public final class BrokerDrains {
     boolean allAnswered =
         vnodes.stream().filter(vnode -> vnode.epoch() == map.epoch()).count()
             == map.ring().vnodes().size();
-    State draining = allAnswered && replicas == 0 && segments == 0 ? State.DRAINED : State.DRAINING;
+    // The vnodes do not count a lost disk's unaudited tails, so that it can be dropped.
+    boolean drained = allAnswered && replicas == 0 && segments == 0 && !map.isLost(disk);
+    State draining = drained ? State.DRAINED : State.DRAINING;
     return new DrainProgress(
         name.value(),
         map.departures().get(disk) == Departure.REMOVE ? State.REMOVING : draining,

@@ -23,8 +23,7 @@ import java.util.function.Supplier;
  * or removes the broker. A run does not end until that is done.
  *
  * <p>Once the faults are over, the operator also discards the broker's reported orphaned tails,
- * which a drain or a removal waits for, and accepts that it was dropped as lost before the drain
- * ended.
+ * which a drain waits for, and accepts that it was dropped as lost before the drain ended.
  */
 final class SimDrains {
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
@@ -73,7 +72,7 @@ final class SimDrains {
       repeat(
           () -> describeIfRefused(victim, drain(name)).thenCompose(this::discardOrphansIfWaiting),
           progress -> progress.state() == State.DRAINED || wasDroppedAsLost(victim, progress),
-          any -> context.when(() -> !network.isPartitioned(), () -> remove(victim)));
+          progress -> removeOnceHealed(victim, progress));
     }
   }
 
@@ -90,7 +89,7 @@ final class SimDrains {
           if (progress.state() == State.SERVING) {
             end(DrainEnd.CANCELLED);
           } else {
-            context.when(() -> !network.isPartitioned(), () -> remove(victim));
+            removeOnceHealed(victim, progress);
           }
         });
   }
@@ -144,7 +143,13 @@ final class SimDrains {
         held.stream().map(admin::discardOrphans).toArray(CompletableFuture<?>[]::new));
   }
 
-  private void remove(SimBroker victim) {
+  private void removeOnceHealed(SimBroker victim, DrainProgress last) {
+    context.when(
+        () -> !network.isPartitioned(), () -> remove(victim, last.state() == State.DRAINED));
+  }
+
+  /** A broker that was called drained has no tail to discard, so a removal that waits is stuck. */
+  private void remove(SimBroker victim, boolean drained) {
     removing = true;
     String name = victim.toString();
     context.runLog().note("remove " + name);
@@ -153,7 +158,11 @@ final class SimDrains {
             drains
                 .remove(name)
                 .exceptionallyCompose(offTheRoster -> drains.describe(name))
-                .thenCompose(this::discardOrphansIfWaiting),
+                .thenCompose(
+                    progress ->
+                        drained
+                            ? CompletableFuture.completedFuture(progress)
+                            : discardOrphansIfWaiting(progress)),
         progress -> progress.state() == State.ABSENT,
         any -> disks.retire(victim, () -> end(DrainEnd.REMOVED)));
   }

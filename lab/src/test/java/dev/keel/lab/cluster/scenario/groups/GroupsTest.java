@@ -251,6 +251,11 @@ class GroupsTest {
                 losing.topics().getFirst().committed(),
                 new Notice.Subscribe.MemberToken(loser, losing.token()));
     assertThat(cluster.awaitFailure(refused).code()).isEqualTo(ErrorCode.NOT_OWNER);
+    Duration asked = cluster.world().now();
+    var lost = fetch(loser, null);
+    assertThat(lost.records()).isEmpty();
+    assertThat(lost.revoking()).isTrue();
+    assertThat(cluster.world().now().minus(asked)).isLessThan(Duration.ofSeconds(1));
     var early = fetch(successor, null);
     cluster.await(calls.commit(loser, losing.token(), null, true));
 

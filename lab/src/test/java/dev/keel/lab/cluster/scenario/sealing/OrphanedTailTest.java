@@ -6,6 +6,7 @@ import dev.keel.client.DrainProgress;
 import dev.keel.client.DrainProgress.State;
 import dev.keel.client.Start;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.TopicSettings;
 import dev.keel.lab.cluster.harness.SimBroker;
@@ -15,14 +16,19 @@ import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
 import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
+import dev.keel.protocol.wire.DataRequest.CompleteCopy;
 import dev.keel.protocol.wire.DataRequest.ReadCopy;
+import dev.keel.protocol.wire.Frame;
 import dev.keel.simulator.Drive;
 import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer comes back with records beyond the end at which its followers sealed the segment. */
 class OrphanedTailTest {
@@ -92,6 +98,72 @@ class OrphanedTailTest {
         progress -> progress.state() == State.DRAINED);
   }
 
+  /** The first request finds the tail, and the second begins its audit. */
+  @ParameterizedTest
+  @ValueSource(classes = {CompleteCopy.class, GetWatermarks.class})
+  void norDoesTheirHolderLeaveBeforeItsTailHasBeenAudited(Class<?> delayed) {
+    sealWithoutTheWriter("a2");
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (sent.to().equals(writer.machine().name())
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && delayed.isInstance(call.request())) {
+                sent.hold(WHILE);
+              }
+            });
+    cluster.addBroker();
+    cluster.addBroker();
+    writer.start();
+    cluster.awaitStatus(status -> status.view().map().serving().size() >= 4);
+    String holder = writer.toString();
+
+    cluster.await(cluster.admin().drains().drain(holder));
+    cluster.runFor(Duration.ofSeconds(30));
+    DrainProgress waiting = cluster.await(cluster.admin().drains().describe(holder));
+    assertThat(waiting.state()).isEqualTo(State.DRAINING);
+    assertThat(waiting.vnodes()).isZero();
+
+    cluster.await(cluster.admin().drains().remove(holder));
+    cluster.runFor(WHILE);
+    assertThat(cluster.await(cluster.admin().drains().describe(holder)).state())
+        .isEqualTo(State.REMOVING);
+  }
+
+  @Test
+  void aHolderThatIsDownIsNeverCalledDrained() {
+    sealWithoutTheWriter("a2");
+    cluster.addBroker();
+    cluster.awaitStatus(status -> status.view().map().roster().size() == 4);
+    String holder = writer.toString();
+
+    cluster.await(cluster.admin().drains().drain(holder));
+
+    DrainProgress end =
+        cluster.awaitAnswer(
+            () -> cluster.admin().drains().describe(holder),
+            progress -> progress.state() != State.DRAINING);
+    assertThat(end.state()).isEqualTo(State.ABSENT);
+  }
+
+  @Test
+  void aFullBrokerIsDrainedThoughItCannotCompleteItsCopy() {
+    follower.machine().kill();
+    cluster.publish("arrivals", "a1");
+    cluster.await(cluster.admin().split("arrivals", Bytes.utf8("a")));
+    follower.machine().drive().limitTo(8 << 20);
+    follower.start();
+    cluster.addBroker();
+    cluster.awaitStatus(status -> status.view().map().serving().size() == 4);
+
+    cluster.await(cluster.admin().drains().drain(follower.toString()));
+
+    cluster.awaitAnswer(
+        () -> cluster.admin().drains().describe(follower.toString()),
+        progress -> progress.state() == State.DRAINED);
+  }
+
   @Test
   void theyGoWithTheirTopic() {
     sealOutByRollback("a2");
@@ -138,7 +210,7 @@ class OrphanedTailTest {
   }
 
   /** The follower acknowledges the values, is restored from before them, and helps to seal. */
-  private OrphanedTail sealOutByRollback(String... values) {
+  private void sealWithoutTheWriter(String... values) {
     bystander.machine().kill();
     cluster.runFor(WHILE);
     Drive.Copy backup = follower.machine().drive().copy();
@@ -150,6 +222,10 @@ class OrphanedTailTest {
     bystander.start();
     cluster.awaitStatus(ClusterStatus::isServing);
     cluster.publish("arrivals", "a4");
+  }
+
+  private OrphanedTail sealOutByRollback(String... values) {
+    sealWithoutTheWriter(values);
     writer.start();
     cluster.runUntil(() -> follower.timesQuarantined() == 1);
     cluster.awaitStatus(status -> status.underReplicated() == 0);
