@@ -94,7 +94,8 @@ async function connect(client: Channel): Promise<void> {
   const deadline = Date.now() + CONNECT_TIMEOUT_MS;
   for (let state; (state = channel.getConnectivityState(true)) !== READY;) {
     if ((state !== IDLE && state !== CONNECTING) || Date.now() >= deadline) {
-      throw new KeelError("UNAVAILABLE", "refused", `Cannot connect to ${channel.getTarget()}.`);
+      const message = `No broker's gRPC port answers at ${channel.getTarget()}.`;
+      throw new KeelError("UNAVAILABLE", "refused", message);
     }
     await new Promise((changed) => channel.watchConnectivityState(state!, deadline, changed));
   }

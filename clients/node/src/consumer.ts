@@ -42,6 +42,7 @@ export class Consumer implements AsyncIterable<Batch> {
   #uncommitted = false;
   #revoking = false;
   #busy = false;
+  #undecidedCommit?: KeelError;
 
   /** @internal */
   constructor(
@@ -68,7 +69,7 @@ export class Consumer implements AsyncIterable<Batch> {
   /**
    * Commits all records polled since the last commit. True means that no other member's commit
    * covers them. False means that the member has lost its keys, and the records will be delivered
-   * again. It rejects if it cannot tell.
+   * again. It rejects if it cannot tell, and may then be called again.
    */
   commit(): Promise<boolean> {
     return this.#exclusively(() => this.#commit());
@@ -117,6 +118,7 @@ export class Consumer implements AsyncIterable<Batch> {
   }
 
   async #poll(maxRecords: number, waitMs: number): Promise<Batch> {
+    this.#undecidedCommit = undefined;
     const { skipExpired, maxPollIntervalMs } = this.#options;
     const request = { cursor: this.#cursor, maxRecords, waitMs, skipExpired };
     await this.#membership.keepFor(waitMs + maxPollIntervalMs);
@@ -147,6 +149,9 @@ export class Consumer implements AsyncIterable<Batch> {
   }
 
   async #commit(): Promise<boolean> {
+    if (this.#undecidedCommit) {
+      throw this.#undecidedCommit;
+    }
     const hadRecords = this.#uncommitted;
     if (!hadRecords && !this.#revoking) {
       return true;
@@ -162,6 +167,8 @@ export class Consumer implements AsyncIterable<Batch> {
       }
       this.#restart(error);
       if (hadRecords && error.outcome === "unknown") {
+        // The cursor is gone, so a retry would find nothing to commit, and succeed.
+        this.#undecidedCommit = error;
         throw error;
       }
       return !hadRecords;

@@ -61,6 +61,9 @@ export class Producer {
     headers: Record<string, string> = {},
   ): Promise<string | undefined> {
     return new Promise((resolve, reject) => {
+      if (Object.prototype.toString.call(headers) !== "[object Object]") {
+        throw new TypeError("Headers must be a plain object.");
+      }
       const record = { key: copyOf(key), value: copyOf(value), headers: { ...headers } };
       const payloadBytes = record.key.length + record.value.length;
       const bytes = OVERHEAD_BYTES + payloadBytes + sizeOf(record.headers);

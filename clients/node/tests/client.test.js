@@ -1,7 +1,9 @@
 // What only this client has. The lab's ClientScenariosIT runs these against the cluster in KEEL_GRPC.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { Metadata, Server, ServerCredentials, status } from "@grpc/grpc-js";
 import { Client } from "keel-client";
+import { Keel } from "../dist/methods.js";
 
 const client = new Client();
 after(() => client.close());
@@ -61,6 +63,45 @@ test("a commit may not overlap a poll, and closing ends a waiting poll", async (
   await polled;
 });
 
+/** A broker that delivers one record for each poll, and fails the commits with these errors. */
+async function consumerWhoseCommitsFail(context, ...errors) {
+  const membership = (_, respond) => respond(null, { member: {}, token: {} });
+  const server = new Server();
+  server.addService(Keel, {
+    Join: membership,
+    Heartbeat: membership,
+    Leave: (_, respond) => respond(null, {}),
+    Consume: (call) => call.on("data", () => call.write({ records: [{}], cursor: "after" })),
+    Commit(_, respond) {
+      const [code, outcome] = errors.shift().split(" ");
+      const metadata = Metadata.fromHttp2Headers({ "keel-code": code, "keel-outcome": outcome });
+      respond({ code: status.ABORTED, metadata });
+    },
+  });
+  const port = await new Promise((bound) =>
+    server.bindAsync("127.0.0.1:0", ServerCredentials.createInsecure(), (_, port) => bound(port)),
+  );
+  const scripted = new Client(`127.0.0.1:${port}`);
+  context.after(() => scripted.close().finally(() => server.forceShutdown()));
+  const consumer = await scripted.consumer("billing", ["arrivals"]);
+  await consumer.poll();
+  return consumer;
+}
+
+test("a commit's outcome stays unknown after a stale token", async (context) => {
+  const errors = ["STALE_TERM unknown", "INVALID_CURSOR refused"];
+  const consumer = await consumerWhoseCommitsFail(context, ...errors);
+
+  await assert.rejects(consumer.commit(), { code: "INVALID_CURSOR", outcome: "unknown" });
+});
+
+test("a commit that can never be decided does not succeed when it is retried", async (context) => {
+  const consumer = await consumerWhoseCommitsFail(context, "UNKNOWN_MEMBER unknown");
+
+  await assert.rejects(consumer.commit(), { outcome: "unknown" });
+  await assert.rejects(consumer.commit(), { outcome: "unknown" });
+});
+
 test("a bad argument fails alone, and an array may be reused once it is sent", async () => {
   const { topic, producer } = await topicWith();
   const value = Buffer.from("docked");
@@ -68,6 +109,7 @@ test("a bad argument fails alone, and an array may be reused once it is sent", a
   const sent = producer.send("ship-7", value);
   value.fill(0);
   await assert.rejects(producer.send("ship-7", { port: "Leith" }), TypeError);
+  await assert.rejects(producer.send("ship-7", "sailed", new Map([["port", "Leith"]])), TypeError);
   await assert.rejects(producer.send("ship-7", "sailed", { berth: 4 }), TypeError);
   await assert.rejects(producer.send("ship-7", "sailed", { port: "\ud800" }), TypeError);
 

@@ -32,6 +32,7 @@ class Consumer:
         self._membership = brokers.call("Keel.Join", join)
         self._cursor = ""
         self._uncommitted = self._revoking = False
+        self._undecided_commit = None
         self._polled = time.monotonic()
         self._closed = threading.Event()
         threading.Thread(target=self._send_heartbeats, name="keel-heartbeat", daemon=True).start()
@@ -44,7 +45,9 @@ class Consumer:
         request = keel_pb2.ConsumeRequest(
             max_records=max_records, wait_ms=int(1000 * wait), skip_expired=self._skip_expired
         )
+        self._undecided_commit = None
         while True:
+            self._require_open("refused")
             self._polled = time.monotonic() + wait
             if not self._membership:
                 self._membership = self._brokers.call("Keel.Join", self._join)
@@ -69,10 +72,12 @@ class Consumer:
     def commit(self) -> bool:
         """Commits all records polled since the last commit.
 
-        True means that they are this member's to bill, and nobody else's. False means that the
-        member has lost its keys, and the records will be delivered again. It raises if it cannot
-        tell.
+        True means that no other member's commit covers them. False means that the member has lost
+        its keys, and the records will be delivered again. It raises if it cannot tell, and may
+        then be called again.
         """
+        if self._undecided_commit:
+            raise self._undecided_commit
         if not self._uncommitted and not self._revoking:
             return True
         try:
@@ -84,6 +89,8 @@ class Consumer:
             had_records = self._uncommitted
             self._restart(error)
             if had_records and error.outcome == "unknown":
+                # The cursor is gone, so a retry would find nothing to commit, and succeed.
+                self._undecided_commit = error
                 raise
             return not had_records
         self._uncommitted = self._revoking = False
@@ -100,6 +107,12 @@ class Consumer:
 
     def __iter__(self) -> Iterator[Batch]:
         """Polls until closed. A batch is empty only if earlier records await a commit."""
+        if self._uncommitted:
+            # Its first commit would also cover a batch whose handling may have raised.
+            raise RuntimeError(
+                "Earlier records are not committed. Commit them if they were handled, or else"
+                " close this consumer and make another, to have them delivered again."
+            )
         while not self._closed.is_set():
             batch = self.poll()
             if self._uncommitted:
@@ -116,8 +129,7 @@ class Consumer:
         request.cursor = self._cursor
         resent = False
         while True:
-            if self._closed.is_set():
-                raise KeelError("CLOSED", "unknown", "The consumer is closed.")
+            self._require_open("unknown")
             request.token.CopyFrom(self._membership.token)
             try:
                 return send(request)
@@ -134,6 +146,10 @@ class Consumer:
                 # If the member is gone, only the call itself can say whether a copy took effect.
                 if error.code != "UNKNOWN_MEMBER":
                     raise KeelError(error.code, "unknown", error.message) from None
+
+    def _require_open(self, outcome):
+        if self._closed.is_set():
+            raise KeelError("CLOSED", outcome, "The consumer is closed.")
 
     def _restart(self, error):
         self._cursor = ""

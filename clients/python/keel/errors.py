@@ -28,4 +28,4 @@ def from_rpc(error: grpc.RpcError) -> KeelError:
     trailers = dict(error.trailing_metadata() or ())
     if "keel-code" in trailers:
         return KeelError(trailers["keel-code"], trailers["keel-outcome"], error.details())
-    return KeelError("UNAVAILABLE", "unknown", f"No broker answered: {error.details()}")
+    return KeelError("UNAVAILABLE", "unknown", f"No broker's gRPC port answered: {error.details()}")

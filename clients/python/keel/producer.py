@@ -128,4 +128,6 @@ class Producer:
 
 
 def _to_bytes(data):
-    return data.encode() if isinstance(data, str) else data
+    if not isinstance(data, (str, bytes, bytearray, memoryview)):
+        raise TypeError(f"A key or a value must be str or bytes, not {type(data).__name__}.")
+    return data.encode() if isinstance(data, str) else bytes(data)

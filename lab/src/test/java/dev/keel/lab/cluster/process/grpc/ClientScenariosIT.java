@@ -192,6 +192,15 @@ class ClientScenariosIT {
   }
 
   @Test
+  void thePythonClientsOwnTestsPass() {
+    var python = ClientRuntime.PYTHON;
+    Path tests = python.directory().resolve("tests/test_client.py");
+
+    assertSucceeds(
+        CLUSTER.sandbox().start(python.environment(SERVERS), List.of("/usr/bin/python3", tests.toString())));
+  }
+
+  @Test
   void pythonsGeneratedModuleIsThatOfTheProtoFile() throws IOException {
     String program =
         "import sys, keel; sys.stdout.write(keel.keel_pb2.DESCRIPTOR.serialized_pb.hex())";

@@ -1,0 +1,102 @@
+"""What only this client has, and answers that a real cluster gives too rarely to be tested on one.
+
+The lab's ClientScenariosIT runs these.
+"""
+
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+
+import keel
+from keel import keel_pb2
+
+
+class ScriptedBroker(grpc.GenericRpcHandler):
+    """Delivers one record for each poll, and fails the commits with the given errors, in order."""
+
+    def __init__(self, commit_errors):
+        self.commit_errors = list(commit_errors)
+        self.joins = 0
+
+    def service(self, details):
+        method = details.method.rpartition("/")[2]
+        return grpc.stream_stream_rpc_method_handler(
+            lambda requests, call: (self._answer(method, call) for _ in requests)
+        )
+
+    def _answer(self, method, call):
+        self.joins += method == "Join"
+        if method == "Commit" and self.commit_errors:
+            code, outcome = self.commit_errors.pop(0).split()
+            call.set_trailing_metadata([("keel-code", code), ("keel-outcome", outcome)])
+            call.abort(grpc.StatusCode.ABORTED, code)
+        if method == "Consume":
+            return keel_pb2.Delivery(records=[{}], cursor="after").SerializeToString()
+        return b""
+
+
+class ClientTest(unittest.TestCase):
+    def connect(self, *commit_errors):
+        self.broker = ScriptedBroker(commit_errors)
+        server = grpc.server(ThreadPoolExecutor(4), [self.broker])
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        self.addCleanup(server.stop, None)
+        client = keel.Client(f"127.0.0.1:{port}")
+        self.addCleanup(client.close)
+        return client
+
+    def consumer_with_a_record(self, *commit_errors):
+        consumer = self.connect(*commit_errors).consumer("billing", ["arrivals"])
+        self.assertEqual(len(consumer.poll()), 1)
+        return consumer
+
+    def assert_fails(self, call, expected):
+        with self.assertRaises(keel.KeelError) as raised:
+            call()
+        self.assertEqual(f"{raised.exception.code} {raised.exception.outcome}", expected)
+
+    def test_a_commit_that_was_sent_once_can_be_refused(self):
+        consumer = self.consumer_with_a_record("INVALID_CURSOR refused")
+        self.assert_fails(consumer.commit, "INVALID_CURSOR refused")
+
+    def test_a_commits_outcome_stays_unknown_after_a_stale_token(self):
+        consumer = self.consumer_with_a_record("STALE_TERM unknown", "INVALID_CURSOR refused")
+        self.assert_fails(consumer.commit, "INVALID_CURSOR unknown")
+
+    def test_unless_the_coordinator_says_that_no_copy_took_effect(self):
+        consumer = self.consumer_with_a_record("STALE_TERM unknown", "NOT_OWNER refused")
+        self.assertIs(consumer.commit(), False)
+
+    def test_a_commit_that_can_never_be_decided_does_not_succeed_when_it_is_retried(self):
+        consumer = self.consumer_with_a_record("UNKNOWN_MEMBER unknown")
+        self.assert_fails(consumer.commit, "UNKNOWN_MEMBER unknown")
+        self.assert_fails(consumer.commit, "UNKNOWN_MEMBER unknown")
+
+        consumer.poll()
+        self.assertIs(consumer.commit(), True)
+
+    def test_a_second_loop_cannot_commit_the_batch_that_the_first_left(self):
+        consumer = self.connect().consumer("billing", ["arrivals"])
+        next(iter(consumer))
+
+        with self.assertRaisesRegex(RuntimeError, "not committed"):
+            next(iter(consumer))
+
+    def test_a_closed_consumer_does_not_join_again(self):
+        consumer = self.consumer_with_a_record("UNKNOWN_MEMBER refused")
+        consumer.commit()
+        consumer.close()
+
+        self.assert_fails(consumer.poll, "CLOSED refused")
+        self.assertEqual(self.broker.joins, 1)
+
+    def test_none_is_not_stored_as_an_empty_key_or_value(self):
+        producer = self.connect().producer("arrivals")
+        self.assertRaises(TypeError, producer.send, None, "docked")
+        self.assertRaises(TypeError, producer.send, "ship-7", None)
+
+
+if __name__ == "__main__":
+    unittest.main()
