@@ -72,6 +72,7 @@ final class ProduceResponder {
   private final MetadataResponder metadata;
   private final MemoryBudget.Share streamsShare;
   private final Map<StreamId, SequencedStream> streams = new HashMap<>();
+  private final PartitionerCheck partitionerCheck = new PartitionerCheck();
 
   ProduceResponder(
       InternalClient client,
@@ -143,11 +144,13 @@ final class ProduceResponder {
           "The listener does not show that partition: see --kafka-partitions.");
     }
     DecodedBatch batch = decoder.decode((MemoryRecords) partition.records());
-    if (metadata.partitionsOf(topic) > 1
-        && batch.records().stream().anyMatch(record -> record.key().length() == 0)) {
-      // Producers spread such records over the partitions, and Keel would store them as one key.
-      throw new InvalidRecordException(
-          "A record needs a key to keep its order, since this topic shows several partitions.");
+    if (metadata.partitionsOf(topic) > 1) {
+      if (batch.records().stream().anyMatch(record -> record.key().length() == 0)) {
+        // Producers spread such records over the partitions, and Keel would store them as one key.
+        throw new InvalidRecordException(
+            "A record needs a key to keep its order, since this topic shows several partitions.");
+      }
+      partitionerCheck.check(topic, partition.index(), batch.records());
     }
     if (!exchange.reserve(batch.heapBytes())) {
       throw new NotEnoughReplicasException(MemoryBudget.EXHAUSTED.message());

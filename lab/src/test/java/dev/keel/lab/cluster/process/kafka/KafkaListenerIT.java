@@ -151,6 +151,23 @@ class KafkaListenerIT {
   }
 
   @Test
+  void aKeyThatIsSentToTwoPartitionsIsWarnedOf() throws IOException {
+    String topic = cluster.createTopic(KafkaTestCluster.PYTHON_PARTITIONED);
+    String warning = "one key of topic " + topic + " to partitions 0 and 1";
+    try (var client = new RawKafkaClient(cluster.listener(0))) {
+      var first = new PartitionProduceData().setIndex(0).setRecords(batch(12, 0, "a1", "a2"));
+      var other = new PartitionProduceData().setIndex(1).setRecords(batch(12, 0, "b1"));
+      assertThat(client.produce(topic, List.of(first, other)).answer()).isEqualTo(Errors.NONE);
+      assertThat(cluster.brokers().logs()).doesNotContain(warning);
+
+      var moved = new PartitionProduceData().setIndex(1).setRecords(batch(12, 1, "a3"));
+      assertThat(client.produce(topic, List.of(moved)).answer()).isEqualTo(Errors.NONE);
+    }
+
+    assertThat(cluster.brokers().logs()).contains(warning);
+  }
+
+  @Test
   void noBatchIsStoredAfterOneThatFailed() throws IOException {
     String topic = cluster.createTopic("ordered");
     try (var client = new RawKafkaClient(cluster.listener(0))) {
