@@ -1,6 +1,7 @@
 // One poll of the cluster's status, shared by the sidebar and all pages.
 
 import { get } from "./api.js";
+import { count, sum } from "./format.js";
 import { poll } from "./poll.js";
 
 const listeners = new Set();
@@ -27,6 +28,13 @@ export function startClusterPoll(signal) {
       listeners.forEach((listener) => listener(cluster, failure));
     },
   });
+}
+
+/** How many topics or groups there are. A vnode without a leader gives no count, which is not a count of 0. */
+export function total({ vnodes }, field) {
+  const counts = vnodes.map((vnode) => vnode[field]).filter(Number.isInteger);
+  if (counts.length === 0) return "?";
+  return count(sum(counts)) + (counts.length < vnodes.length ? "+" : "");
 }
 
 export const isUp = (broker) => broker.up && !broker.unresponsive;

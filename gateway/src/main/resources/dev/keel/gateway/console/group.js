@@ -12,6 +12,7 @@ import {
   errorArea,
   meter,
   muted,
+  notice,
   pagedTable,
   pageHeader,
   stat,
@@ -21,9 +22,13 @@ import {
 const PERIOD_MS = 2000;
 const HISTORY_MS = 300_000;
 const TOPICS_SHOWN = 5;
+const STALLED_AFTER_MS = 6000;
+/** The browser infers a record's time from its age, so two samples of one record differ by the requests' delays. */
+const SAME_RECORD_MS = 1000;
 
 export function groupPage({ name, signal }) {
   const errors = errorArea();
+  const notices = h("div.notices");
   const stats = h("div.stats");
   const chart = h("div.chart");
   const members = pagedTable(
@@ -34,10 +39,12 @@ export function groupPage({ name, signal }) {
     },
     "The group has no members. Its committed cursor is kept.",
   );
+  const stalledMs = stallTimer();
   let lags = [];
   async function refresh() {
     const group = await get(["groups", name], {}, signal);
     lags = [...lags.filter(([time]) => time > Date.now() - HISTORY_MS), [Date.now(), 1000 * group.lag.seconds]];
+    update(notices, stallNotice(group, stalledMs(group.lag)));
     update(stats, groupStats(group));
     update(chart, lagChart(lags, chart.clientWidth));
     members.show(group.members);
@@ -46,10 +53,38 @@ export function groupPage({ name, signal }) {
   return [
     pageHeader(name, "Groups"),
     errors.element,
+    notices,
     stats,
     card("Lag", "Measured every two seconds while this page is open", null, chart),
     card("Members", null, null, members.element),
   ];
+}
+
+/** Gives a function that takes each sample, and says for how long the same record has been the oldest uncommitted. */
+function stallTimer() {
+  let first = null;
+  return ({ records, seconds }) => {
+    const now = Date.now();
+    const oldest = now - 1000 * seconds;
+    if (!first?.records || records < first.records || oldest - first.oldest > SAME_RECORD_MS) {
+      first = { now, oldest, records };
+    }
+    return now - first.now;
+  };
+}
+
+function stallNotice({ lag, members }, stalledMs) {
+  if (lag.records > 0 && members.length === 0) {
+    return notice("warning", "The group is behind, and has no members.", "Start its consumers, or delete it.");
+  }
+  return (
+    stalledMs >= STALLED_AFTER_MS &&
+    notice(
+      "warning",
+      `Its oldest uncommitted record has not changed for at least ${duration(stalledMs)}.`,
+      "A member sends heartbeats, but may be blocked in its handler, or retrying that record. Read the consumers' logs.",
+    )
+  );
 }
 
 function groupStats({ lag, members, topics, coordinator, term, generation }) {

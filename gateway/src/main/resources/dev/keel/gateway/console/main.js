@@ -2,9 +2,9 @@
 
 import { unauthenticated } from "./api.js";
 import { brokersPage } from "./brokers.js";
-import { startClusterPoll, watchCluster } from "./cluster-status.js";
+import { startClusterPoll, total, watchCluster } from "./cluster-status.js";
 import { h, svg, update } from "./dom.js";
-import { count, plural, sum } from "./format.js";
+import { count, plural } from "./format.js";
 import { groupPage } from "./group.js";
 import { groupsPage } from "./groups.js";
 import { overviewPage } from "./overview.js";
@@ -25,7 +25,7 @@ const SECTIONS = [
     path: "brokers",
     label: "Brokers",
     list: brokersPage,
-    size: (cluster) => cluster.brokers.length,
+    size: (cluster) => count(cluster.brokers.length),
     icon: "M4 4h16v6H4zM4 14h16v6H4zM8 7h.01M8 17h.01",
   },
   {
@@ -33,7 +33,7 @@ const SECTIONS = [
     label: "Topics",
     list: topicsPage,
     detail: topicPage,
-    size: (cluster) => sum(cluster.vnodes.map((vnode) => vnode.topics ?? 0)),
+    size: (cluster) => total(cluster, "topics"),
     icon: "M3 12h6l4-6h8M9 12l4 6h8",
   },
   {
@@ -41,7 +41,7 @@ const SECTIONS = [
     label: "Groups",
     list: groupsPage,
     detail: groupPage,
-    size: (cluster) => sum(cluster.vnodes.map((vnode) => vnode.groups ?? 0)),
+    size: (cluster) => total(cluster, "groups"),
     icon: "M9 4a3.5 3.5 0 1 0 0 7 3.5 3.5 0 0 0 0-7zM3 20a6 6 0 0 1 12 0M16 4.5a3.5 3.5 0 0 1 0 6M18 15a6 6 0 0 1 3 5",
   },
 ];
@@ -70,7 +70,7 @@ function showSidebar(current, cluster, error) {
         { href: `#/${section.path}`, "aria-current": section === current && "page" },
         svg("svg", { viewBox: "0 0 24 24" }, svg("path", { d: section.icon })),
         section.label,
-        cluster && section.size && h("small", count(section.size(cluster))),
+        cluster && section.size && h("small", section.size(cluster)),
       ),
     ),
   );

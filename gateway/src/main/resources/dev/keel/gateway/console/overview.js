@@ -1,7 +1,7 @@
 // The cluster's health, its zones and its ring, with the busiest topics and the groups that lag most.
 
 import { get } from "./api.js";
-import { clusterWidePeriodMs, isUp, sortedById, stateOf, watchCluster } from "./cluster-status.js";
+import { clusterWidePeriodMs, isUp, sortedById, stateOf, total, watchCluster } from "./cluster-status.js";
 import { h, update } from "./dom.js";
 import { compact, count, plural, sum } from "./format.js";
 import { groupColumns } from "./groups.js";
@@ -51,7 +51,6 @@ function problems(cluster) {
 }
 
 function stats({ brokers, vnodes, underReplicated, offlineTopics }) {
-  const total = (field) => count(sum(vnodes.map((vnode) => vnode[field] ?? 0)));
   const zoneCount = new Set(brokers.map((broker) => broker.zone).filter(Boolean)).size;
   const leaderless = vnodes.filter((vnode) => vnode.term === undefined).length;
   const partial = leaderless > 0 && `without ${plural(leaderless, "vnode")}`;
@@ -63,8 +62,8 @@ function stats({ brokers, vnodes, underReplicated, offlineTopics }) {
       zoneCount ? `in ${plural(zoneCount, "zone")}` : "no zones set",
     ),
     stat("Write load", compact(sum(brokers.map((broker) => broker.writeLoad))), "records a second, smoothed"),
-    stat("Topics", total("topics"), partial || `${count(offlineTopics.length)} offline`),
-    stat("Groups", total("groups"), partial || `on ${plural(vnodes.length, "vnode")}`),
+    stat("Topics", total({ vnodes }, "topics"), partial || `${count(offlineTopics.length)} offline`),
+    stat("Groups", total({ vnodes }, "groups"), partial || `on ${plural(vnodes.length, "vnode")}`),
     stat("Under-replicated", count(underReplicated), "segments and Raft groups"),
   );
 }

@@ -2,6 +2,9 @@ package dev.keel.lab.cluster.process.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.KeelClient;
+import dev.keel.client.Start;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
 import dev.keel.lab.cluster.process.fixture.HttpScript;
 import java.util.Collections;
@@ -139,6 +142,21 @@ class ConsoleIT {
 
   @Test
   @Order(6)
+  void aGroupWhoseMemberDoesNotCommitIsShownAsStalled() {
+    try (KeelClient keel = KeelClient.connect(CLUSTER.servers())) {
+      GroupConsumer idle = keel.join("idle", List.of("port-calls"), Start.EARLIEST).join();
+      BROWSER.open(ORIGIN + "/console/#/groups/idle");
+      BROWSER.awaitText(".notice", "oldest uncommitted record has not changed");
+      BROWSER.saveScreenshot("stalled-group");
+
+      idle.leave().join();
+      BROWSER.awaitText(".notice", "has no members");
+    }
+    assertThat(scriptErrors()).isEmpty();
+  }
+
+  @Test
+  @Order(7)
   void aKilledBrokerIsShownAndSoIsTheLossOfTheConsolesOwn() {
     CLUSTER.kill(2);
     BROWSER.open(ORIGIN + "/console/#/");

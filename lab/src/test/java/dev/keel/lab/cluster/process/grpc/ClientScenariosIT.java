@@ -197,7 +197,9 @@ class ClientScenariosIT {
     Path tests = python.directory().resolve("tests/test_client.py");
 
     assertSucceeds(
-        CLUSTER.sandbox().start(python.environment(SERVERS), List.of("/usr/bin/python3", tests.toString())));
+        CLUSTER
+            .sandbox()
+            .start(python.environment(SERVERS), List.of("/usr/bin/python3", tests.toString())));
   }
 
   @Test
