@@ -83,6 +83,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Client, HTTP and command line
 
+- [Access tokens](access-tokens.md): a list that only grows, spread in gossip's replies, and signed segment locations.
 - [Deliveries without futures](following-without-futures.md): `follow` runs a handler on the client's loop.
 - [Subscriptions](subscriptions.md): a handler for each record, with commits that follow what is done.
 - [The Kafka listener](kafka-listener.md): one partition, led by node 0, so that resends stay in order.

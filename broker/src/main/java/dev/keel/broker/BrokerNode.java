@@ -2,6 +2,7 @@ package dev.keel.broker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.DiskIdentity;
@@ -21,6 +22,7 @@ import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.storage.Storage;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.space.DiskFullRetries;
@@ -72,6 +74,7 @@ public final class BrokerNode {
       Host host,
       ReservedDisk disk,
       BrokerSettings settings,
+      Authenticator authenticator,
       BrokerMetrics metrics,
       ProcessSupervisor supervisor) {
     this.supervisor = supervisor;
@@ -96,6 +99,7 @@ public final class BrokerNode {
         new Membership.Addresses(
             settings.advertised(), settings.http(), settings.seeds(), settings.zone());
     var proof = new MajorityProof();
+    var accessList = new AccessListStore(authenticator, controlLoop, disk, diskLoop);
     control =
         new LoopLocal<>(
             () -> {
@@ -106,6 +110,7 @@ public final class BrokerNode {
                       new Membership.LocalDisk(identity, disk, diskLoop, watermarkTracker),
                       addresses,
                       settings.featureLevels(),
+                      accessList,
                       proof,
                       wrong -> supervisor.stop(wrong.message()),
                       this::quarantine);
@@ -121,6 +126,7 @@ public final class BrokerNode {
                   storage.raftLogs(),
                   settings.metadata(),
                   settings.lostAfter(),
+                  authenticator.isEnabled(),
                   metrics);
             });
     data =
@@ -134,6 +140,7 @@ public final class BrokerNode {
                     storage.segments(),
                     proof,
                     metrics.traffic(),
+                    authenticator,
                     new ControlRequestForwarder(dataLoop, controlLoop, control::get)::forward,
                     peer -> controlLoop.execute(() -> control.get().compareMapsWith(peer))));
   }
@@ -150,11 +157,12 @@ public final class BrokerNode {
       Host host,
       Disk disk,
       BrokerSettings settings,
+      Authenticator authenticator,
       BrokerMetrics metrics,
       ProcessSupervisor supervisor) {
     ReservedDisk reserved =
         new ReservedDisk(disk, host.newLoop("disk-reserve"), settings.storage().headroomBytes());
-    BrokerNode node = new BrokerNode(host, reserved, settings, metrics, supervisor);
+    BrokerNode node = new BrokerNode(host, reserved, settings, authenticator, metrics, supervisor);
     var control =
         new Network.Acceptor(node.controlLoop, connection -> node.control.get().accept(connection));
     var data =

@@ -2,6 +2,7 @@ package dev.keel.broker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.access.BrokersOnlyHandler;
 import dev.keel.broker.cluster.Membership;
 import dev.keel.broker.group.CommitLinger;
 import dev.keel.broker.limits.MetadataSettings;
@@ -85,6 +86,7 @@ final class ControlPlane implements RpcHandler {
       RaftLogStore raftLogs,
       MetadataSettings metadata,
       Duration lostAfter,
+      boolean brokersOnly,
       BrokerMetrics metrics) {
     ConnectionPool peers = membership.connections();
     ConnectionPool replicas =
@@ -127,7 +129,8 @@ final class ControlPlane implements RpcHandler {
             metrics.state());
     this.topicRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
     this.groupRequests = new FairQueue(loop, MAX_REQUESTS_PER_TURN, RequestWaits.CONTROL_QUEUE);
-    this.server = new RpcServer(loop, self, watermarks, this);
+    this.server =
+        new RpcServer(loop, self, watermarks, brokersOnly ? new BrokersOnlyHandler(this) : this);
     membership.onChange(peerLog::update);
     membership.onChange(this::update);
     peers.listen(peerLog);

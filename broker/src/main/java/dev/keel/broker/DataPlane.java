@@ -1,5 +1,6 @@
 package dev.keel.broker;
 
+import dev.keel.broker.access.AccessEnforcer;
 import dev.keel.broker.delivery.Subscriptions;
 import dev.keel.broker.identity.DiskIdentity;
 import dev.keel.broker.limits.RequestWaits;
@@ -40,6 +41,8 @@ import dev.keel.runtime.Connection;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
+import dev.keel.runtime.access.Authenticator;
+import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.FairQueue;
 import dev.keel.runtime.rpc.PeerDirectory;
@@ -78,6 +81,7 @@ final class DataPlane implements RpcHandler {
   private final CopyAuditor auditor;
   private final Subscriptions subscriptions;
   private final FairQueue produces;
+  private final @Nullable AccessEnforcer enforcer;
   private final RpcServer server;
   private final PeerWatcher watcher;
   private @Nullable ClusterView view;
@@ -94,6 +98,7 @@ final class DataPlane implements RpcHandler {
       SegmentStore store,
       MajorityProof proof,
       TrafficMetrics traffic,
+      Authenticator authenticator,
       RpcHandler control,
       Consumer<DiskId> onOtherRing) {
     PeerDirectory directory = PeerDirectory.of(() -> view);
@@ -117,7 +122,12 @@ final class DataPlane implements RpcHandler {
     this.damage = new DamageReporter(context, writers);
     this.subscriptions = new Subscriptions(context, writers);
     this.produces = new FairQueue(loop, TURN_BYTES, RequestWaits.DATA_QUEUE);
-    this.server = new RpcServer(loop, identity.disk(), watermarks, this);
+    this.enforcer =
+        authenticator.isEnabled()
+            ? new AccessEnforcer(loop, authenticator, this, writers::topicOf, subscriptions::endAll)
+            : null;
+    this.server =
+        new RpcServer(loop, identity.disk(), watermarks, enforcer == null ? this : enforcer);
     this.watcher = new PeerWatcher(identity.disk(), peers);
   }
 
@@ -167,7 +177,11 @@ final class DataPlane implements RpcHandler {
     switch (notice) {
       case Notice.Subscribe early when view == null ->
           caller.tell(new Notice.End(early.stream(), STARTING));
-      case Notice.Subscribe subscribe -> subscriptions.subscribe(caller, subscribe);
+      case Notice.Subscribe subscribe ->
+          subscriptions.subscribe(
+              caller,
+              subscribe,
+              enforcer == null ? ByteQuota.UNLIMITED : enforcer.consumeQuotaOf(caller));
       case Notice.Grant grant -> subscriptions.grant(caller, grant);
       case Notice.Cancel cancel -> subscriptions.cancel(caller, cancel);
       case Notice.Fenced fenced -> writers.abandon(fenced.segment());

@@ -2,6 +2,7 @@ package dev.keel.cli;
 
 import dev.keel.cli.admin.ClusterCommands;
 import dev.keel.cli.admin.GroupCommands;
+import dev.keel.cli.admin.TokenCommands;
 import dev.keel.cli.admin.TopicCommands;
 import dev.keel.cli.broker.BrokerCommand;
 import dev.keel.cli.certs.CertsCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       ConsumeCommand.class,
       GroupCommands.class,
       OrphanCommands.class,
+      TokenCommands.class,
       CompletionCommand.class
     })
 public final class Keel {
@@ -50,6 +52,12 @@ public final class Keel {
 
   @Option(names = ServerOption.CA_FLAG, paramLabel = "FILE", description = ServerOption.CA_HELP)
   @Nullable String tlsCa;
+
+  @Option(
+      names = ServerOption.TOKEN_FLAG,
+      paramLabel = "FILE",
+      description = ServerOption.TOKEN_HELP)
+  @Nullable String tokenFile;
 
   @Option(
       names = {"-h", "--help"},

@@ -23,7 +23,7 @@ import picocli.CommandLine.Model.OptionSpec;
 class ReferenceTest {
   private static final Path REFERENCE = Path.of("..", "docs", "reference.md");
   private static final Set<String> COMMON_FLAGS =
-      Set.of("--help", "--server", "--tls-ca", "--json");
+      Set.of("--help", "--server", "--tls-ca", "--token-file", "--json");
 
   @ParameterizedTest
   @CsvSource({"A broker,broker", "A cluster,cluster init", "A topic,topic create"})

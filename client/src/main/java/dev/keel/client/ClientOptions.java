@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import dev.keel.protocol.access.AccessSecret;
 import java.time.Duration;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -17,18 +18,28 @@ import org.jspecify.annotations.Nullable;
  * @param handlerThreads makes the threads on which {@link RecordHandler}s run; if null, they are
  *     daemon threads
  * @param tlsCaPem the CAs that sign the brokers' certificates, in PEM; if null, there is no TLS
+ * @param accessToken presented to every broker, or null for a cluster that needs none
  */
 public record ClientOptions(
     String name,
     Duration maxPollInterval,
     @Nullable ThreadFactory handlerThreads,
-    @Nullable String tlsCaPem) {
+    @Nullable String tlsCaPem,
+    ClientOptions.@Nullable Secret accessToken) {
+  /** Text that {@link #toString} hides, so that options can be logged. */
+  public record Secret(String text) {
+    @Override
+    public String toString() {
+      return "(hidden)";
+    }
+  }
+
   private static final Duration SHORTEST_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration LONGEST_POLL_INTERVAL = Duration.ofDays(1);
 
   /** Threads named {@code keel-client}, and five minutes between polls. */
   public static final ClientOptions DEFAULT =
-      new ClientOptions("keel-client", Duration.ofMinutes(5), null, null);
+      new ClientOptions("keel-client", Duration.ofMinutes(5), null, null, null);
 
   public ClientOptions {
     requireNonNull(name);
@@ -40,16 +51,16 @@ public record ClientOptions(
   }
 
   public ClientOptions withName(String threadPrefix) {
-    return new ClientOptions(threadPrefix, maxPollInterval, handlerThreads, tlsCaPem);
+    return new ClientOptions(threadPrefix, maxPollInterval, handlerThreads, tlsCaPem, accessToken);
   }
 
   public ClientOptions withMaxPollInterval(Duration interval) {
-    return new ClientOptions(name, interval, handlerThreads, tlsCaPem);
+    return new ClientOptions(name, interval, handlerThreads, tlsCaPem, accessToken);
   }
 
   /** For virtual threads, pass {@code Thread.ofVirtual().factory()}. */
   public ClientOptions withHandlerThreads(ThreadFactory factory) {
-    return new ClientOptions(name, maxPollInterval, requireNonNull(factory), tlsCaPem);
+    return new ClientOptions(name, maxPollInterval, requireNonNull(factory), tlsCaPem, accessToken);
   }
 
   /**
@@ -57,6 +68,21 @@ public record ClientOptions(
    * and names the host that was dialled. Pass the text of {@code ca.pem}, not its path.
    */
   public ClientOptions withTlsCaPem(String pem) {
-    return new ClientOptions(name, maxPollInterval, handlerThreads, requireNonNull(pem));
+    return new ClientOptions(
+        name, maxPollInterval, handlerThreads, requireNonNull(pem), accessToken);
+  }
+
+  /**
+   * Takes an access token, as {@code keel token create} printed it.
+   *
+   * @throws KeelException with {@code UNAUTHENTICATED} if it does not have the form of a token
+   */
+  public ClientOptions withAccessToken(String token) {
+    return new ClientOptions(
+        name,
+        maxPollInterval,
+        handlerThreads,
+        tlsCaPem,
+        new Secret(AccessSecret.parse(token).reveal()));
   }
 }

@@ -16,6 +16,11 @@ public interface Connection {
     void onClosed();
   }
 
+  /** The other end's address, for logs. */
+  default String remoteAddress() {
+    return "an unknown address";
+  }
+
   /** Queues a frame. All of a turn's frames leave together. Does nothing once closed. */
   void send(Bytes frame);
 

@@ -2,6 +2,7 @@ package dev.keel.broker.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.cluster.map.RootState;
@@ -9,38 +10,58 @@ import dev.keel.broker.liveness.gossip.GossipMessenger;
 import dev.keel.broker.liveness.gossip.MemberList;
 import dev.keel.broker.raft.api.Leadership;
 import dev.keel.broker.raft.api.RoleListener;
+import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
+import dev.keel.protocol.access.AccessList;
+import dev.keel.protocol.access.AccessToken;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.runtime.Deferred;
+import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes changes of the cluster map to the root group, while this broker is the root's leader.
+ * Proposes changes of the cluster map and of the access tokens to the root group, while this broker
+ * is the root's leader.
  */
 final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
+  private static final Failure REVOKED_AT_ONCE =
+      Failure.unknown(ErrorCode.CONFLICT, "The token was created, and has been revoked already.");
 
   private final MemberList members;
   private final ClusterMapStore mapStore;
   private final GossipMessenger gossipMessenger;
-  private RootState state = new RootState();
+  private final AccessListStore accessList;
+  private final Deferred tokenPublication;
+  private RootState state;
   private @Nullable Leadership<RootCommand, ClusterMap> leadership;
 
-  ClusterMapWriter(MemberList members, ClusterMapStore mapStore, GossipMessenger gossipMessenger) {
+  ClusterMapWriter(
+      Loop loop,
+      MemberList members,
+      ClusterMapStore mapStore,
+      AccessListStore accessList,
+      GossipMessenger gossipMessenger) {
 
     this.members = members;
     this.mapStore = mapStore;
     this.gossipMessenger = gossipMessenger;
+    this.accessList = accessList;
+    this.tokenPublication = new Deferred(loop, this::publishTokens);
+    this.state = new RootState(tokenPublication::request);
   }
 
   RootState newState() {
-    state = new RootState();
+    state = new RootState(tokenPublication::request);
     return state;
   }
 
@@ -93,12 +114,7 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   void raiseFeatureLevel(int level, Callback<ClusterMap> done) {
-    ClusterMap map = mapStore.current();
-    if (map == null) {
-      done.fail(notLeader());
-    } else {
-      propose(map, new RootCommand.RaiseFeatureLevel(level), done);
-    }
+    propose(new RootCommand.RaiseFeatureLevel(level), done);
   }
 
   void readMap(Callback<ClusterMap> done) {
@@ -113,16 +129,52 @@ final class ClusterMapWriter implements RoleListener<RootCommand, ClusterMap> {
   }
 
   void setDeparture(ClusterRequest.SetDeparture order, Callback<ClusterMap> done) {
-    ClusterMap saved = mapStore.current();
-    if (saved == null) {
-      done.fail(notLeader());
-    } else {
-      propose(saved, new RootCommand.OrderDeparture(order), done);
+    propose(new RootCommand.OrderDeparture(order), done);
+  }
+
+  void createToken(ClusterRequest.CreateAccessToken request, Callback<AccessToken> done) {
+    if (!accessList.isEnforced()) {
+      done.refuse(
+          ErrorCode.CONFLICT,
+          "The cluster checks no access tokens: start its brokers with --bootstrap-token-file.");
+      return;
     }
+    propose(
+        new RootCommand.CreateToken(request),
+        done.delegateFailure(
+            map ->
+                done.complete(
+                    state
+                        .tokens()
+                        .findByHash(request.hash())
+                        .map(Result::ok)
+                        .orElse(Result.failed(REVOKED_AT_ONCE)))));
+  }
+
+  void revokeToken(ClusterRequest.RevokeAccessToken request, Callback<Done> done) {
+    propose(new RootCommand.RevokeToken(request), done.delegateFailure(map -> done.ok(Done.DONE)));
+  }
+
+  void listTokens(long after, Callback<AccessList.Update> done) {
+    readMap(done.delegateFailure(map -> done.ok(state.tokens().pageAfter(after))));
+  }
+
+  /** Every replica does this, so a change spreads even if its leader dies once it has committed. */
+  private void publishTokens() {
+    accessList.merge(state.tokens().asUpdate());
   }
 
   void replaceMap(ClusterMap next, Callback<ClusterMap> done) {
     propose(requireNonNull(mapStore.current()), new RootCommand.ReplaceMap(next), done);
+  }
+
+  private void propose(RootCommand command, Callback<ClusterMap> done) {
+    ClusterMap saved = mapStore.current();
+    if (saved == null) {
+      done.fail(notLeader());
+    } else {
+      propose(saved, command, done);
+    }
   }
 
   private void propose(ClusterMap map, RootCommand command, Callback<ClusterMap> done) {

@@ -2,6 +2,7 @@ package dev.keel.broker.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.bootstrap.BrokerRegistration;
 import dev.keel.broker.cluster.bootstrap.ClusterInitializer;
 import dev.keel.broker.cluster.bootstrap.StartupRollbackCheck;
@@ -122,6 +123,7 @@ public final class Membership {
       LocalDisk localDisk,
       Addresses addresses,
       VersionRange featureLevels,
+      AccessListStore accessList,
       MajorityProof proof,
       Consumer<Failure> onWrongCluster,
       Consumer<String> onRollback) {
@@ -138,7 +140,7 @@ public final class Membership {
             watermarkTracker.controlWatermarks(),
             PeerDirectory.of(this::view));
     var calls = new TimedCalls(loop, connections);
-    gossipMessenger = new GossipMessenger(members, mapStore, calls);
+    gossipMessenger = new GossipMessenger(members, mapStore, accessList, calls);
     var rosterPeers = new RosterPeers(members, mapStore);
     minorityDetector = new MinorityDetector(loop, members, rosterPeers, gossipMessenger);
     this.proof = proof;
@@ -154,7 +156,7 @@ public final class Membership {
     initializer =
         new ClusterInitializer(
             loop, members, mapStore, gossipMessenger, connections, addresses.seeds());
-    mapWriter = new ClusterMapWriter(members, mapStore, gossipMessenger);
+    mapWriter = new ClusterMapWriter(loop, members, mapStore, accessList, gossipMessenger);
     registration = new BrokerRegistration(members, mapStore, connections);
 
     new GossipBroadcaster(loop, members, gossipMessenger).start();
@@ -267,6 +269,12 @@ public final class Membership {
       case Register register -> mapWriter.register(register.broker(), register.replyTo(done));
       case ClusterRequest.ReadMap read -> mapWriter.readMap(read.replyTo(done));
       case ClusterRequest.SetDeparture order -> mapWriter.setDeparture(order, order.replyTo(done));
+      case ClusterRequest.CreateAccessToken create ->
+          mapWriter.createToken(create, create.replyTo(done));
+      case ClusterRequest.RevokeAccessToken revoke ->
+          mapWriter.revokeToken(revoke, revoke.replyTo(done));
+      case ClusterRequest.ListAccessTokens list ->
+          mapWriter.listTokens(list.after(), list.replyTo(done));
       case Ping ping -> ping.replyTo(done).complete(gossipMessenger.answerPing(ping.gossip()));
       case Exchange exchange ->
           exchange.replyTo(done).complete(gossipMessenger.answerExchange(exchange.gossip()));

@@ -1,8 +1,10 @@
 package dev.keel.broker.delivery;
 
 import dev.keel.broker.monitoring.TrafficMetrics;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.rpc.ServerConnection;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -32,6 +34,7 @@ final class ConnectionSubscriptions {
   private final Loop loop;
   private final ServerConnection caller;
   private final DeliveryBudget budget;
+  private final ByteQuota quota;
   private final TrafficMetrics traffic;
   private final Map<Long, Subscription> streams = new LinkedHashMap<>();
   private final SequencedSet<Subscription> lagging = new LinkedHashSet<>();
@@ -42,11 +45,16 @@ final class ConnectionSubscriptions {
   private boolean backingOff;
 
   ConnectionSubscriptions(
-      Loop loop, ServerConnection caller, DeliveryBudget budget, TrafficMetrics traffic) {
+      Loop loop,
+      ServerConnection caller,
+      DeliveryBudget budget,
+      ByteQuota quota,
+      TrafficMetrics traffic) {
     this.traffic = traffic;
     this.loop = loop;
     this.caller = caller;
     this.budget = budget;
+    this.quota = quota;
     budget.addConnections(1);
   }
 
@@ -78,7 +86,14 @@ final class ConnectionSubscriptions {
     budget.addConnections(-1);
   }
 
+  void endAll(Failure failure) {
+    List.copyOf(streams.values()).forEach(stream -> stream.end(failure));
+  }
+
   void deliver(Notice.Deliver delivery) {
+    if (quota.isLimited()) {
+      quota.charge(delivery.weight(), loop.nanoTime());
+    }
     traffic.delivered(delivery.runs());
     send(delivery);
   }
@@ -99,7 +114,9 @@ final class ConnectionSubscriptions {
   }
 
   boolean hasTailCapacity() {
-    return tailBytes < MAX_TAIL_BYTES && caller.backlogBytes() < budget.shareBytes();
+    return tailBytes < MAX_TAIL_BYTES
+        && caller.backlogBytes() < budget.shareBytes()
+        && !isOverQuota();
   }
 
   void queueCatchUpRead(Subscription subscription) {
@@ -128,13 +145,17 @@ final class ConnectionSubscriptions {
   /** Reads for the stream that has waited longest, if the connection is draining. */
   void serveNextRead() {
     long availableBytes = budget.shareBytes() - catchingUpBytes - caller.backlogBytes();
-    if (availableBytes > 0 && !lagging.isEmpty()) {
+    if (availableBytes > 0 && !lagging.isEmpty() && !isOverQuota()) {
       backoffMillis = 0;
       lagging.removeFirst().catchUpRead((int) Math.max(availableBytes, MIN_READ_BYTES));
       requestBudget();
     } else if (catchingUpBytes == 0 && !lagging.isEmpty() && !backingOff) {
       backOff();
     }
+  }
+
+  private boolean isOverQuota() {
+    return quota.isLimited() && quota.delayNanos(loop.nanoTime()) > 0;
   }
 
   private void requestBudget() {

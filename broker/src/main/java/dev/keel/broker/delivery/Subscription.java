@@ -211,7 +211,7 @@ final class Subscription implements SegmentTail.Listener {
     }
   }
 
-  private void end(@Nullable Failure failure) {
+  void end(@Nullable Failure failure) {
     if (!ended) {
       cancel();
       connection.send(new Notice.End(request.stream(), failure));

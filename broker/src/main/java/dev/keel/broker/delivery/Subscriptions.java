@@ -14,6 +14,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.topic.SegmentLocation;
 import dev.keel.protocol.wire.Notice;
+import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.rpc.ServerConnection;
 import java.util.HashMap;
 import java.util.List;
@@ -38,12 +39,13 @@ public final class Subscriptions {
     this.gate = new Gate(context.loop(), context.router());
   }
 
-  public void subscribe(ServerConnection caller, Notice.Subscribe request) {
+  public void subscribe(ServerConnection caller, Notice.Subscribe request, ByteQuota quota) {
     ConnectionSubscriptions streams =
         byConnection.computeIfAbsent(
             caller,
             unused ->
-                new ConnectionSubscriptions(context.loop(), caller, budget, context.traffic()));
+                new ConnectionSubscriptions(
+                    context.loop(), caller, budget, quota, context.traffic()));
     boolean active = request.until() == SegmentLocation.OPEN;
     SegmentTail tail = active ? writers.tail(request.segment()) : null;
     if (request.from().isEmpty() || streams.get(request.stream()) != null) {
@@ -80,6 +82,14 @@ public final class Subscriptions {
   public void dropPermits(List<GroupName> groups, Callback<Done> done) {
     groups.forEach(permits::drop);
     done.ok(Done.DONE);
+  }
+
+  /** Ends a connection's streams, and tells the client why. */
+  public void endAll(ServerConnection caller, Failure failure) {
+    ConnectionSubscriptions streams = byConnection.get(caller);
+    if (streams != null) {
+      streams.endAll(failure);
+    }
   }
 
   public void closed(ServerConnection caller) {

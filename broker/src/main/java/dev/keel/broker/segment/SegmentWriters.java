@@ -11,6 +11,7 @@ import dev.keel.protocol.segment.CopySummary;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest.DropFollower;
 import dev.keel.protocol.wire.DataRequest.Open;
 import dev.keel.protocol.wire.DataRequest.Produce;
@@ -137,6 +138,12 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   public boolean isEmpty() {
     return writing.isEmpty();
+  }
+
+  /** The topic of a segment that is being written here, as its vnode named it. */
+  public @Nullable TopicName topicOf(SegmentId segment) {
+    SegmentWriter writer = writing.get(segment);
+    return writer == null ? null : writer.topic();
   }
 
   public @Nullable SegmentTail tail(SegmentId segment) {

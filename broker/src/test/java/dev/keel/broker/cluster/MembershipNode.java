@@ -2,6 +2,7 @@ package dev.keel.broker.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.map.RootCommand;
 import dev.keel.broker.identity.DataDirectory;
 import dev.keel.broker.identity.DiskIdentity;
@@ -17,7 +18,6 @@ import dev.keel.protocol.cluster.BrokerLiveness;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.cluster.Term;
@@ -27,11 +27,13 @@ import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.GossipMessage;
 import dev.keel.protocol.wire.Request;
 import dev.keel.runtime.Host;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.rpc.RpcHandler;
 import dev.keel.runtime.rpc.RpcServer;
 import dev.keel.runtime.rpc.ServerConnection;
@@ -82,6 +84,7 @@ final class MembershipNode {
             new Membership.LocalDisk(identity, machine.disk(), diskLoop, watermarkTracker),
             addresses,
             VersionRange.FEATURE_LEVELS,
+            new AccessListStore(Authenticator.disabled(), loop, machine.disk(), diskLoop),
             new MajorityProof(),
             complaints::add,
             oldDisks::add);
@@ -163,7 +166,8 @@ final class MembershipNode {
             false,
             BrokerCondition.HEALTHY);
     var hello =
-        new ClusterRequest.Exchange(new GossipMessage(null, 0, stranger, List.of(), List.of()));
+        new ClusterRequest.Exchange(
+            new GossipMessage(null, 0, stranger, List.of(), List.of(), null, null));
     return ((Result.Ok<GossipMessage>) ask(hello)).value().sender().incarnation();
   }
 

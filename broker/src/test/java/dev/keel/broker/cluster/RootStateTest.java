@@ -23,7 +23,7 @@ class RootStateTest {
       InitialClusterMap.of(
           new ClusterId(1), List.of(broker("a", 1), broker("b", 2), broker("c", 3)), 4, 100);
 
-  private final RootState state = new RootState();
+  private final RootState state = new RootState(() -> {});
 
   private static Broker broker(String name, long disk) {
     return new Broker(new BrokerId(name), new DiskId(disk), new Address(name, 1));
@@ -69,9 +69,9 @@ class RootStateTest {
 
   @Test
   void aSnapshotCarriesTheMapOrItsAbsence() {
-    var copy = new RootState();
+    var copy = new RootState(() -> {});
     copy.restore(state.snapshot());
-    state.restore(new RootState().snapshot());
+    state.restore(new RootState(() -> {}).snapshot());
 
     assertThat(copy.map()).isEqualTo(FOUNDING);
     assertThat(state.map()).isNull();

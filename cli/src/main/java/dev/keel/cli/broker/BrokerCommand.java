@@ -8,6 +8,7 @@ import dev.keel.cli.metrics.MetricsEndpoint;
 import dev.keel.cli.terminal.ArgumentConverters;
 import dev.keel.cli.terminal.KeelVersion;
 import dev.keel.cli.terminal.SignalHandler;
+import dev.keel.cli.terminal.TokenFile;
 import dev.keel.client.ClientOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.common.Done;
@@ -16,6 +17,7 @@ import dev.keel.gateway.Gateway;
 import dev.keel.gateway.grpc.GrpcGateway;
 import dev.keel.kafka.KafkaListener;
 import dev.keel.kafka.KafkaListenerSettings;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
@@ -108,6 +110,13 @@ public final class BrokerCommand implements Runnable {
   @Mixin TlsFlags tlsFlags = new TlsFlags();
 
   @Option(
+      names = "--bootstrap-token-file",
+      paramLabel = "FILE",
+      description =
+          "Require access tokens. Every broker needs the same file, from 'keel token bootstrap'.")
+  @Nullable Path bootstrapTokenFile;
+
+  @Option(
       names = "--scrub-rate",
       paramLabel = "MIB",
       description = "How many MiB of its files it checks for damage each second. Default: 8.")
@@ -160,6 +169,7 @@ public final class BrokerCommand implements Runnable {
     Optional<KafkaListenerSettings> kafkaSettings = kafka.settings(at);
     BrokerTls tls = tlsFlags.loadAndWatch(at.advertised().host());
 
+    Authenticator authenticator = authenticator();
     CompletableFuture<Done> stop = SignalHandler.watch();
     var metrics = new MetricsEndpoint();
     var broker =
@@ -177,13 +187,19 @@ public final class BrokerCommand implements Runnable {
                 MetadataSettings.DEFAULT,
                 VersionRange.FEATURE_LEVELS),
             tls,
+            authenticator,
             metrics,
             stop);
     broker.start();
-    Authenticator authenticator = Authenticator.disabled();
+
     // The certificate need not name the loopback address.
     Address self = tls == null ? at.local() : at.advertised();
-    InternalClient client = InternalClient.connect(self.toString(), ClientOptions.DEFAULT, tls);
+    ClientOptions options =
+        authenticator
+            .gatewaySecret()
+            .map(secret -> ClientOptions.DEFAULT.withAccessToken(secret.reveal()))
+            .orElse(ClientOptions.DEFAULT);
+    InternalClient client = InternalClient.connect(self.toString(), options, tls);
     kafkaSettings.ifPresent(
         settings ->
             KafkaListener.start(
@@ -220,6 +236,15 @@ public final class BrokerCommand implements Runnable {
     broker.node().handOver(() -> handedOver.complete(Done.DONE));
     // Nothing is closed. All that was acknowledged is flushed, so every start is a recovery.
     handedOver.join();
+  }
+
+  private Authenticator authenticator() {
+    List<AccessSecret> secrets =
+        bootstrapTokenFile == null ? List.of() : TokenFile.read(bootstrapTokenFile);
+    ArgumentConverters.require(
+        secrets.stream().allMatch(secret -> secret.id() == AccessSecret.BOOTSTRAP_ID),
+        "Give --bootstrap-token-file a file from 'keel token bootstrap'.");
+    return new Authenticator(secrets);
   }
 
   /** Such a broker has no events to log, and its silence would look like health. */

@@ -10,6 +10,7 @@ import dev.keel.cli.metrics.MetricsEndpoint;
 import dev.keel.cli.terminal.CommandException;
 import dev.keel.common.Done;
 import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
 import dev.keel.runtime.real.tls.BrokerTls;
@@ -36,6 +37,7 @@ final class LocalBroker implements ProcessSupervisor {
   private final Path data;
   private final BrokerSettings settings;
   private final @Nullable BrokerTls tls;
+  private final Authenticator authenticator;
   private final MetricsEndpoint metrics;
   private final CompletableFuture<Done> stop;
   private volatile @Nullable BrokerNode node;
@@ -46,8 +48,10 @@ final class LocalBroker implements ProcessSupervisor {
       Path data,
       BrokerSettings settings,
       @Nullable BrokerTls tls,
+      Authenticator authenticator,
       MetricsEndpoint metrics,
       CompletableFuture<Done> stop) {
+    this.authenticator = authenticator;
     this.metrics = metrics;
     this.data = data;
     this.settings = settings;
@@ -106,7 +110,8 @@ final class LocalBroker implements ProcessSupervisor {
     boot =
         new Boot(new RealHost("keel", LocalBroker::halt, metrics.host(), tls), RealDisk.open(data));
     boot.disk().timeFlushes(metrics.host()::flushed);
-    node = BrokerNode.start(boot.host(), boot.disk(), settings, metrics.broker(), this);
+    node =
+        BrokerNode.start(boot.host(), boot.disk(), settings, authenticator, metrics.broker(), this);
   }
 
   /** After a failed flush or a broken invariant, nothing in memory can be trusted. */

@@ -10,6 +10,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import dev.keel.runtime.access.AuditLog;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
   public static void apply(Format format, org.slf4j.event.Level level) {
     if (!hasOwnFile() && LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {
       context.getLogger("dev.keel").setLevel(Level.convertAnSLF4JLevel(level));
+      context.getLogger(AuditLog.NAME).setLevel(Level.INFO);
       writeAs(context, format);
     }
   }

@@ -7,6 +7,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.AppenderBase;
+import dev.keel.runtime.access.AuditLog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -39,7 +40,8 @@ final class StormSummarizer extends AppenderBase<ILoggingEvent> {
   @Override
   protected synchronized void append(ILoggingEvent event) {
     // Whoever asks for DEBUG wants every line.
-    if (!event.getLevel().isGreaterOrEqual(Level.INFO)) {
+    // An administrative act is never left out, or a storm of harmless ones could hide it.
+    if (!event.getLevel().isGreaterOrEqual(Level.INFO) || AuditLog.ACT.equals(event.getMessage())) {
       out.accept(event);
       return;
     }

@@ -3,6 +3,7 @@ package dev.keel.cli.terminal;
 import dev.keel.client.Start;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import dev.keel.protocol.access.AccessRule;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.topic.TopicName;
@@ -23,6 +24,7 @@ public final class ArgumentConverters {
     register(command, GroupName.class, GroupName::new);
     register(command, Duration.class, text -> Duration.ofMillis(HumanUnit.MILLIS.parse(text)));
     register(command, ByteSize.class, text -> new ByteSize(HumanUnit.BYTES.parse(text)));
+    register(command, AccessRule.class, AccessRule::parse);
     register(command, Start.class, ArgumentConverters::start);
   }
 

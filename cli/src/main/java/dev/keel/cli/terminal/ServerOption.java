@@ -28,6 +28,10 @@ public final class ServerOption {
   public static final String CA_HELP =
       "Use TLS, and trust the CA in this PEM file. Default: KEEL_TLS_CA, or else no TLS.";
 
+  public static final String TOKEN_FLAG = "--token-file";
+  public static final String TOKEN_HELP =
+      "A file with an access token. Default: KEEL_TOKEN_FILE, or the token in KEEL_TOKEN.";
+
   private static final String DEV_CLUSTER =
       "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(DEV_PORT, DEV_PORT + 2, DEV_PORT + 4);
 
@@ -40,6 +44,13 @@ public final class ServerOption {
   @Option(names = CA_FLAG, paramLabel = "FILE", description = CA_HELP, scope = ScopeType.INHERIT)
   @Nullable String tlsCa;
 
+  @Option(
+      names = TOKEN_FLAG,
+      paramLabel = "FILE",
+      description = TOKEN_HELP,
+      scope = ScopeType.INHERIT)
+  @Nullable String tokenFile;
+
   public InternalClient connect() {
     ClientOptions options =
         given(tlsCa, CA_FLAG, "KEEL_TLS_CA")
@@ -47,7 +58,8 @@ public final class ServerOption {
             .orElse(ClientOptions.DEFAULT);
     try {
       return InternalClient.connect(
-          given(server, FLAG, "KEEL_SERVER").orElse(DEV_CLUSTER), options);
+          given(server, FLAG, "KEEL_SERVER").orElse(DEV_CLUSTER),
+          accessToken().map(options::withAccessToken).orElse(options));
     } catch (IllegalArgumentException e) {
       throw KeelException.refused(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
     }
@@ -58,6 +70,12 @@ public final class ServerOption {
     try (InternalClient client = connect()) {
       return question.apply(client.clusterAdmin()).join();
     }
+  }
+
+  private Optional<String> accessToken() {
+    return given(tokenFile, TOKEN_FLAG, "KEEL_TOKEN_FILE")
+        .map(file -> TokenFile.read(Path.of(file)).getFirst().reveal())
+        .or(() -> Optional.ofNullable(System.getenv("KEEL_TOKEN")).filter(text -> !text.isBlank()));
   }
 
   private static String read(String file) {

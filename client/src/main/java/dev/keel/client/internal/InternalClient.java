@@ -13,6 +13,7 @@ import dev.keel.client.RecordHandler;
 import dev.keel.client.Start;
 import dev.keel.client.SubscribeOptions;
 import dev.keel.client.Subscriber;
+import dev.keel.client.internal.admin.AccessTokenAdmin;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.KeelAdmin;
 import dev.keel.client.internal.group.GroupCalls;
@@ -28,12 +29,14 @@ import dev.keel.client.internal.subscribe.DeadLetterSender;
 import dev.keel.client.internal.subscribe.KeelSubscriber;
 import dev.keel.client.internal.subscribe.SubscriptionMember;
 import dev.keel.common.Done;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
 import dev.keel.runtime.real.HostObserver;
 import dev.keel.runtime.real.RealHost;
 import dev.keel.runtime.real.tls.TlsContext;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -65,7 +68,10 @@ public final class InternalClient implements KeelClient {
 
   private InternalClient(
       Loop loop, Network network, List<Address> seeds, ClientOptions options, Runnable release) {
-    this.session = new ClientSession(loop, network, seeds);
+    ClientOptions.Secret token = options.accessToken();
+    this.session =
+        new ClientSession(
+            loop, network, seeds, token == null ? null : AccessSecret.parse(token.text()));
     this.inFlightWindows = new InFlightWindows(session);
     this.streams = new RecordStreams(session);
     this.heartbeats = new Heartbeats(session);
@@ -187,6 +193,10 @@ public final class InternalClient implements KeelClient {
   @Override
   public Admin admin() {
     return new KeelAdmin(clusterAdmin());
+  }
+
+  public AccessTokenAdmin accessTokens() {
+    return new AccessTokenAdmin(session, new SecureRandom());
   }
 
   public ClusterAdmin clusterAdmin() {

@@ -4,6 +4,7 @@ import dev.keel.common.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +25,8 @@ public record AccessList(long created, Bytes revoked, List<AccessToken> tokens) 
 
   /** How many creations and revocations a list holds. */
   public record Version(long created, long revoked) {
+    public static final Version NONE = new Version(0, 0);
+
     public boolean lacksSomeOf(Version other) {
       return created < other.created || revoked < other.revoked;
     }
@@ -44,6 +47,14 @@ public record AccessList(long created, Bytes revoked, List<AccessToken> tokens) 
         && id / Byte.SIZE < revoked.length()
         && (revoked.array()[revoked.offset() + (int) (id / Byte.SIZE)] & (1 << (id % Byte.SIZE)))
             != 0;
+  }
+
+  public Optional<AccessToken> findByHash(Bytes hash) {
+    return tokens.stream().filter(token -> token.hash().equals(hash)).findFirst();
+  }
+
+  public boolean hasRevokedAbove(long id) {
+    return bits(revoked).length() - 1 > id;
   }
 
   public AccessList withToken(Bytes hash, AccessPolicy policy) {

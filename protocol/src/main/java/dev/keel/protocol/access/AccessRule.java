@@ -2,6 +2,7 @@ package dev.keel.protocol.access;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import java.util.Locale;
 
 /** A right that an access token has on some topics, on some groups, or on the cluster. */
 public record AccessRule(Right right, ResourceType type, NamePattern names) {
@@ -30,6 +31,23 @@ public record AccessRule(Right right, ResourceType type, NamePattern names) {
 
   public static AccessRule cluster(Right right) {
     return new AccessRule(right, ResourceType.CLUSTER, NamePattern.ALL);
+  }
+
+  /**
+   * Reads what {@link #toString} wrote, such as {@code produce:topic:port.*} or {@code
+   * admin:cluster}.
+   */
+  public static AccessRule parse(String text) {
+    if (!text.matches("(describe|produce|consume|admin):(cluster|(topic|group):.+)")) {
+      throw KeelException.refused(
+          ErrorCode.BAD_REQUEST,
+          "Give a right such as produce:topic:arrivals, consume:group:billing.* or admin:cluster.");
+    }
+    String[] parts = text.split(":", 3);
+    return new AccessRule(
+        Right.valueOf(parts[0].toUpperCase(Locale.ROOT)),
+        ResourceType.valueOf(parts[1].toUpperCase(Locale.ROOT)),
+        parts.length == 3 ? NamePattern.parse(parts[2]) : NamePattern.ALL);
   }
 
   public boolean allows(Permission permission) {

@@ -57,6 +57,10 @@ public record Failure(
     };
   }
 
+  public boolean isAccessDenied() {
+    return code == ErrorCode.UNAUTHENTICATED || code == ErrorCode.FORBIDDEN;
+  }
+
   /** Whether a request for this vnode reached a broker whose ring gives it to another. */
   public boolean redirectsFrom(VnodeId vnode) {
     return code == ErrorCode.NOT_LEADER && redirect != null && !redirect.vnode().equals(vnode);

@@ -2,6 +2,7 @@ package dev.keel.protocol.search;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
+import dev.keel.protocol.access.AccessPolicy;
 import dev.keel.protocol.access.NamePattern;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +29,10 @@ public record SearchQuery(
     if (limit < 1 || limit > MAX_LIMIT) {
       throw KeelException.refused(
           ErrorCode.BAD_REQUEST, "Give a limit from 1 to " + MAX_LIMIT + ".");
+    }
+    if (Stream.of(scope, topicScope)
+        .anyMatch(patterns -> patterns != null && patterns.size() > AccessPolicy.MAX_RULES)) {
+      throw KeelException.refused(ErrorCode.BAD_REQUEST, "A search's scope has too many patterns.");
     }
   }
 

@@ -1,8 +1,13 @@
 package dev.keel.protocol.wire;
 
+import dev.keel.common.Bytes;
+import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.protocol.Tag;
+import dev.keel.protocol.access.AccessList;
+import dev.keel.protocol.access.AccessPolicy;
+import dev.keel.protocol.access.AccessToken;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
@@ -11,8 +16,8 @@ import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.Departure;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
-import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.Routes;
+import dev.keel.protocol.topic.NameRules;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,4 +106,29 @@ public sealed interface ClusterRequest<R> extends Request<R> {
   @Tag(541)
   record SetDeparture(DiskId disk, @Nullable Departure departure, long epoch)
       implements ClusterRequest<ClusterMap> {}
+
+  /**
+   * Asks the root's leader for a new access token. It succeeds too if one has this hash already.
+   *
+   * @param created the latest id that the caller has seen. The request fails with {@code CONFLICT}
+   *     once a later token has been revoked, so a late resend cannot undo a revocation
+   */
+  @Tag(550)
+  record CreateAccessToken(AccessPolicy policy, Bytes hash, long created)
+      implements ClusterRequest<AccessToken> {}
+
+  /** Asks the root's leader to revoke an access token. It succeeds too if that has been done. */
+  @Tag(551)
+  record RevokeAccessToken(long id, String name) implements ClusterRequest<Done> {
+    public RevokeAccessToken {
+      NameRules.require("token", name);
+    }
+  }
+
+  /**
+   * Asks the root's leader for a page of the access tokens with higher ids, after a ReadIndex
+   * round.
+   */
+  @Tag(552)
+  record ListAccessTokens(long after) implements ClusterRequest<AccessList.Update> {}
 }

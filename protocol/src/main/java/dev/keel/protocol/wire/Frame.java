@@ -2,6 +2,7 @@ package dev.keel.protocol.wire;
 
 import dev.keel.common.Bytes;
 import dev.keel.protocol.Tag;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.VersionRange;
@@ -29,11 +30,17 @@ public sealed interface Frame
    *
    * @param from the caller's disk, if it is a broker
    * @param to the disk that it wants; any other closes the connection
+   * @param secret a client's access token, which holds for all that it sends on this connection
    */
   @Tag(1)
-  record Hello(@Nullable DiskId from, @Nullable DiskId to, VersionRange versions) implements Frame {
+  record Hello(
+      @Nullable DiskId from,
+      @Nullable DiskId to,
+      VersionRange versions,
+      @Nullable AccessSecret secret)
+      implements Frame {
     public Hello(@Nullable DiskId from, @Nullable DiskId to) {
-      this(from, to, VersionRange.PROTOCOL);
+      this(from, to, VersionRange.PROTOCOL, null);
     }
   }
 

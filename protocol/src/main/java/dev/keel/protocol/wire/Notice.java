@@ -11,6 +11,7 @@ import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.protocol.topic.SegmentSignature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,8 @@ public sealed interface Notice extends Frame {
    *     dev.keel.protocol.topic.SegmentLocation#OPEN} to follow its writer
    * @param memberToken set if the reader is a member of a group
    * @param windowBytes how much may be sent before the next {@link Grant}
+   * @param signature that of the segment's location, which vouches for its topic and for {@code
+   *     until}
    */
   @Tag(26)
   record Subscribe(
@@ -62,8 +65,20 @@ public sealed interface Notice extends Frame {
       StepFunction from,
       long until,
       @Nullable MemberToken memberToken,
-      int windowBytes)
+      int windowBytes,
+      @Nullable SegmentSignature signature)
       implements Notice {
+    /** For a cluster with no access tokens. */
+    public Subscribe(
+        long stream,
+        SegmentId segment,
+        StepFunction from,
+        long until,
+        @Nullable MemberToken memberToken,
+        int windowBytes) {
+      this(stream, segment, from, until, memberToken, windowBytes, null);
+    }
+
     public record MemberToken(MemberRef memberRef, FencingToken token) {}
   }
 

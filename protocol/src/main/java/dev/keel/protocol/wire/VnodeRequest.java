@@ -66,6 +66,10 @@ public sealed interface VnodeRequest<R> extends Request<R>
   record SearchTopics(VnodeId vnode, long lastHash, SearchQuery query)
       implements ById<SearchTopics.Hits> {
     public record Hits(List<TopicHit> page, int matches) {}
+
+    public SearchTopics with(SearchQuery other) {
+      return new SearchTopics(vnode, lastHash, other);
+    }
   }
 
   /**
@@ -77,6 +81,10 @@ public sealed interface VnodeRequest<R> extends Request<R>
       implements ById<SearchGroups.Hits> {
     /** {@code unsampled} of the matches have no recent sample of their lag. */
     public record Hits(List<GroupHit> page, int matches, int unsampled) {}
+
+    public SearchGroups with(SearchQuery other) {
+      return new SearchGroups(vnode, lastHash, other, topic);
+    }
   }
 
   @Tag(403)

@@ -121,22 +121,30 @@ public final class Authenticator {
     return result;
   }
 
-  /** Takes a later list, and tells the callers of the tokens that it revokes. */
-  public synchronized void update(AccessList list) {
+  /**
+   * Takes in a list, and tells the callers of the tokens that it revokes. An older list changes
+   * nothing, such as that of a broker that has quarantined its disk.
+   */
+  public synchronized void update(AccessList other) {
+    AccessList list = known.list().merge(other.asUpdate());
     Map<Long, TokenState> before = known.byId();
     Map<Long, TokenState> byId = new LinkedHashMap<>();
     for (AccessToken token : list.tokens()) {
       TokenState state = before.get(token.id());
-      byId.put(
-          token.id(), state != null && state.hasHash(token.hash()) ? state : new TokenState(token));
+      byId.put(token.id(), state != null ? state : new TokenState(token));
     }
     known = new Known(list, byId);
     before.forEach(
         (id, state) -> {
-          if (!state.equals(byId.get(id))) {
+          if (!byId.containsKey(id)) {
             state.revoke();
           }
         });
+  }
+
+  /** Whether a secret names a token that is newer than this broker's list. */
+  public boolean isAhead(@Nullable AccessSecret secret) {
+    return secret != null && secret.id() > known.list().created();
   }
 
   private Result<Principal> find(AccessSecret secret, String origin) {

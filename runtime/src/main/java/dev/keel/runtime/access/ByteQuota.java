@@ -27,13 +27,17 @@ public final class ByteQuota {
     this.bytesPerSecond = bytesPerSecond;
   }
 
+  public boolean isLimited() {
+    return bytesPerSecond != AccessPolicy.NO_QUOTA;
+  }
+
   /** How long the next transfer must wait, or zero. */
   public long delayNanos(long nowNanos) {
     return Math.max(0, untilFull(fullAtNanos.get(), nowNanos) - BURST_NANOS);
   }
 
   public void charge(long bytes, long nowNanos) {
-    if (bytesPerSecond != AccessPolicy.NO_QUOTA) {
+    if (isLimited()) {
       long costNanos = (long) (bytes * 1e9 / bytesPerSecond);
       fullAtNanos.updateAndGet(fullAt -> nowNanos + untilFull(fullAt, nowNanos) + costNanos);
     }

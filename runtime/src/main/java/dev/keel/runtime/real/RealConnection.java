@@ -12,6 +12,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -40,6 +42,7 @@ final class RealConnection implements Connection {
   private @Nullable List<Bytes> unsent;
 
   private long sentBytes;
+  private volatile @Nullable SocketAddress remote;
   private volatile boolean closed;
   private boolean closeReported;
 
@@ -67,6 +70,13 @@ final class RealConnection implements Connection {
     }
     unsent.add(frame);
     sentBytes += SocketWriter.sizeOf(frame);
+  }
+
+  @Override
+  public String remoteAddress() {
+    return remote instanceof InetSocketAddress at
+        ? at.getHostString() + ":" + at.getPort()
+        : Connection.super.remoteAddress();
   }
 
   @Override
@@ -98,6 +108,7 @@ final class RealConnection implements Connection {
       onSocketLost();
       return;
     }
+    remote = socket.remoteAddress();
     socket.pipeline().addLast(new Events());
     AdaptiveRecvByteBufAllocator reads = socket.config().getRecvByteBufAllocator();
     reads.maxMessagesPerRead(READS_PER_TURN);

@@ -1,5 +1,6 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
@@ -75,10 +76,29 @@ public final class ConnectionPool {
       @Nullable DiskId self,
       WatermarkExchange watermarks,
       PeerDirectory directory) {
+    this(loop, network, plane, self, null, watermarks, directory);
+  }
+
+  /** A client's pool, which presents {@code secret} on each connection. */
+  public static ConnectionPool ofClient(
+      Loop loop, Network network, @Nullable AccessSecret secret, PeerDirectory directory) {
+    return new ConnectionPool(
+        loop, network, Plane.CLIENTS, null, secret, WatermarkExchange.NONE, directory);
+  }
+
+  private ConnectionPool(
+      Loop loop,
+      Network network,
+      Plane plane,
+      @Nullable DiskId self,
+      @Nullable AccessSecret secret,
+      WatermarkExchange watermarks,
+      PeerDirectory directory) {
     ConnectionTimeouts timeouts =
         self == null ? ConnectionTimeouts.CLIENT : ConnectionTimeouts.BROKER;
     this.shared =
-        new PeerConnection.Shared(loop, network, plane, self, watermarks, timeouts, listeners);
+        new PeerConnection.Shared(
+            loop, network, plane, self, secret, watermarks, timeouts, listeners);
     this.directory = directory;
     listen(
         new Listener() {

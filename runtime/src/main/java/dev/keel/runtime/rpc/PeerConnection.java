@@ -3,6 +3,7 @@ package dev.keel.runtime.rpc;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
@@ -48,6 +49,7 @@ final class PeerConnection implements Connection.Handler {
       Network network,
       Plane plane,
       @Nullable DiskId self,
+      @Nullable AccessSecret secret,
       WatermarkExchange watermarks,
       ConnectionTimeouts timeouts,
       List<ConnectionPool.Listener> listeners) {}
@@ -221,7 +223,7 @@ final class PeerConnection implements Connection.Handler {
         .get()
         .ifPresent(
             found -> socket = shared.network().connect(shared.loop(), found, shared.plane(), this));
-    send(new Frame.Hello(shared.self(), peer));
+    send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret()));
     if (state == State.DOWN && socket == null) {
       backoff.failed(shared.loop().random());
     } else {

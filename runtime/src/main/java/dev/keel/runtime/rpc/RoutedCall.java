@@ -73,6 +73,11 @@ final class RoutedCall<R> implements VnodeRoute.LeaderWaiter {
         });
   }
 
+  @Override
+  public void refuse(Failure failure) {
+    finish(Result.failed(failure));
+  }
+
   private void retry(LeaderHint used, Request<R> sent, Failure failure) {
     maybeApplied |= !failure.isRefusal();
     if (failure.redirectsFrom(used.vnode())) {

@@ -2,6 +2,7 @@ package dev.keel.runtime.rpc;
 
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.VersionRange;
@@ -81,6 +82,15 @@ public final class ServerConnection implements Connection.Handler {
   /** The disk of the broker that is calling, or null if it is a client. */
   public @Nullable DiskId broker() {
     return hello == null ? null : hello.from();
+  }
+
+  /** What a client gave as its access token. Nothing has checked it. */
+  public @Nullable AccessSecret secret() {
+    return hello == null ? null : hello.secret();
+  }
+
+  public String remoteAddress() {
+    return connection.remoteAddress();
   }
 
   public void tell(Notice notice) {

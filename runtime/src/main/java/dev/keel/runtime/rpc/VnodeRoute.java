@@ -1,10 +1,12 @@
 package dev.keel.runtime.rpc;
 
+import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.Request;
 import java.util.LinkedHashSet;
@@ -21,6 +23,9 @@ final class VnodeRoute {
   /** A call that waits for the leader to be known. */
   interface LeaderWaiter {
     void sendTo(LeaderHint leader);
+
+    /** The brokers will not say who leads, since they do not accept the client's access token. */
+    default void refuse(Failure failure) {}
   }
 
   private final VnodeId vnode;
@@ -152,6 +157,11 @@ final class VnodeRoute {
           if (result instanceof Result.Ok<Request.FindLeader.Found>(var found)) {
             onLeaderFound(found.leader(), asked);
             found.others().forEach(router::learn);
+          } else if (result instanceof Result.Failed<?>(var failure)
+              && failure.code() == ErrorCode.UNAUTHENTICATED) {
+            List<LeaderWaiter> refused = List.copyOf(waiting);
+            waiting.clear();
+            refused.forEach(call -> call.refuse(failure));
           }
           if (waiting.isEmpty()) {
             searching = false;

@@ -38,4 +38,10 @@ public sealed interface RootCommand {
   /** An operator's order to drain or remove a broker, or to stop doing so. */
   @Tag(4)
   record OrderDeparture(ClusterRequest.SetDeparture order) implements RootCommand {}
+
+  @Tag(20)
+  record CreateToken(ClusterRequest.CreateAccessToken request) implements RootCommand {}
+
+  @Tag(21)
+  record RevokeToken(ClusterRequest.RevokeAccessToken request) implements RootCommand {}
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.broker.raft.api.StateMachine;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.access.AccessList;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
@@ -14,18 +15,31 @@ import dev.keel.protocol.codec.Codec;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state of the root group: the cluster's map. */
+/** The replicated state of the root group: the cluster's map and its access tokens. */
 public final class RootState implements StateMachine<RootCommand, ClusterMap> {
   record Snapshot(@Nullable ClusterMap map) {}
 
   private static final Codec<Snapshot> CODEC = Codec.of(Snapshot.class);
 
+  private static final Codec<AccessList.Update> TOKEN_PAGES = Codec.of(AccessList.Update.class);
+
+  private final Runnable onTokensChanged;
   private @Nullable ClusterMap map;
+  private AccessList tokens = AccessList.EMPTY;
+
+  public RootState(Runnable onTokensChanged) {
+    this.onTokensChanged = onTokensChanged;
+  }
+
+  public AccessList tokens() {
+    return tokens;
+  }
 
   public @Nullable ClusterMap map() {
     return map;
@@ -39,6 +53,10 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
           register(initializedMap(), broker, replaces);
       case RootCommand.RaiseFeatureLevel(int level) -> raiseFeatureLevel(initializedMap(), level);
       case RootCommand.OrderDeparture(var order) -> setDeparture(initializedMap(), order);
+      case RootCommand.CreateToken(var request) ->
+          AccessListRules.create(tokens, request).map(this::setTokens);
+      case RootCommand.RevokeToken(var request) ->
+          AccessListRules.revoke(tokens, request).map(this::setTokens);
       case RootCommand.ReplaceMap(var next) ->
           next.epoch() == initializedMap().epoch() + 1
               ? setMap(next)
@@ -122,6 +140,12 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
         .orElseGet(() -> setMap(old.withFeatureLevel(level).inNextEpoch()));
   }
 
+  private ClusterMap setTokens(AccessList next) {
+    tokens = next;
+    onTokensChanged.run();
+    return initializedMap();
+  }
+
   private Result<ClusterMap> setMap(ClusterMap next) {
     map = next;
     return Result.ok(next);
@@ -129,11 +153,22 @@ public final class RootState implements StateMachine<RootCommand, ClusterMap> {
 
   @Override
   public List<Bytes> snapshot() {
-    return List.of(CODEC.encode(new Snapshot(map)));
+    List<Bytes> chunks = new ArrayList<>(List.of(CODEC.encode(new Snapshot(map))));
+    for (long after = 0; after < tokens.created(); ) {
+      AccessList.Update page = tokens.pageAfter(after);
+      chunks.add(TOKEN_PAGES.encode(page));
+      after = page.created();
+    }
+    return chunks;
   }
 
   @Override
   public void restore(List<Bytes> snapshot) {
     map = CODEC.decode(snapshot.getFirst()).map();
+    tokens = AccessList.EMPTY;
+    for (Bytes page : snapshot.subList(1, snapshot.size())) {
+      tokens = tokens.merge(TOKEN_PAGES.decode(page));
+      onTokensChanged.run();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.keel.broker.liveness.gossip;
 
+import dev.keel.broker.access.AccessListStore;
 import dev.keel.broker.cluster.map.ClusterMapStore;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.Address;
@@ -7,12 +8,12 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
-import dev.keel.protocol.cluster.GossipMessage;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.MemberState;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.protocol.wire.GossipMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -25,10 +26,14 @@ public final class GossipMessenger {
 
   private final MemberList members;
   private final ClusterMapStore saved;
+  private final AccessListStore accessList;
   private final TimedCalls calls;
   private boolean pulling;
+  private boolean pullingTokens;
 
-  public GossipMessenger(MemberList members, ClusterMapStore saved, TimedCalls calls) {
+  public GossipMessenger(
+      MemberList members, ClusterMapStore saved, AccessListStore accessList, TimedCalls calls) {
+    this.accessList = accessList;
     this.members = members;
     this.saved = saved;
     this.calls = calls;
@@ -61,11 +66,11 @@ public final class GossipMessenger {
   }
 
   public Result<GossipMessage> answerPing(GossipMessage gossip) {
-    return hear(gossip).map(heard -> newsFor(heard.sender().disk()));
+    return hear(gossip).map(heard -> withTokensFor(heard, newsFor(heard.sender().disk())));
   }
 
   public Result<GossipMessage> answerExchange(GossipMessage gossip) {
-    return hear(gossip).map(heard -> everything());
+    return hear(gossip).map(heard -> withTokensFor(heard, everything()));
   }
 
   private void call(
@@ -89,7 +94,24 @@ public final class GossipMessenger {
   }
 
   private GossipMessage gossip(List<MemberState> memberStates, List<LeaderHint> leaders) {
-    return new GossipMessage(saved.cluster(), saved.epoch(), members.self(), memberStates, leaders);
+    return new GossipMessage(
+        saved.cluster(),
+        saved.epoch(),
+        members.self(),
+        memberStates,
+        leaders,
+        accessList.version(),
+        null);
+  }
+
+  /**
+   * The reply carries what the caller's list lacks. So a broker that wakes or restarts has every
+   * revocation that a peer knows as soon as that peer has answered it once.
+   */
+  private GossipMessage withTokensFor(GossipMessage heard, GossipMessage reply) {
+    return Objects.equals(heard.cluster(), reply.cluster())
+        ? reply.with(accessList.updateFor(heard.accessVersion()))
+        : reply;
   }
 
   /**
@@ -103,6 +125,7 @@ public final class GossipMessenger {
       members.meet(gossip.sender());
       gossip.memberStates().forEach(members::hear);
       gossip.leaders().forEach(members::hear);
+      hearOfTokens(gossip);
     } else if (ours != null && theirs != null) {
       return Result.refused(
           ErrorCode.WRONG_CLUSTER, "This broker is of cluster " + ours + ", not " + theirs + ".");
@@ -111,6 +134,30 @@ public final class GossipMessenger {
       pullMap(gossip.sender().address());
     }
     return Result.ok(gossip);
+  }
+
+  private void hearOfTokens(GossipMessage gossip) {
+    if (gossip.accessUpdate() != null) {
+      accessList.merge(gossip.accessUpdate());
+    }
+    if (accessList.compareWith(gossip.accessVersion())) {
+      pullTokens(gossip.sender().address());
+    }
+  }
+
+  /** One page at a time, since hearing each reply asks for the next. */
+  private void pullTokens(Address from) {
+    if (!pullingTokens) {
+      pullingTokens = true;
+      calls.call(
+          from,
+          new ClusterRequest.Ping(gossip(List.of(), List.of())),
+          PATIENCE,
+          reply -> {
+            pullingTokens = false;
+            var unused = reply.then(this::hear);
+          });
+    }
   }
 
   private void pullMap(Address from) {

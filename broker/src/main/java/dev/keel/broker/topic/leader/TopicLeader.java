@@ -172,11 +172,8 @@ public final class TopicLeader {
   /** Serves a request only after a ReadIndex round has confirmed this leader's term. */
   public void handle(TopicRequest<?> request, Callback<?> done) {
     if (request instanceof Locate locate) {
-      locate
-          .suspects()
-          .forEach(
-              writerFailover
-                  ::onWriterSuspected); // A failover only proposes, so it needs no ReadIndex round.
+      // A failover only proposes, so it needs no ReadIndex round.
+      locator.suspectsOf(locate).forEach(writerFailover::onWriterSuspected);
     }
     context.leadership().readIndex(done.delegateFailure(term -> serve(request, done)));
   }

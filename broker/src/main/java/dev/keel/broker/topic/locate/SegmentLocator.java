@@ -38,9 +38,18 @@ public final class SegmentLocator {
   }
 
   public void locate(Locate request, Callback<Locate.Locations> done) {
-    request.suspects().forEach(opener::markSuspect);
+    suspectsOf(request).forEach(opener::markSuspect);
     done.<StepFunction>delegateFailure(from -> attempt(request, MAX_ATTEMPTS, done))
         .complete(DecodedCursor.bounded(request.from()));
+  }
+
+  /**
+   * A caller may complain only of the topic that it names, since its right was checked for that.
+   */
+  public List<SegmentId> suspectsOf(Locate request) {
+    return context.topics().find(request.topic()) instanceof Result.Ok<Topic>(var topic)
+        ? request.suspects().stream().filter(segment -> segment.topic().equals(topic.id())).toList()
+        : List.of();
   }
 
   /** Orders a location's replicas by how likely they are to serve it, with ties in random order. */
@@ -58,7 +67,8 @@ public final class SegmentLocator {
         location.start(),
         location.end(),
         location.keys(),
-        sources);
+        sources,
+        location.signature());
   }
 
   private void attempt(Locate request, int attemptsLeft, Callback<Locate.Locations> done) {

@@ -95,7 +95,8 @@ public final class OrphanAudit {
 
   public void read(ReadOrphans request, Callback<ReadCopy.Batches> done) {
     OrphanedTail tail = request.tail();
-    if (context.topics().orphans().isHeldBy(tail.holder(), tail.segment())) {
+    // The whole tail must match, or a caller could read any topic's under the name of its own.
+    if (context.topics().orphans().contains(tail)) {
       ReadCopy readCopy = new ReadCopy(tail.segment(), request.from(), tail.to(), READ_BYTES, true);
       context.replicas().call(tail.holder(), readCopy, done);
     } else {

@@ -23,6 +23,10 @@ public final class OrphanedTails {
     return tails.containsKey(new Key(segment, holder));
   }
 
+  public boolean contains(OrphanedTail tail) {
+    return tail.equals(tails.get(new Key(tail.segment(), tail.holder())));
+  }
+
   Stream<OrphanedTail> of(TopicId topic) {
     return all().stream().filter(tail -> tail.segment().topic().equals(topic));
   }

@@ -445,7 +445,9 @@ public final class ClusterAdmin {
             done::ok,
             failure ->
                 done.complete(
-                    failure.isTransient() ? Result.failed(failure) : Result.ok(Lag.NONE))));
+                    failure.isTransient() || failure.isAccessDenied()
+                        ? Result.failed(failure)
+                        : Result.ok(Lag.NONE))));
   }
 
   private static List<ReadRecord> unpack(TopicName topic, TopicId topicId, List<Batch> batches) {

@@ -29,7 +29,7 @@ final class AssignmentSync {
 
   /**
    * {@code onAssignment} gets each assignment, and a failure only when the member's session has
-   * expired.
+   * expired or its access token is refused.
    */
   AssignmentSync(
       ClientSession session,
@@ -98,7 +98,7 @@ final class AssignmentSync {
   }
 
   private void failed(Failure failure) {
-    if (failure.code() == ErrorCode.UNKNOWN_MEMBER) {
+    if (failure.code() == ErrorCode.UNKNOWN_MEMBER || failure.isAccessDenied()) {
       onAssignment.fail(failure);
     } else {
       attemptsWithoutProgress++;

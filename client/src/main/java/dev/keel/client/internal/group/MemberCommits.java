@@ -183,6 +183,7 @@ final class MemberCommits {
               Outcome outcome = failure.isRefusal() ? soFar : Outcome.UNKNOWN;
               Runnable again = () -> attempt(cursor, deadlineNanos, outcome, done);
               if (failure.code() == ErrorCode.NOT_OWNER
+                  || failure.isAccessDenied()
                   || session.loop().nanoTime() - deadlineNanos >= 0) {
                 done.fail(failure.withOutcome(outcome));
               } else if (token().isAfter(request.token)) {

@@ -18,6 +18,7 @@ import dev.keel.protocol.group.OwnedKeys;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
+import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.GroupRequest.Leave;
 import dev.keel.protocol.wire.Request.Heartbeat;
@@ -72,7 +73,7 @@ final class MemberSession {
             session,
             memberRef,
             assignment.token(),
-            Callback.of(this::applyAssignment, gone -> expire()));
+            Callback.of(this::applyAssignment, this::syncRefused));
     this.commits = new MemberCommits(session, dispatcher, assignmentSync, this);
   }
 
@@ -235,6 +236,15 @@ final class MemberSession {
     StepFunction gained = holding.keys().minus(kept).select(share.committed());
     dispatcher.read(
         holding.topic(), share.topic(), mine.max(gained), holding.keys().minus(holding.revoking()));
+  }
+
+  /** A member that owns no keys has no stream whose end would tell it of a revoked token. */
+  private void syncRefused(Failure failure) {
+    if (failure.isAccessDenied()) {
+      dispatcher.report(failure);
+    } else {
+      expire();
+    }
   }
 
   private void expire() {

@@ -106,7 +106,7 @@ final class TopicAccumulator {
   /** Takes back the records of a failed pipeline, which has nothing in flight any more. */
   void reroute(ProducePipeline pipeline, List<PendingRecord> records, Failure why) {
     pipelines.remove(pipeline.range().from());
-    if (why.code() == ErrorCode.CONFLICT) {
+    if (why.code() == ErrorCode.CONFLICT || why.isAccessDenied()) {
       records.forEach(record -> owner.fail(record, why));
       // No writer would answer otherwise.
       return;

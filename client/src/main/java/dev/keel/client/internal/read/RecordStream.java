@@ -67,7 +67,8 @@ final class RecordStream {
                   from.raisedTo(location.start()),
                   location.end(),
                   memberToken,
-                  windowBytes));
+                  windowBytes,
+                  location.signature()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
 import dev.keel.common.Outcome;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.cluster.DiskId;
@@ -16,7 +17,6 @@ import dev.keel.protocol.wire.RequestTimeouts;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network;
-import dev.keel.runtime.Plane;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.ConnectionPool;
 import dev.keel.runtime.rpc.RetryBudget;
@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a client's producers, readers and consumers share: the loop, connections, request routing
@@ -59,12 +60,13 @@ public final class ClientSession {
   private final Set<Callback<?>> outstanding = new LinkedHashSet<>();
   private final CompletableFuture<Done> closed = new CompletableFuture<>();
 
-  public ClientSession(Loop loop, Network network, List<Address> seeds) {
+  public ClientSession(
+      Loop loop, Network network, List<Address> seeds, @Nullable AccessSecret secret) {
     this.loop = loop;
     this.seeds = List.copyOf(seeds);
     this.taskQueue = new ClientTaskQueue(loop);
     this.discovery = new ClusterDiscovery(this, this.seeds);
-    this.connections = new ConnectionPool(loop, network, Plane.CLIENTS, null, discovery);
+    this.connections = ConnectionPool.ofClient(loop, network, secret, discovery);
     this.retries = new RetryBudget(loop);
     this.router = new VnodeRouter(loop, connections, retries);
     connections.listen(discovery);

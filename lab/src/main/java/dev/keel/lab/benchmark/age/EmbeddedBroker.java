@@ -8,6 +8,7 @@ import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.HostObserver;
 import dev.keel.runtime.real.RealDisk;
 import dev.keel.runtime.real.RealHost;
@@ -59,6 +60,7 @@ record EmbeddedBroker(RealHost host, RealDisk disk) implements AutoCloseable {
             broker.host,
             broker.disk,
             settings,
+            Authenticator.disabled(),
             BrokerMetrics.in(new PrometheusRegistry()),
             HALTING);
     return broker;

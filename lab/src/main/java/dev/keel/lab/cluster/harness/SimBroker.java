@@ -9,12 +9,14 @@ import dev.keel.broker.identity.DiskQuarantinedException;
 import dev.keel.broker.limits.MetadataSettings;
 import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.common.ErrorCode;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.cluster.Zone;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.access.Authenticator;
 import dev.keel.simulator.Machine;
 import dev.keel.simulator.World;
 import dev.keel.storage.StorageSettings;
@@ -53,6 +55,7 @@ public final class SimBroker {
 
   private final World world;
   private final Machine machine;
+  private final List<AccessSecret> bootstrapTokens;
   private BrokerSettings settings;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final BrokerMetrics metrics = BrokerMetrics.in(registry);
@@ -60,7 +63,13 @@ public final class SimBroker {
   private @Nullable Supervisor supervisor;
 
   SimBroker(
-      World world, String name, @Nullable Zone zone, List<Address> seeds, StorageSettings storage) {
+      World world,
+      String name,
+      @Nullable Zone zone,
+      List<Address> seeds,
+      StorageSettings storage,
+      List<AccessSecret> bootstrapTokens) {
+    this.bootstrapTokens = bootstrapTokens;
     Address address = addressOf(name);
     this.world = world;
     this.machine = world.addMachine(name);
@@ -121,7 +130,14 @@ public final class SimBroker {
   public void start() {
     supervisor = new Supervisor();
     try {
-      node = BrokerNode.start(machine.start(), machine.disk(), settings, metrics, supervisor);
+      node =
+          BrokerNode.start(
+              machine.start(),
+              machine.disk(),
+              settings,
+              new Authenticator(bootstrapTokens),
+              metrics,
+              supervisor);
     } catch (DiskQuarantinedException damaged) {
       restart();
     } catch (DiskFullException full) {

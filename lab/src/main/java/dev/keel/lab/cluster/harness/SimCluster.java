@@ -1,5 +1,6 @@
 package dev.keel.lab.cluster.harness;
 
+import dev.keel.client.ClientOptions;
 import dev.keel.client.Page;
 import dev.keel.client.Producer;
 import dev.keel.client.ReadRecord;
@@ -10,6 +11,7 @@ import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
 import dev.keel.common.KeelException;
 import dev.keel.common.TopicSettings;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterMap;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +42,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimCluster {
   private static final int VNODES = 4;
+  private static final int SEEDS = 5;
 
   private final World world;
   private final List<SimBroker> brokers = new ArrayList<>();
   private final List<Address> seeds = new ArrayList<>();
   private final StorageSettings storage;
   private final InternalClient operator;
+  private final @Nullable AccessSecret bootstrapToken;
   private final int founders;
   private final int zones;
   private int clients;
@@ -68,6 +73,34 @@ public final class SimCluster {
    */
   public SimCluster(
       World world, int brokerCount, int seedCount, int zones, int vnodes, StorageSettings storage) {
+    this(world, brokerCount, seedCount, zones, vnodes, storage, null);
+  }
+
+  /**
+   * A cluster that checks access tokens. Its clients have the bootstrap token, unless given
+   * another.
+   */
+  public static SimCluster withAccessTokens(long seed, int brokerCount) {
+    World world = new World(seed);
+    return new SimCluster(
+        world,
+        brokerCount,
+        Math.min(brokerCount, SEEDS),
+        0,
+        VNODES,
+        StorageSettings.TINY,
+        AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, world.random()));
+  }
+
+  private SimCluster(
+      World world,
+      int brokerCount,
+      int seedCount,
+      int zones,
+      int vnodes,
+      StorageSettings storage,
+      @Nullable AccessSecret bootstrapToken) {
+    this.bootstrapToken = bootstrapToken;
     this.zones = zones;
     this.founders = brokerCount;
     this.world = world;
@@ -131,7 +164,14 @@ public final class SimCluster {
   }
 
   private SimBroker addMachine(@Nullable Zone zone) {
-    brokers.add(new SimBroker(world, "broker-" + brokers.size(), zone, seeds, storage));
+    brokers.add(
+        new SimBroker(
+            world,
+            "broker-" + brokers.size(),
+            zone,
+            seeds,
+            storage,
+            Stream.ofNullable(bootstrapToken).toList()));
     return brokers.getLast();
   }
 
@@ -149,11 +189,19 @@ public final class SimCluster {
   }
 
   public SimClient newClient(List<Address> seeds) {
+    return newClient(seeds, bootstrapToken == null ? null : bootstrapToken.reveal());
+  }
+
+  public SimClient newClient(List<Address> seeds, @Nullable String accessToken) {
+    ClientOptions options =
+        accessToken == null
+            ? ClientOptions.DEFAULT
+            : ClientOptions.DEFAULT.withAccessToken(accessToken);
     Machine machine = world.addMachine("client-" + clients++);
     Host host = machine.start();
     Loop loop = host.newLoop("client");
     return new SimClient(
-        machine, loop, host.network(), InternalClient.on(loop, host.network(), seeds));
+        machine, loop, host.network(), InternalClient.on(loop, host.network(), seeds, options));
   }
 
   public void runFor(Duration duration) {

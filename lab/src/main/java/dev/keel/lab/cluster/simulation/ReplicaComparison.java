@@ -63,7 +63,7 @@ final class ReplicaComparison {
     this.runLog = runLog;
     this.cluster = cluster;
     this.client = cluster.newClient();
-    this.session = new ClientSession(client.loop(), client.network(), cluster.seeds());
+    this.session = new ClientSession(client.loop(), client.network(), cluster.seeds(), null);
   }
 
   /** A segment that was sealed a moment ago may still be being filled in, so it tries again. */

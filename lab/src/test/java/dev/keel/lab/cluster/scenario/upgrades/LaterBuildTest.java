@@ -91,7 +91,7 @@ class LaterBuildTest {
   void aBrokerTellsItsVersionsToACallerWithNoneInCommonAndServesNothing() {
     List<Frame> replies =
         sendToBroker(
-            Frame.CODEC.encode(new Frame.Hello(null, null, new VersionRange(8, 9))),
+            Frame.CODEC.encode(new Frame.Hello(null, null, new VersionRange(8, 9), null)),
             Frame.CODEC.encode(new Frame.Call(1, new ClusterRequest.View())));
 
     assertThat(replies).containsExactly(new Frame.Welcome(VersionRange.PROTOCOL));

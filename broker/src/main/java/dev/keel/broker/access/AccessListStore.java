@@ -1,0 +1,105 @@
+package dev.keel.broker.access;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.keel.broker.identity.AccessListFile;
+import dev.keel.protocol.access.AccessList;
+import dev.keel.runtime.Disk;
+import dev.keel.runtime.DiskFullException;
+import dev.keel.runtime.Loop;
+import dev.keel.runtime.access.Authenticator;
+import dev.keel.storage.space.DiskFullRetries;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This broker's copy of the list of access tokens, on the control loop. A change takes effect
+ * before it is saved, so that a slow or full disk delays no revocation.
+ */
+public final class AccessListStore {
+  /** How long a broker that starts waits for a peer's list, before it relies on its own. */
+  private static final Duration PEER_WAIT = Duration.ofSeconds(2);
+
+  private final Authenticator authenticator;
+  private final Disk disk;
+  private final Loop diskLoop;
+  private final AtomicReference<@Nullable AccessList> unsaved = new AtomicReference<>();
+  private AccessList current;
+  private AccessList.Version version;
+
+  /** False while the list is the saved one, which may lack the revocations of a long absence. */
+  private boolean inUse;
+
+  /** Reads the saved list, so it may block. */
+  public AccessListStore(Authenticator authenticator, Loop loop, Disk disk, Loop diskLoop) {
+    this.authenticator = authenticator;
+    this.disk = disk;
+    this.diskLoop = diskLoop;
+    this.current = AccessListFile.read(disk);
+    this.version = current.version();
+    this.inUse = version.equals(AccessList.Version.NONE);
+    if (!inUse) {
+      loop.execute(() -> loop.schedule(PEER_WAIT, this::beginUse));
+    }
+  }
+
+  public boolean isEnforced() {
+    return authenticator.isEnabled();
+  }
+
+  /** What to gossip: null while there has been no token. */
+  public AccessList.@Nullable Version version() {
+    return version.equals(AccessList.Version.NONE) ? null : version;
+  }
+
+  /** Notes the version of a peer's list, and says whether that has something to fetch. */
+  public boolean compareWith(AccessList.@Nullable Version peer) {
+    if (peer != null && peer.revoked() == version.revoked()) {
+      beginUse();
+    }
+    return peer != null && version.lacksSomeOf(peer);
+  }
+
+  /** What to send a peer whose list has that version, or null if it lacks nothing. */
+  public AccessList.@Nullable Update updateFor(AccessList.@Nullable Version peer) {
+    AccessList.Version theirs = peer == null ? AccessList.Version.NONE : peer;
+    return theirs.lacksSomeOf(version) ? current.pageAfter(theirs.created()) : null;
+  }
+
+  /** Takes in what the root group has committed, from its own replica or from a peer. */
+  public void merge(AccessList.Update update) {
+    AccessList merged = current.merge(update);
+    if (version.lacksSomeOf(merged.version())) {
+      current = merged;
+      version = merged.version();
+      if (inUse) {
+        authenticator.update(merged);
+      }
+      if (unsaved.getAndSet(merged) == null) {
+        diskLoop.execute(this::save);
+      }
+    }
+  }
+
+  private void beginUse() {
+    if (!inUse) {
+      inUse = true;
+      authenticator.update(current);
+    }
+  }
+
+  /** Writes only the latest list, however many changes came while the last was being written. */
+  private void save() {
+    AccessList list = requireNonNull(unsaved.get());
+    try {
+      AccessListFile.replace(disk, list);
+    } catch (DiskFullException full) {
+      diskLoop.schedule(DiskFullRetries.WRITE, this::save);
+      return;
+    }
+    if (!unsaved.compareAndSet(list, null)) {
+      diskLoop.execute(this::save);
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package dev.keel.lab.cluster.scenario.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.keel.client.Delivery;
+import dev.keel.client.GroupConsumer;
+import dev.keel.client.Page;
+import dev.keel.client.Producer;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.client.internal.InternalClient;
+import dev.keel.common.ErrorCode;
+import dev.keel.lab.cluster.harness.SimBroker;
+import dev.keel.lab.cluster.harness.SimCluster;
+import dev.keel.protocol.access.AccessPolicy;
+import dev.keel.protocol.access.AccessRule;
+import dev.keel.protocol.access.AccessToken;
+import dev.keel.protocol.access.Right;
+import dev.keel.protocol.wire.ClusterRequest;
+import dev.keel.runtime.Plane;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A revocation reaches every broker, whatever fails meanwhile, and tokens need no root to work. */
+class TokenRevocationTest {
+  private static final Duration LONG_POLL = Duration.ofSeconds(30);
+
+  private final SecuredCluster secured = new SecuredCluster(7);
+  private final SimCluster cluster = secured.cluster;
+  private final String leaked =
+      secured.create("leaked", "produce:topic:*", "consume:topic:*", "consume:group:*");
+  private final String kept = secured.create("kept", "consume:topic:*");
+
+  @BeforeEach
+  void spreadTheTokens() {
+    cluster.createTopic("arrivals");
+    cluster.runFor(SecuredCluster.SPREAD);
+  }
+
+  @Test
+  void revokingEndsOpenStreamsAndRefusesOpenProducers() {
+    InternalClient client = secured.clientWith(leaked);
+    Producer producer = client.producer();
+    cluster.await(producer.send("arrivals", "a", "a1"));
+    Reader reader = cluster.await(client.read("arrivals", Start.LATEST));
+    GroupConsumer member =
+        cluster.await(client.join("billing", List.of("arrivals"), Start.EARLIEST));
+    Delivery delivered = cluster.await(member.poll(1, LONG_POLL));
+    GroupConsumer withoutKeys =
+        cluster.await(client.join("billing", List.of("arrivals"), Start.EARLIEST));
+    List<CompletableFuture<?>> polls =
+        List.of(
+            reader.poll(1, LONG_POLL), member.poll(1, LONG_POLL), withoutKeys.poll(1, LONG_POLL));
+    CompletableFuture<Page> other =
+        cluster.await(secured.clientWith(kept).read("arrivals", Start.LATEST)).poll(1, LONG_POLL);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    secured.revoke("leaked");
+    cluster.runFor(SecuredCluster.SPREAD);
+
+    assertThat(polls).allMatch(CompletableFuture::isDone);
+    polls.forEach(this::assertUnauthenticated);
+    assertUnauthenticated(producer.send("arrivals", "a", "a2"));
+    assertUnauthenticated(member.commit(delivered.cursor()));
+    cluster.publish("arrivals", "a3");
+    assertThat(SimCluster.valuesOf(cluster.await(other).records())).containsExactly("a3");
+  }
+
+  @Test
+  void aRevocationOutlivesTheRootLeaderThatCommittedIt() {
+    SimBroker leader = secured.rootLeader();
+
+    secured.revoke("leaked");
+    leader.machine().cutPower();
+    cluster.runFor(SecuredCluster.SPREAD);
+
+    cluster.othersThan(leader).forEach(this::assertOnlyLeakedIsRevokedAt);
+    assertThat(cluster.await(secured.tokens().list()))
+        .extracting(token -> token.policy().name())
+        .containsExactly("kept");
+  }
+
+  @Test
+  void aClientThatMustFindANewLeaderLearnsThatItsTokenIsRevoked() {
+    InternalClient client = secured.clientWith(leaked);
+    cluster.await(client.admin().describeTopic("arrivals"));
+    secured.revoke("leaked");
+    cluster.leaderFor("arrivals").machine().kill();
+    cluster.runFor(SecuredCluster.SPREAD);
+
+    assertUnauthenticated(client.admin().describeTopic("arrivals"));
+  }
+
+  @Test
+  void aPausedBrokerLearnsOfTheRevocationWhenItWakes() {
+    SimBroker sleeper = cluster.othersThan(secured.rootLeader()).getFirst();
+    var open = new TokenConnection(cluster, sleeper, Plane.CLIENTS, leaked);
+    assertThat(open.call(new ClusterRequest.View())).isNull();
+
+    sleeper.machine().pause();
+    secured.revoke("leaked");
+    cluster.runFor(Duration.ofSeconds(8));
+    sleeper.machine().resume();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(open.call(new ClusterRequest.View())).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertOnlyLeakedIsRevokedAt(sleeper);
+  }
+
+  @Test
+  void aBrokerThatRestartsWithAnOldListNeverServesTheRevokedTokenNorBringsItBack() {
+    SimBroker absent = cluster.othersThan(secured.rootLeader()).getFirst();
+    absent.machine().kill();
+    secured.revoke("leaked");
+    String later = secured.create("later", "consume:topic:*");
+    cluster.runFor(SecuredCluster.SPREAD);
+
+    absent.start();
+    ErrorCode answer = ErrorCode.NOT_INITIALIZED;
+    while (answer == ErrorCode.NOT_INITIALIZED) {
+      answer = secured.answerOf(absent, leaked);
+    }
+
+    assertThat(answer).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    cluster.runFor(SecuredCluster.SPREAD);
+    cluster.brokers().forEach(this::assertOnlyLeakedIsRevokedAt);
+    assertThat(secured.answerOf(absent, later)).isNull();
+  }
+
+  @Test
+  void tokensHoldAfterAPowerCutWithNoReplicaOfTheRoot() {
+    secured.revoke("leaked");
+    cluster.runFor(SecuredCluster.SPREAD);
+    List<SimBroker> root =
+        cluster.await(cluster.admin().freshView()).map().root().disks().stream()
+            .map(cluster::withDisk)
+            .toList();
+    SimBroker survivor =
+        cluster.brokers().stream()
+            .filter(broker -> !root.contains(broker))
+            .findFirst()
+            .orElseThrow();
+
+    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+    survivor.start();
+
+    assertThat(secured.answerOf(survivor, leaked)).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(
+            new TokenConnection(cluster, survivor, Plane.CLIENTS, kept)
+                .call(new ClusterRequest.ListAccessTokens(0)))
+        .as("it knows the token, and its rights")
+        .isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void aLateCopyOfACreationCannotUndoItsRevocation() {
+    AccessToken token = cluster.await(secured.tokens().list()).getFirst();
+    String operator = secured.create("operator", "admin:cluster");
+    secured.revoke("leaked");
+
+    var resend = new ClusterRequest.CreateAccessToken(token.policy(), token.hash(), token.id() - 1);
+
+    assertThat(
+            new TokenConnection(cluster, secured.rootLeader(), Plane.CLIENTS, operator)
+                .call(resend))
+        .isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void aListOfManyPagesSurvivesSnapshotsAndReachesANewBrokerAndADamagedFile() {
+    List<AccessRule> rules =
+        IntStream.range(0, AccessPolicy.MAX_RULES)
+            .mapToObj(i -> AccessRule.topics(Right.PRODUCE, "t" + i))
+            .toList();
+    List<String> secrets =
+        IntStream.range(0, 30).mapToObj(i -> secured.create("feed-" + i, rules, 0)).toList();
+    secured.revoke("leaked");
+    cluster.runFor(SecuredCluster.SPREAD);
+    cluster.brokers().forEach(broker -> broker.machine().cutPower());
+    cluster.brokers().forEach(broker -> broker.machine().drive().flipBit("access-tokens", 100));
+
+    cluster.brokers().forEach(SimBroker::start);
+    cluster.addBroker();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    for (SimBroker broker : cluster.brokers()) {
+      assertOnlyLeakedIsRevokedAt(broker);
+      assertThat(secured.answerOf(broker, secrets.getLast())).isNull();
+    }
+    assertThat(cluster.await(secured.tokens().list())).hasSize(31);
+  }
+
+  private void assertOnlyLeakedIsRevokedAt(SimBroker broker) {
+    assertThat(secured.answerOf(broker, leaked))
+        .as("at " + broker)
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(secured.answerOf(broker, kept)).as("at " + broker).isNull();
+  }
+
+  private void assertUnauthenticated(CompletableFuture<?> operation) {
+    assertThat(cluster.awaitFailure(operation).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+}

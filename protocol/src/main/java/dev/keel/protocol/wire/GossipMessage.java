@@ -1,0 +1,29 @@
+package dev.keel.protocol.wire;
+
+import dev.keel.protocol.access.AccessList;
+import dev.keel.protocol.cluster.ClusterId;
+import dev.keel.protocol.cluster.LeaderHint;
+import dev.keel.protocol.cluster.MemberState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gossip that is piggybacked on every probe between brokers, and on its reply.
+ *
+ * @param cluster the sender's, or null if it has none yet
+ * @param epoch of the sender's map, or zero
+ * @param accessVersion of the sender's list of access tokens, unless that is empty
+ * @param accessUpdate in a reply, what the caller's list lacks
+ */
+public record GossipMessage(
+    @Nullable ClusterId cluster,
+    long epoch,
+    MemberState sender,
+    List<MemberState> memberStates,
+    List<LeaderHint> leaders,
+    AccessList.@Nullable Version accessVersion,
+    AccessList.@Nullable Update accessUpdate) {
+  public GossipMessage with(AccessList.@Nullable Update update) {
+    return new GossipMessage(cluster, epoch, sender, memberStates, leaders, accessVersion, update);
+  }
+}
