@@ -8,6 +8,7 @@ import dev.keel.storage.catalog.SegmentCatalog;
 import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.format.ChunkWriter;
 import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.UnknownFormatException;
 import dev.keel.storage.journal.JournalFileStart;
 import dev.keel.storage.sorted.DeadBytes;
 import dev.keel.storage.sorted.SortedFileSet;
@@ -40,8 +41,6 @@ record Checkpoint(
    * then supplied has a catalog of its own, and they share the catalog files.
    */
   static Supplier<Checkpoint> read(Disk disk, SortedFileSettings settings, LongConsumer sizeBytes) {
-    long gapBytes = settings.gapBytes();
-    int cachedRows = settings.catalogRows();
     if (!disk.exists(NAME)) {
       var noFiles = new SortedFileSet(List.of());
       return () ->
@@ -50,23 +49,31 @@ record Checkpoint(
               0,
               noFiles,
               new DeadBytes(),
-              new SegmentCatalog(gapBytes, cachedRows));
+              new SegmentCatalog(settings.gapBytes(), settings.catalogRows()));
     }
     try (DiskFile file = disk.open(NAME)) {
       long sortedUnits = FileKind.CHECKPOINT.readHeader(file, NAME);
       ByteBuffer body = ChunkReader.readBody(file, NAME);
       sizeBytes.accept(FileKind.HEADER_BYTES + body.remaining());
-      JournalFileStart keepFrom = new JournalFileStart(body.getLong(), body.getLong());
-      SortedFileSet fileSet = SortedFileSet.get(body);
-      CatalogFileSet catalogFiles = CatalogFileSet.open(disk, body);
-      return () -> {
-        ByteBuffer in = body.slice();
-        DeadBytes deadBytes = DeadBytes.get(in);
-        SegmentCatalog catalog = SegmentCatalog.get(in, gapBytes, cachedRows);
-        catalog.useFiles(catalogFiles);
-        return new Checkpoint(keepFrom, sortedUnits, fileSet, deadBytes, catalog);
-      };
+      Supplier<Checkpoint> copies =
+          UnknownFormatException.whileDecoding(
+              NAME, () -> decode(disk, settings, sortedUnits, body));
+      return () -> UnknownFormatException.whileDecoding(NAME, copies);
     }
+  }
+
+  private static Supplier<Checkpoint> decode(
+      Disk disk, SortedFileSettings settings, long sortedUnits, ByteBuffer body) {
+    JournalFileStart keepFrom = new JournalFileStart(body.getLong(), body.getLong());
+    SortedFileSet fileSet = SortedFileSet.get(body);
+    CatalogFileSet catalogFiles = CatalogFileSet.open(disk, body);
+    return () -> {
+      ByteBuffer in = body.slice();
+      DeadBytes deadBytes = DeadBytes.get(in);
+      SegmentCatalog catalog = SegmentCatalog.get(in, settings.gapBytes(), settings.catalogRows());
+      catalog.useFiles(catalogFiles);
+      return new Checkpoint(keepFrom, sortedUnits, fileSet, deadBytes, catalog);
+    };
   }
 
   /** Checks that the checkpoint which was last written is still there, and whole. */

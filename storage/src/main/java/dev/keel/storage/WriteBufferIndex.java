@@ -1,5 +1,7 @@
 package dev.keel.storage;
 
+import static dev.keel.protocol.Invariant.check;
+
 import dev.keel.common.Bytes;
 import dev.keel.storage.catalog.CopyVersion;
 import dev.keel.storage.format.BatchHeader;
@@ -130,6 +132,8 @@ final class WriteBufferIndex {
 
     AppendIterator(CopyVersion version, Predicate<BatchHeader> test) {
       this.test = test;
+      check(
+          version.lastAppend() < endAppend, "the catalog names only appends that the journal had");
       goBack(version.lastAppend(), SKIP);
     }
 

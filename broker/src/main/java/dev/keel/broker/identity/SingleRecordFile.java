@@ -68,7 +68,8 @@ record SingleRecordFile<T>(String name, int version, Codec<T> codec) {
     if (found != version) {
       throw new UnknownFormatException(name, found, version);
     }
-    return codec.decode(file.slice(HEADER_BYTES, file.length() - HEADER_BYTES));
+    return UnknownFormatException.whileDecoding(
+        name, () -> codec.decode(file.slice(HEADER_BYTES, file.length() - HEADER_BYTES)));
   }
 
   private static int checksum(Bytes file) {

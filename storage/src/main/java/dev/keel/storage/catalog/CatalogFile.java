@@ -12,7 +12,6 @@ import dev.keel.storage.format.FileKind;
 import dev.keel.storage.format.MirroredFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -169,16 +168,13 @@ public final class CatalogFile {
   }
 
   private List<SegmentCopy> rowsOf(int block) {
-    List<SegmentCopy> rows = new ArrayList<>();
     try {
-      for (ByteBuffer in = readBlock(block); in.hasRemaining(); ) {
-        rows.add(SegmentCopy.get(in.getLong(), in.getLong(), in));
-      }
+      return ChunkReader.decodeAll(
+          readBlock(block), file.name(), in -> SegmentCopy.get(in.getLong(), in.getLong(), in));
     } catch (DamageException inBoth) {
       // No caller can repair this. The process stops, and the next start quarantines the disk.
       throw new UncheckedIOException(inBoth.getMessage() + " So is its mirror.", inBoth.getCause());
     }
-    return rows;
   }
 
   private ByteBuffer readBlock(int block) {

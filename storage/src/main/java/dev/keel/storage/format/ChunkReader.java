@@ -6,7 +6,10 @@ import dev.keel.common.Bytes;
 import dev.keel.runtime.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,7 +32,7 @@ public final class ChunkReader {
 
   /** The contents of a chunk that is known to have been flushed. */
   public static ByteBuffer read(DiskFile file, String name, long offset, int chunkBytes) {
-    return find(readUnchecked(file, name, offset, ByteBuffer.allocate(chunkBytes)), 0, chunkBytes)
+    return find(readExtent(file, name, offset, chunkBytes), 0, chunkBytes)
         .orElseThrow(() -> new DamageException(name, "is damaged at byte " + offset));
   }
 
@@ -47,7 +50,7 @@ public final class ChunkReader {
 
   /** Bytes that are known to have been flushed, and whose checksum is kept elsewhere. */
   public static ByteBuffer read(DiskFile file, String name, long offset, int length, int checksum) {
-    ByteBuffer bytes = readUnchecked(file, name, offset, ByteBuffer.allocate(length));
+    ByteBuffer bytes = readExtent(file, name, offset, length);
     if (bytes.limit() < length || checksumOf(bytes.slice()) != checksum) {
       throw new DamageException(name, "is damaged at byte " + offset);
     }
@@ -66,11 +69,33 @@ public final class ChunkReader {
     return bytes.flip();
   }
 
+  /** Decodes a chunk that holds nothing but items of one kind. */
+  public static <T> List<T> decodeAll(
+      ByteBuffer chunk, String name, Function<ByteBuffer, T> getItem) {
+    return UnknownFormatException.whileDecoding(
+        name,
+        () -> {
+          List<T> items = new ArrayList<>();
+          while (chunk.hasRemaining()) {
+            items.add(getItem.apply(chunk));
+          }
+          return items;
+        });
+  }
+
   /** Takes the next bytes of a chunk, without copying them. */
   public static Bytes getBytes(ByteBuffer chunk, int length) {
     Bytes bytes = Bytes.wrap(chunk.array(), chunk.arrayOffset() + chunk.position(), length);
     chunk.position(chunk.position() + length);
     return bytes;
+  }
+
+  /** An extent comes from another chunk, and is compared with the file before it is allocated. */
+  private static ByteBuffer readExtent(DiskFile file, String name, long offset, int length) {
+    if (offset < 0 || length < 0 || offset > file.size() - length) {
+      throw new DamageException(name, "is damaged at byte " + offset);
+    }
+    return readUnchecked(file, name, offset, ByteBuffer.allocate(length));
   }
 
   static int checksumOf(ByteBuffer bytes) {

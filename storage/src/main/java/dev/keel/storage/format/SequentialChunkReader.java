@@ -20,7 +20,7 @@ public final class SequentialChunkReader {
 
   /** Does as {@link ChunkReader#read}, but what it gives is good only until the next call. */
   public ByteBuffer read(long offset, int chunkBytes) {
-    if (chunkBytes <= buffer.capacity() && !covers(offset, chunkBytes)) {
+    if (needsMove(offset, chunkBytes)) {
       moveTo(offset);
     }
     Optional<ByteBuffer> found =
@@ -34,7 +34,7 @@ public final class SequentialChunkReader {
    * Does as {@link ChunkReader#read} for bytes whose checksum is kept elsewhere, and gives a copy.
    */
   public ByteBuffer copy(long offset, int length, int checksum) {
-    if (length <= buffer.capacity() && !covers(offset, length)) {
+    if (needsMove(offset, length)) {
       moveTo(Math.clamp(file.size() - buffer.capacity(), 0, offset));
     }
     if (covers(offset, length)) {
@@ -46,8 +46,16 @@ public final class SequentialChunkReader {
     return ChunkReader.read(file, name, offset, length, checksum);
   }
 
+  /** {@link ChunkReader} reports an extent that is not in the file. */
+  private boolean needsMove(long offset, int length) {
+    return length <= buffer.capacity()
+        && !covers(offset, length)
+        && offset >= 0
+        && offset < file.size();
+  }
+
   private boolean covers(long offset, int chunkBytes) {
-    return start <= offset && offset + chunkBytes <= start + buffer.limit();
+    return chunkBytes >= 0 && start <= offset && offset - start <= buffer.limit() - chunkBytes;
   }
 
   private void moveTo(long offset) {

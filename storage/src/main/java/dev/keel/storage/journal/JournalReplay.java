@@ -7,6 +7,7 @@ import dev.keel.runtime.DiskFile;
 import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
+import dev.keel.storage.format.UnknownFormatException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -65,7 +66,9 @@ public final class JournalReplay {
       long salt = FileKind.JOURNAL.readHeader(file, name);
       ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
       file.read(0, bytes);
-      int end = readUnits(new JournalFileStart(number, nextUnit), bytes.flip(), salt);
+      var start = new JournalFileStart(number, nextUnit);
+      int end =
+          UnknownFormatException.whileDecoding(name, () -> readUnits(start, bytes.flip(), salt));
       for (int offset = end; offset < bytes.limit(); offset++) {
         Optional<JournalUnitHeader> beyond = JournalUnitHeader.find(bytes, offset, salt);
         if (beyond.isPresent() && beyond.get().flushedUnits() > nextUnit) {

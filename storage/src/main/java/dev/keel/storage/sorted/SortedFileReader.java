@@ -13,7 +13,6 @@ import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.format.SequentialChunkReader;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -133,12 +132,8 @@ final class SortedFileReader implements AutoCloseable {
     return getAll(ChunkReader.read(file, name, offset, length), IndexEntry::get);
   }
 
-  private static <T> List<T> getAll(ByteBuffer chunk, Function<ByteBuffer, T> getItem) {
-    List<T> items = new ArrayList<>();
-    while (chunk.hasRemaining()) {
-      items.add(getItem.apply(chunk));
-    }
-    return items;
+  private <T> List<T> getAll(ByteBuffer chunk, Function<ByteBuffer, T> getItem) {
+    return ChunkReader.decodeAll(chunk, name, getItem);
   }
 
   /** Goes through the blocks in order, with one page of the index in memory. */
