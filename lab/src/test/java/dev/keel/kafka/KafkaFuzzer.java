@@ -1,0 +1,113 @@
+package dev.keel.kafka;
+
+import dev.keel.client.internal.InternalClient;
+import dev.keel.gateway.http.MemoryBudget;
+import dev.keel.lab.fuzz.FuzzInput;
+import dev.keel.lab.fuzz.FuzzedCluster;
+import dev.keel.lab.fuzz.Fuzzer;
+import dev.keel.protocol.cluster.Address;
+import dev.keel.protocol.cluster.ClusterMap;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+
+/**
+ * Kafka's requests, and record batches with a correct length and checksum, served by a simulated
+ * cluster. A malformed request may throw, which closes its connection; a malformed batch may not.
+ */
+public final class KafkaFuzzer implements Fuzzer {
+  private static final int LENGTH_AT = 8;
+  private static final int CHECKSUM_AT = 17;
+  private static final int ATTRIBUTES_AT = 21;
+  private static final Address LISTENER = new Address("broker-0", 9092);
+
+  private FuzzedCluster target = new FuzzedCluster();
+
+  @Override
+  public void run(FuzzInput input) {
+    if (target.isUsedUp()) {
+      target = new FuzzedCluster();
+    }
+    InternalClient client = target.cluster().client();
+    var metadata =
+        new MetadataResponder(
+            new KafkaListenerSettings(LISTENER, LISTENER, List.of(LISTENER), Map.of("wide", 4)),
+            client.admin());
+    var budget = new MemoryBudget(128 << 20);
+    var produces =
+        new ProduceResponder(client, ClusterMap.DEFAULT_MAX_RECORD_BYTES, metadata, budget);
+    var exchange = new KafkaExchange(budget);
+    CompletableFuture<?> response;
+    if (input.oneIn(2)) {
+      response = produces.produce(requestWith(batchOf(input)), exchange);
+    } else {
+      try {
+        response =
+            new KafkaRequestDispatcher(metadata, produces)
+                .dispatch(ByteBuffer.wrap(input.rest()), exchange);
+      } catch (RuntimeException malformed) {
+        return;
+      }
+    }
+    target.cluster().runUntil(response::isDone);
+    produces.close();
+  }
+
+  private static ProduceRequestData requestWith(MemoryRecords batch) {
+    var request = new ProduceRequestData();
+    request
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName(FuzzedCluster.TOPIC)
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
+    return request;
+  }
+
+  /** The records are compressed as the header says, and may be changed after that. */
+  private static MemoryRecords batchOf(FuzzInput input) {
+    CompressionType compression = input.oneOf(List.of(CompressionType.values()));
+    byte[] patch = input.bytes(input.below(16));
+    byte[] header =
+        Arrays.copyOf(
+            input.bytes(DefaultRecordBatch.RECORD_BATCH_OVERHEAD),
+            DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    byte[] body = compress(compression, input.rest());
+    if (patch.length > 0 && body.length > 0) {
+      new FuzzInput(patch).patch(body, 0, body.length);
+    }
+    ByteBuffer batch =
+        ByteBuffer.allocate(header.length + body.length).put(header).put(body).flip();
+    batch.putInt(LENGTH_AT, batch.limit() - LENGTH_AT - Integer.BYTES);
+    batch.putShort(ATTRIBUTES_AT, (short) ((batch.getShort(ATTRIBUTES_AT) & ~7) | compression.id));
+    CRC32C checksum = new CRC32C();
+    checksum.update(batch.array(), ATTRIBUTES_AT, batch.limit() - ATTRIBUTES_AT);
+    return MemoryRecords.readableRecords(batch.putInt(CHECKSUM_AT, (int) checksum.getValue()));
+  }
+
+  private static byte[] compress(CompressionType type, byte[] plain) {
+    var compressed = new ByteBufferOutputStream(plain.length);
+    try (OutputStream out =
+        Compression.of(type).build().wrapForOutput(compressed, RecordBatch.MAGIC_VALUE_V2)) {
+      out.write(plain);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Arrays.copyOf(compressed.buffer().array(), compressed.buffer().position());
+  }
+}
