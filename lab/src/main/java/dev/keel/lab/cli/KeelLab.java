@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       ChaosCommand.class,
       CheckCommand.class,
+      FloodCommand.class,
       GenerateCommand.class,
       ReportCommand.class,
       ResizeCommand.class,

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public final class KeelSystem implements SystemUnderTest {
 
   private final Path home;
   private final @Nullable LabTls tls;
-  private final List<String> flags;
+  private final Function<Site, List<String>> flags;
 
   /**
    * @param home the directory that holds {@code bin/keel}
@@ -28,9 +29,14 @@ public final class KeelSystem implements SystemUnderTest {
    * @param flags further flags for each broker, of which a measurement has none
    */
   public KeelSystem(Path home, @Nullable LabTls tls, String... flags) {
+    this(home, tls, site -> List.of(flags));
+  }
+
+  /** The same, with flags that differ from one broker to the next. */
+  public KeelSystem(Path home, @Nullable LabTls tls, Function<Site, List<String>> flags) {
     this.tls = tls;
     this.home = home;
-    this.flags = List.of(flags);
+    this.flags = flags;
   }
 
   /** The id of the broker at a site. */
@@ -67,7 +73,9 @@ public final class KeelSystem implements SystemUnderTest {
                 address(site),
                 "--seeds",
                 seeds);
-        return Stream.of(usual, tlsFlags.stream(), flags.stream()).flatMap(more -> more).toList();
+        return Stream.of(usual, tlsFlags.stream(), flags.apply(site).stream())
+            .flatMap(more -> more)
+            .toList();
       }
     };
   }
