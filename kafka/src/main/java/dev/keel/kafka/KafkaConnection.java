@@ -2,6 +2,7 @@ package dev.keel.kafka;
 
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.runtime.access.ByteQuota;
+import dev.keel.runtime.real.ConnectionLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -173,7 +174,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
       drop(malformed.toString());
       return;
     }
-    discardingInput |= exchange.refusesLaterRequests();
+    discardingInput |= !ConnectionLimiter.establish(channel) || exchange.refusesLaterRequests();
     pending.add(new Pending(exchange, response));
     account(1, exchange.heldBytes());
     var unused = response.whenCompleteAsync((bytes, thrown) -> respond(), channel.eventLoop());

@@ -4,6 +4,7 @@ import dev.keel.client.internal.InternalClient;
 import dev.keel.gateway.http.BearerTokens;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.runtime.access.Authenticator;
+import dev.keel.runtime.real.ConnectionLimiter;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -31,6 +32,9 @@ public final class KafkaListener {
   private final Authenticator authenticator;
   private final BooleanSupplier inMinority;
   private final MetadataResponder metadata;
+  private final ConnectionLimiter connections =
+      new ConnectionLimiter(
+          ConnectionLimiter.percentOfFileLimit(5, 10_000), ConnectionLimiter.HANDSHAKE_TIMEOUT);
   private final MemoryBudget budget = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
   private final MemoryBudget streamsBudget = new MemoryBudget(MAX_STREAM_STATE_BYTES);
 
@@ -93,6 +97,7 @@ public final class KafkaListener {
    * Reads nothing until the cluster's limits are known. A producer that is dropped tries a seed.
    */
   private void serve(SocketChannel channel) {
+    connections.accept(channel);
     var unused =
         client
             .clusterAdmin()

@@ -36,7 +36,9 @@ public final class KafkaFuzzer implements Fuzzer {
   private static final int ATTRIBUTES_AT = 21;
   private static final Address LISTENER = new Address("broker-0", 9092);
 
-  private FuzzedCluster target = new FuzzedCluster();
+  private static final Authenticator WITH_TOKENS = new Authenticator(AccessSecret.generate());
+
+private FuzzedCluster target = new FuzzedCluster();
 
   @Override
   public void run(FuzzInput input) {
@@ -52,9 +54,10 @@ public final class KafkaFuzzer implements Fuzzer {
     var produces =
         new ProduceResponder(client, ClusterMap.DEFAULT_MAX_RECORD_BYTES, metadata, budget);
     var exchange = new KafkaExchange(budget);
-    CompletableFuture<?> response;
+    var sasl = new SaslSession(input.oneIn(8) ? WITH_TOKENS : Authenticator.disabled(), "fuzzer");
+CompletableFuture<?> response;
     if (input.oneIn(2)) {
-      response = produces.produce(requestWith(batchOf(input)), exchange);
+      response = produces.produce(requestWith(batchOf(input)), Authenticator.disabled().authenticate(null, "fuzzer"), exchange);
     } else {
       try {
         response =

@@ -36,6 +36,14 @@ public interface Connection {
   }
 
   /**
+   * Ends an incoming connection's handshake, without which it is soon closed. Returns false, and
+   * closes it, if it is a client's and the listener has no room. A broker is always admitted.
+   */
+  default boolean establish(boolean fromBroker) {
+    return true;
+  }
+
+  /**
    * Closes, after handing the network what it will take at once. The handler is not called again.
    */
   void close();

@@ -71,6 +71,7 @@ public final class Coordinator {
   private final PermitRevocations revocations;
   private final CommitProposer commitProposer;
   private final JoinQuota joinQuota;
+  private final MemberLimits memberLimits;
   private final List<Timer> timers;
 
   public Coordinator(
@@ -100,6 +101,7 @@ public final class Coordinator {
         new PermitRevocations(leadership, new RevocationBatcher(loop, router), groups);
     this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
     this.joinQuota = new JoinQuota(groups, isFullForMetadata);
+    this.memberLimits = new MemberLimits(groups, sessionTimeouts);
     MemberExpirer expirer = new MemberExpirer(sessionTimeouts, revocations, rebalances, events);
     this.timers =
         List.of(
@@ -189,7 +191,11 @@ public final class Coordinator {
   private void serve(GroupRequest<?> request, Consumer<Notice> reply, Callback<?> done) {
     switch (request) {
       case Join join ->
-          joinQuota.admit(join, join.replyTo(done), admitted -> join(join, reply, admitted));
+          memberLimits.admit(
+              join,
+              reply,
+              join.replyTo(done),
+              allowed -> joinQuota.admit(join, allowed, admitted -> join(join, reply, admitted)));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
       case Commit commit -> commitProposer.proposeAfterReadIndex(commit, commit.replyTo(done));
       case Leave leave -> leave(leave, leave.replyTo(done));

@@ -11,6 +11,7 @@ import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.protocol.wire.Request.Heartbeat;
 import dev.keel.runtime.Loop;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -26,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionTimeouts {
   private static final long GONE = Long.MIN_VALUE;
+  private static final Consumer<Notice> NO_CLIENT = SessionTimeouts::discard;
 
   /**
    * A member's session. A keepalive writes no reference, which the garbage collector would follow.
    */
   private static final class Entry {
-    Consumer<Notice> reply = notice -> {};
+    Consumer<Notice> reply = NO_CLIENT;
     long generation;
     long heardTick;
     long committedNanos;
@@ -48,6 +50,9 @@ final class SessionTimeouts {
 
   /** For each member with revoked keys, the ticks in which it could have released them. */
   private final Map<MemberRef, Integer> askedToRelease = new LinkedHashMap<>();
+
+  /** How many members each client's connection has last spoken for. */
+  private final Map<Consumer<Notice>, Integer> membersByClient = new HashMap<>();
 
   private final long firstTick;
   private long graceTicks = SessionTicks.GRACE_AFTER_FAILURE;
@@ -103,6 +108,10 @@ final class SessionTimeouts {
     return entry.committedNanos - last;
   }
 
+  int membersOf(Consumer<Notice> client) {
+    return membersByClient.getOrDefault(client, 0);
+  }
+
   boolean isAskedToRelease(MemberRef memberRef) {
     return askedToRelease.containsKey(memberRef);
   }
@@ -141,6 +150,7 @@ final class SessionTimeouts {
     Entry entry = entries.remove(memberRef);
     if (entry != null) {
       entry.generation = GONE;
+      moveTo(NO_CLIENT, entry);
     }
     askedToRelease.remove(memberRef);
   }
@@ -218,11 +228,21 @@ final class SessionTimeouts {
     if (entry != null) {
       entry.heardTick = now;
       if (!reply.equals(entry.reply)) {
-        entry.reply = reply;
+        moveTo(reply, entry);
       }
     }
     return entry;
   }
+
+  private void moveTo(Consumer<Notice> client, Entry entry) {
+    membersByClient.computeIfPresent(entry.reply, (same, count) -> count == 1 ? null : count - 1);
+    entry.reply = client;
+    if (!client.equals(NO_CLIENT)) {
+      membersByClient.merge(client, 1, Integer::sum);
+    }
+  }
+
+  private static void discard(Notice unused) {}
 
   private Entry newEntry() {
     Entry entry = new Entry();

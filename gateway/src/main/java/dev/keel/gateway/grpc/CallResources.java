@@ -5,7 +5,6 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.access.Authenticator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +20,8 @@ record CallResources(
     Authenticator authenticator,
     BooleanSupplier inMinority,
     MemoryBudget inFlight,
-    Semaphore permits) {
+    CallPermits permits) {
   private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
-  private static final int MAX_CALLS = 4096;
 
   CallResources(
       ScheduledExecutorService thread, Authenticator authenticator, BooleanSupplier inMinority) {
@@ -32,7 +30,7 @@ record CallResources(
         authenticator,
         inMinority,
         new MemoryBudget(MAX_IN_FLIGHT_BYTES),
-        new Semaphore(MAX_CALLS));
+        new CallPermits());
   }
 
   /** Refuses at once in a minority, so that the caller can try another broker. */

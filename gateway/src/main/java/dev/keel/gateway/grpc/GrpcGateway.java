@@ -14,7 +14,6 @@ import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,11 +67,13 @@ public final class GrpcGateway {
             1, new DefaultThreadFactory("keel-grpc", true), NioIoHandler.newFactory());
     var resources = new CallResources(thread, authenticator, inMinority);
     var arriving = new MemoryBudget(MAX_ARRIVING_BYTES);
+    var channels = new LimitedServerChannels();
     var health = new HealthStatusManager();
     report(health, false);
     try {
       NettyServerBuilder.forAddress(new InetSocketAddress(listen.host(), listen.port()))
-          .channelType(NioServerSocketChannel.class)
+          .channelFactory(channels)
+          .addTransportFilter(channels)
           .bossEventLoopGroup(thread)
           .workerEventLoopGroup(thread)
           .sslContext(tls == null ? null : tls.forGrpc())

@@ -83,7 +83,7 @@ abstract class ServedCall<R extends Message> extends ServerCall.Listener<byte[]>
     if (quotaTimer != null) {
       quotaTimer.cancel(false);
     }
-    resources.permits().release();
+    resources.permits().release(call);
     ended();
   }
 

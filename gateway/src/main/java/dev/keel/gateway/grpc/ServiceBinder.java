@@ -82,7 +82,7 @@ final class ServiceBinder {
           } catch (KeelException refusal) {
             return refuse(call, Failure.of(refusal));
           }
-          return resources.permits().tryAcquire()
+          return resources.permits().tryAcquire(call)
               ? start.apply(call, caller)
               : refuse(call, TOO_MANY_CALLS);
         };

@@ -1,6 +1,7 @@
 package dev.keel.gateway.http;
 
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.runtime.real.ConnectionLimiter;
 import java.time.Duration;
 
 /**
@@ -27,7 +28,7 @@ public record HttpLimits(
    */
   public static final HttpLimits DEFAULT =
       new HttpLimits(
-          10_000,
+          ConnectionLimiter.percentOfFileLimit(10, 10_000),
           WORST_ESCAPE_BYTES * ClusterMap.HIGHEST_MAX_RECORD_BYTES + (2 << 20),
           128 << 20,
           Duration.ofMillis(9500),

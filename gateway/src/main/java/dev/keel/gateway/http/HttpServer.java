@@ -2,6 +2,7 @@ package dev.keel.gateway.http;
 
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.access.Authenticator;
+import dev.keel.runtime.real.ConnectionLimiter;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -27,6 +28,7 @@ public final class HttpServer {
   private static final int MAX_URL_BYTES = 128 << 10;
 
   private static final int MAX_HEADER_BYTES = 32 << 10;
+  private static final long MAX_LARGE_HEADS_BYTES = 64 << 20;
 
   /** More than one read from a socket can bring; a connection reads no more while any wait. */
   private static final int MAX_PIPELINED = 8192;
@@ -41,12 +43,15 @@ public final class HttpServer {
    */
   private final Semaphore requestPermits;
 
-  private int connections;
+  private final ConnectionLimiter connections;
+  private final MemoryBudget headBudget = new MemoryBudget(MAX_LARGE_HEADS_BYTES);
 
   public HttpServer(List<HttpRoute> routes, HttpLimits limits, Authenticator authenticator) {
     this.routes = routes;
     this.authenticator = authenticator;
     this.limits = limits;
+    this.connections =
+        new ConnectionLimiter(limits.connections(), ConnectionLimiter.HANDSHAKE_TIMEOUT);
     this.requestPermits = new Semaphore(2 * limits.connections());
     this.memoryBudget = new MemoryBudget(limits.bytesInFlight());
   }
@@ -79,12 +84,7 @@ public final class HttpServer {
   }
 
   private void accept(SocketChannel channel, @Nullable SslContext tls, CrossSiteCheck crossSite) {
-    if (connections == limits.connections()) {
-      var unused = channel.close();
-      return;
-    }
-    connections++;
-    channel.closeFuture().addListener(closed -> connections--);
+    connections.accept(channel);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
@@ -92,15 +92,17 @@ public final class HttpServer {
         new HttpAuthorizer(
             authenticator, crossSite, BearerTokens.originOf("HTTP", channel.remoteAddress()));
     var router = new HttpRouter(routes, authorizer);
-    var decoding =
+    var heads = new HeadBudget(headBudget);
+var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_URL_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES);
     channel
         .pipeline()
         .addLast(
+            heads.beforeDecoder(),
             new HttpServerCodec(decoding, MAX_PIPELINED),
-            new RequestAssembler(limits.bodyBytes(), memoryBudget, authorizer),
+            heads.afterDecoder(), new RequestAssembler(limits.bodyBytes(), memoryBudget, authorizer),
             new HttpConnection(channel, router, limits, memoryBudget, requestPermits));
   }
 

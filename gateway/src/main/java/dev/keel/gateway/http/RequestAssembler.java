@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.real.ConnectionLimiter;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -69,6 +70,10 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
             : authorizer.refusalOf(head);
     if (refusal != null) {
       refuse(context, refusal);
+      return;
+    }
+    if (!ConnectionLimiter.establish(context.channel())) {
+      discardInput();
       return;
     }
     partial = new Partial(head, new ByteArrayOutputStream(), memoryBudget.share());

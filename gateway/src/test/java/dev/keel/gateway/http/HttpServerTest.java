@@ -160,7 +160,11 @@ class HttpServerTest {
   void connectionsBeyondTheLimitAreTurnedAway() throws IOException {
     RawHttpClient first = serve(new HttpLimits(1, BODY_BYTES, BODY_BYTES, NEVER, NEVER, NEVER));
 
-    assertThat(new RawHttpClient(address).isHungUpOn()).isTrue();
+    first.ask("POST /echo/a", "");
+    var second = new RawHttpClient(address);
+    second.send("GET /echo/a HTTP/1.1\r\n\r\n");
+
+    assertThat(second.isHungUpOn()).isTrue();
     assertThat(first.ask("POST /echo/a", "").status()).isEqualTo(200);
   }
 

@@ -27,7 +27,8 @@ public final class HttpFuzzer implements Fuzzer {
   private static final String MEMBERS = "POST /v1/groups/billing/members";
 
   private final Map<String, String> answered = new HashMap<>();
-  private FuzzedCluster target;
+  private final HttpAuthorizer authorizer = new HttpAuthorizer(Authenticator.disabled(), CROSS, "fuzzer");
+private FuzzedCluster target;
   private HttpRouter router;
 
   public HttpFuzzer() {
@@ -46,7 +47,7 @@ public final class HttpFuzzer implements Fuzzer {
     target = new FuzzedCluster();
     router =
         new HttpRouter(
-            HttpApi.routes(target.cluster().client(), () -> false, Optional::empty, Runnable::run));
+            HttpApi.routes(target.cluster().client(), () -> false, Optional::empty, Runnable::run), authorizer);
     send(MEMBERS + " HTTP/1.1\n\n{\"topics\": [\"arrivals\"]}");
     send(
         MEMBERS
@@ -69,7 +70,7 @@ public final class HttpFuzzer implements Fuzzer {
     }
     var channel =
         new EmbeddedChannel(
-            new HttpServerCodec(), new RequestAssembler(1 << 20, new MemoryBudget(1 << 20)));
+            new HttpServerCodec(), new RequestAssembler(1 << 20, new MemoryBudget(1 << 20), authorizer));
     channel.writeInbound(Unpooled.wrappedBuffer(text.getBytes(ISO_8859_1)));
     for (Object request : channel.inboundMessages()) {
       if (request instanceof IncomingRequest.Whole whole) {

@@ -60,7 +60,12 @@ public final class Codec<T> {
    * @throws MalformedException whatever is wrong with the bytes
    */
   public T decode(Bytes bytes) {
-    return type.cast(shape.readFields(new WireInput(bytes)));
+    return decode(new WireInput(bytes));
+  }
+
+  /** The same, within the input's limit on memory. */
+  public T decode(WireInput in) {
+    return type.cast(shape.readFields(in));
   }
 
   /** Which record {@link #decode} would give, for a good deal less work. It checks nothing else. */

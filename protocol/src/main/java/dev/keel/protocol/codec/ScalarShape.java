@@ -79,7 +79,9 @@ enum ScalarShape implements Shape {
 
   private static long[] readLongs(WireInput in) {
     int outer = in.enter();
-    long[] numbers = new long[in.varintsLeft()];
+    int count = in.varintsLeft();
+    in.chargeHeap((long) count * Long.BYTES);
+    long[] numbers = new long[count];
     for (int i = 0; i < numbers.length; i++) {
       numbers[i] = WireFormat.unzigzag(in.varint());
     }

@@ -4,16 +4,41 @@ import dev.keel.common.Bytes;
 
 /** Reads fields from bytes that nobody vouches for. No length is believed until it is checked. */
 public final class WireInput {
+  /**
+   * About what an element of a list takes once it is decoded, though it may be sent as two bytes.
+   */
+  static final int ELEMENT_HEAP_BYTES = 64;
+
   private final byte[] array;
   private int position;
   private int limit;
   private int depth;
   private int type;
+  private final long maxHeapBytes;
+  private long heapBytes;
 
   WireInput(Bytes bytes) {
+    this(bytes, Long.MAX_VALUE);
+  }
+
+  /** Decoding fails once the lists and arrays in the bytes take more than {@code maxHeapBytes}. */
+  public WireInput(Bytes bytes, long maxHeapBytes) {
+    this.maxHeapBytes = maxHeapBytes;
     this.array = bytes.array();
     this.position = bytes.offset();
     this.limit = bytes.offset() + bytes.length();
+  }
+
+  /** About how much the lists and arrays that were decoded take. */
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  void chargeHeap(long bytes) {
+    heapBytes += bytes;
+    if (heapBytes > maxHeapBytes) {
+      throw new MalformedException("A message has too many elements.");
+    }
   }
 
   public boolean hasMore() {

@@ -25,25 +25,25 @@ import org.jspecify.annotations.Nullable;
  * TLS handshakes take one core at most and no time from any plane.
  */
 final class ListeningSocket extends ChannelInitializer<Channel> {
-  static final Duration PREAMBLE_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_CLIENTS = ConnectionLimiter.percentOfFileLimit(45, 100_000);
 
   private final RealLoop loop;
   private final IoThreads ioThreads;
   private final Map<Plane, Acceptor> acceptors;
-  private final Duration preambleTimeout;
+  private final ConnectionLimiter limiter;
   private final @Nullable SslContext tls;
 
   ListeningSocket(
       RealLoop loop,
       IoThreads ioThreads,
       Map<Plane, Acceptor> acceptors,
-      Duration preambleTimeout,
+      Duration handshakeTimeout,
       @Nullable SslContext tls) {
     this.tls = tls;
     this.loop = loop;
     this.ioThreads = ioThreads;
     this.acceptors = Map.copyOf(acceptors);
-    this.preambleTimeout = preambleTimeout;
+    this.limiter = new ConnectionLimiter(MAX_CLIENTS, handshakeTimeout);
   }
 
   void bind(Address address) {
@@ -73,13 +73,12 @@ final class ListeningSocket extends ChannelInitializer<Channel> {
   protected void initChannel(Channel channel) {
     if (tls != null) {
       SslHandler handler = tls.newHandler(channel.alloc());
-      handler.setHandshakeTimeoutMillis(0); // The preamble's timeout covers the handshake.
+      handler.setHandshakeTimeoutMillis(0); // The limiter's timeout covers the handshake.
       handler.setCloseNotifyFlushTimeoutMillis(TlsDialer.CLOSE_TIMEOUT.toMillis());
       channel.pipeline().addLast(handler);
     }
-    channel
-        .pipeline()
-        .addLast(new PreambleHandler(loop, ioThreads, channel, acceptors, preambleTimeout));
+    channel.pipeline().addLast(new PreambleHandler(ioThreads, channel, acceptors));
+    limiter.accept(channel);
   }
 
   private UncheckedIOException cannotListen(Address address, Throwable cause) {

@@ -2,10 +2,8 @@ package dev.keel.runtime.real;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.keel.runtime.Loop;
 import dev.keel.runtime.Network.Acceptor;
 import dev.keel.runtime.Plane;
-import dev.keel.runtime.Timer;
 import dev.keel.runtime.real.tls.BrokerCertificates;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -14,21 +12,19 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.time.Duration;
 import java.util.Map;
 import javax.net.ssl.SSLEngine;
 
 /**
  * Reads an incoming socket's preamble, and then moves the socket to the loop that serves its plane.
- * Under TLS the handshake comes first, within the same timeout, and only a broker may ask for a
- * plane other than the clients'.
+ * Under TLS the handshake comes first, and only a broker may ask for a plane other than the
+ * clients'.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A socket that fails ends up closed.
 final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private final IoThreads ioThreads;
   private final Channel channel;
   private final Map<Plane, Acceptor> acceptors;
-  private final Timer deadline;
 
   /** What has been read so far. Frames may have come in the same packet as the preamble. */
   private final ByteBuf received = Unpooled.buffer();
@@ -36,17 +32,11 @@ final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean decided;
   private boolean lacksBrokerCertificate;
 
-  PreambleHandler(
-      Loop loop,
-      IoThreads ioThreads,
-      Channel channel,
-      Map<Plane, Acceptor> acceptors,
-      Duration timeout) {
+  PreambleHandler(IoThreads ioThreads, Channel channel, Map<Plane, Acceptor> acceptors) {
     this.ioThreads = ioThreads;
     this.channel = channel;
     this.acceptors = acceptors;
     this.lacksBrokerCertificate = channel.pipeline().get(SslHandler.class) != null;
-    this.deadline = loop.schedule(timeout, channel::close);
   }
 
   @Override
@@ -73,17 +63,11 @@ final class PreambleHandler extends SimpleChannelInboundHandler<ByteBuf> {
       channel.read();
     } else if (!decided) {
       decided = true;
-      deadline.cancel();
       Preamble.read(received)
           .filter(acceptors::containsKey)
           .filter(plane -> plane == Plane.CLIENTS || !lacksBrokerCertificate)
           .ifPresentOrElse(this::moveTo, channel::close);
     }
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    deadline.cancel();
   }
 
   @Override

@@ -37,6 +37,7 @@ final class RealConnection implements Connection {
   private final FrameReader reader = new FrameReader();
   private final SocketWriter socketWriter;
   private @Nullable Handler handler;
+  private @Nullable Channel channel;
 
   /** The frames of this turn, which are handed to the kernel together. */
   private @Nullable List<Bytes> unsent;
@@ -90,6 +91,15 @@ final class RealConnection implements Connection {
   }
 
   @Override
+  public boolean establish(boolean fromBroker) {
+    Channel socket = requireNonNull(channel);
+    if (fromBroker) {
+      ConnectionLimiter.release(socket);
+    }
+    return fromBroker || ConnectionLimiter.establish(socket);
+  }
+
+  @Override
   public void close() {
     loop.checkCurrent();
     closeReported = true;
@@ -103,6 +113,7 @@ final class RealConnection implements Connection {
   }
 
   void attach(Channel socket) {
+    channel = socket;
     if (closed || !socket.isActive()) {
       socket.close();
       onSocketLost();

@@ -43,7 +43,7 @@ public final class RealHost implements Host, AutoCloseable {
       Consumer<Throwable> onFatal,
       HostObserver observer,
       @Nullable TlsContext tls) {
-    this(threadPrefix, onFatal, observer, tls, ListeningSocket.PREAMBLE_TIMEOUT);
+    this(threadPrefix, onFatal, observer, tls, ConnectionLimiter.HANDSHAKE_TIMEOUT);
   }
 
   RealHost(
@@ -51,12 +51,12 @@ public final class RealHost implements Host, AutoCloseable {
       Consumer<Throwable> onFatal,
       HostObserver observer,
       @Nullable TlsContext tls,
-      Duration preambleTimeout) {
+      Duration handshakeTimeout) {
     this.observer = observer;
     this.threadPrefix = threadPrefix;
     this.fatalErrorLatch = new FatalErrorLatch(onFatal);
     this.resolver = new HostNameResolver(new DaemonThreadFactory(threadPrefix + "-resolver"));
-    this.network = new RealNetwork(this, resolver, tls, preambleTimeout);
+    this.network = new RealNetwork(this, resolver, tls, handshakeTimeout);
   }
 
   @Override

@@ -26,7 +26,7 @@ final class RealNetwork implements Network {
 
   private final RealHost host;
   private final HostNameResolver resolver;
-  private final Duration preambleTimeout;
+  private final Duration handshakeTimeout;
   private final @Nullable TlsContext tls;
   private final @Nullable TlsDialer tlsDialer;
 
@@ -34,12 +34,12 @@ final class RealNetwork implements Network {
       RealHost host,
       HostNameResolver resolver,
       @Nullable TlsContext tls,
-      Duration preambleTimeout) {
+      Duration handshakeTimeout) {
     this.tls = tls;
     this.tlsDialer = tls == null ? null : new TlsDialer((RealLoop) host.newLoop("tls-dialer"), tls);
     this.host = host;
     this.resolver = resolver;
-    this.preambleTimeout = preambleTimeout;
+    this.handshakeTimeout = handshakeTimeout;
   }
 
   @Override
@@ -49,7 +49,7 @@ final class RealNetwork implements Network {
             (RealLoop) host.newLoop("listener"),
             new IoThreads(host),
             acceptors,
-            preambleTimeout,
+            handshakeTimeout,
             tls instanceof BrokerTls broker ? broker.forKeel() : null)
         .bind(address);
   }

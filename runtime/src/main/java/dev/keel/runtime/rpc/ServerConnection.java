@@ -8,6 +8,7 @@ import dev.keel.protocol.cluster.FlushWatermark;
 import dev.keel.protocol.cluster.VersionRange;
 import dev.keel.protocol.codec.MalformedException;
 import dev.keel.protocol.codec.UnknownTagException;
+import dev.keel.protocol.codec.WireInput;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
@@ -36,12 +37,20 @@ public final class ServerConnection implements Connection.Handler {
   /** About what a call in progress holds, beyond its frame. */
   private static final int CALL_OVERHEAD_BYTES = 512;
 
+  private static final int MAX_HELLO_BYTES = 4 << 10;
+
+  /** For the lists in one frame of a client, which would otherwise take seconds to decode. */
+  private static final long MAX_DECODED_BYTES = 16 << 20;
+
   private static final Duration HEARING_GAP = Duration.ofMillis(100);
   private static final long MAX_BACKLOG_BYTES = 128 << 20;
 
   private static final Failure ANSWER_TOO_LARGE =
       Failure.unknown(ErrorCode.TOO_LARGE, "The answer is too large to send.");
 
+  private static final Failure TOO_MANY_ELEMENTS =
+      Failure.refused(
+          ErrorCode.TOO_LARGE, "The request has too many elements: send less at a time.");
   private static final Failure UNKNOWN_REQUEST =
       Failure.refused(
           ErrorCode.UNSUPPORTED, "The broker does not know that request: upgrade the brokers.");
@@ -105,14 +114,22 @@ public final class ServerConnection implements Connection.Handler {
   public void onFrame(Bytes bytes) {
     receivedSinceSweep = true;
     partBytes = 0;
+    if (rejectsAsHello(bytes.length())) {
+      return;
+    }
+    var input = new WireInput(bytes, broker() == null ? MAX_DECODED_BYTES : Long.MAX_VALUE);
     Frame frame;
     try {
-      frame = Frame.CODEC.decode(bytes);
+      frame = Frame.CODEC.decode(input);
     } catch (UnknownTagException e) {
-      onUnknownFrame(bytes);
+      refuseUnread(bytes, UNKNOWN_REQUEST);
       return;
     } catch (MalformedException e) {
-      reject("a malformed frame");
+      if (input.heapBytes() > MAX_DECODED_BYTES && CallHeader.of(bytes).isPresent()) {
+        refuseUnread(bytes, TOO_MANY_ELEMENTS);
+      } else {
+        reject("a malformed frame");
+      }
       return;
     }
     if (connection.backlogBytes() > MAX_BACKLOG_BYTES) {
@@ -124,7 +141,8 @@ public final class ServerConnection implements Connection.Handler {
       case Frame.Ping ping when hello != null -> send(bytes);
 
       case Frame.Call call when isAllowed(call.request()) ->
-          serve(call.id(), call.request(), bytes.length() + CALL_OVERHEAD_BYTES);
+          serve(
+              call.id(), call.request(), bytes.length() + input.heapBytes() + CALL_OVERHEAD_BYTES);
       case Frame.Flushed flushed when isAllowed(flushed) ->
           watermarks.onPeerWatermark(flushed.watermark());
       case Notice notice when isAllowed(notice) -> handler.onNotice(this, notice);
@@ -134,6 +152,9 @@ public final class ServerConnection implements Connection.Handler {
 
   @Override
   public void onPartOfFrame(int soFarBytes) {
+    if (rejectsAsHello(soFarBytes)) {
+      return;
+    }
     receivedSinceSweep = true;
     connections.buffered(soFarBytes - partBytes);
     partBytes = soFarBytes;
@@ -175,14 +196,21 @@ public final class ServerConnection implements Connection.Handler {
   /**
    * A later build may send what this one does not know. A call is refused, and a notice is dropped.
    */
-  private void onUnknownFrame(Bytes bytes) {
+  private void refuseUnread(Bytes bytes, Failure why) {
     if (hello == null || connection.backlogBytes() > MAX_BACKLOG_BYTES) {
       reject("an unknown frame");
     } else {
       CallHeader.of(bytes)
-          .ifPresent(
-              call -> send(Frame.CODEC.encode(new Frame.Refusal(call.id(), UNKNOWN_REQUEST))));
+          .ifPresent(call -> send(Frame.CODEC.encode(new Frame.Refusal(call.id(), why))));
     }
+  }
+
+  private boolean rejectsAsHello(int frameBytes) {
+    boolean tooLong = hello == null && frameBytes > MAX_HELLO_BYTES;
+    if (tooLong) {
+      reject("a long frame in place of a hello");
+    }
+    return tooLong;
   }
 
   private void onHello(Frame.Hello first) {
@@ -191,7 +219,7 @@ public final class ServerConnection implements Connection.Handler {
     } else if (!first.versions().overlaps(VersionRange.PROTOCOL)) {
       // The caller closes the connection, once it has read why. Any call of its own closes it too.
       send(Frame.CODEC.encode(new Frame.Welcome()));
-    } else if (first.from() == null && connections.areTooMany()) {
+    } else if (!connection.establish(first.from() != null)) {
       onClosed();
     } else if (first.to() == null || first.to().equals(self)) {
       hello = first;
@@ -206,7 +234,7 @@ public final class ServerConnection implements Connection.Handler {
     return hello != null && (hello.from() != null || !(message instanceof BetweenBrokers));
   }
 
-  private <R> void serve(long id, Request<R> request, int weight) {
+  private <R> void serve(long id, Request<R> request, long weight) {
     Callback<R> done =
         result -> {
           openBytes -= weight;

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /** One server's connections, and the bounds on what all its clients can cost it together. */
 final class ServerConnections {
   private static final Logger LOG = LoggerFactory.getLogger(ServerConnections.class);
-  private static final int MAX_CONNECTIONS = 100_000;
+
   private static final long MAX_OPEN_BYTES = 256 << 20;
 
   /** A client may always have this much in progress, so that other clients cannot starve it. */
@@ -42,10 +42,6 @@ final class ServerConnections {
 
   void remove(ServerConnection connection) {
     all.remove(connection);
-  }
-
-  boolean areTooMany() {
-    return all.size() > MAX_CONNECTIONS;
   }
 
   void closeIdle() {

@@ -27,16 +27,21 @@ final class Loopback implements AutoCloseable {
   final Loop client;
   final Address address = freeAddress();
 
-  Loopback(Duration preambleTimeout) {
-    host = new RealHost("test", fatal::complete, HostObserver.NONE, null, preambleTimeout);
+  Loopback(Duration handshakeTimeout) {
+    host = new RealHost("test", fatal::complete, HostObserver.NONE, null, handshakeTimeout);
     client = host.newLoop("client");
   }
 
   Loopback() {
-    this(ListeningSocket.PREAMBLE_TIMEOUT);
+    this(ConnectionLimiter.HANDSHAKE_TIMEOUT);
   }
 
-  void serve(Function<Connection, Connection.Handler> accept) {
+  void serve(Function<Connection, Connection.Handler> handlers) {
+    Function<Connection, Connection.Handler> accept =
+        connection -> {
+          connection.establish(true);
+          return handlers.apply(connection);
+        };
     host.network()
         .listen(
             address,

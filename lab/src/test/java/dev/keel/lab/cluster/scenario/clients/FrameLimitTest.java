@@ -7,6 +7,7 @@ import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.DiskId;
+import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
@@ -29,6 +30,7 @@ import dev.keel.runtime.rpc.WatermarkExchange;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,6 +87,17 @@ class FrameLimitTest {
 
     assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(failure.outcome()).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
+  void aSmallRequestOfAMillionElements() {
+    VnodeId vnode = new VnodeId(1);
+
+    Failure failure =
+        failureOf(new Request.FindLeader(vnode, Term.NONE, Collections.nCopies(1_000_000, vnode)));
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(failure.outcome()).isEqualTo(Outcome.REFUSED);
   }
 
   /** Sends a request with a small one right behind it, which must be answered. */
