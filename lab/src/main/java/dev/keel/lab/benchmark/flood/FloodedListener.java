@@ -5,24 +5,27 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.keel.protocol.wire.Frame;
 import java.nio.ByteBuffer;
 
-/** A broker's listeners, in the order of their ports, and the bytes that each protocol expects. */
+/** A broker's listeners, and the bytes that each protocol expects. */
 enum FloodedListener {
-  KEEL(12_000),
-  HTTP(2_600),
-  GRPC(1_300),
-  KAFKA(1_300);
+  KEEL(0, 12_000),
+  HTTP(1, 2_600),
+  GRPC(2, 1_300),
+  KAFKA(3, 1_300);
 
   private static final String KEEL_PREAMBLE = "KEEL\2\2";
 
   /** More than the listener takes when a process may open 20,000 files. */
   final int heldConnections;
 
-  FloodedListener(int heldConnections) {
+  private final int portOffset;
+
+  FloodedListener(int portOffset, int heldConnections) {
+    this.portOffset = portOffset;
     this.heldConnections = heldConnections;
   }
 
   int port(int brokerPort) {
-    return brokerPort + ordinal();
+    return brokerPort + portOffset;
   }
 
   /** A valid first message, after which the connection counts as a client's. */

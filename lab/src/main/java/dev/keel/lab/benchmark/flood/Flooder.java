@@ -2,6 +2,7 @@ package dev.keel.lab.benchmark.flood;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -36,7 +37,8 @@ public final class Flooder {
 
   private Flooder(FloodedListener listener, int brokerPort) {
     this.listener = listener;
-    this.target = new InetSocketAddress("127.0.0.1", listener.port(brokerPort));
+    this.target =
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), listener.port(brokerPort));
     while (noise.hasRemaining()) {
       noise.putLong(random.nextLong());
     }
@@ -66,7 +68,7 @@ public final class Flooder {
   }
 
   private void sendAndWait(FloodKind kind) {
-    try (SocketChannel socket = connect("127.0.0.1")) {
+    try (SocketChannel socket = connect(null)) {
       if (kind == FloodKind.OVERSIZED || random.nextBoolean()) {
         write(socket, ByteBuffer.wrap(listener.greeting()));
       }
@@ -115,7 +117,7 @@ public final class Flooder {
   }
 
   private SocketChannel open(FloodKind kind) throws IOException {
-    SocketChannel socket = connect(kind == FloodKind.SLOW ? "127.0.0.2" : "127.0.0.1");
+    SocketChannel socket = connect(kind == FloodKind.SLOW ? "127.0.0.2" : null);
     try {
       if (kind == FloodKind.SLOW) {
         write(socket, ByteBuffer.wrap(listener.greeting()));
@@ -130,11 +132,11 @@ public final class Flooder {
   }
 
   /** Closing resets it, or the ports would run out in TIME_WAIT. */
-  private SocketChannel connect(String from) throws IOException {
+  private SocketChannel connect(@Nullable String from) throws IOException {
     SocketChannel socket = SocketChannel.open();
     try {
       socket.setOption(StandardSocketOptions.SO_LINGER, 0);
-      if (!from.equals(target.getHostString())) {
+      if (from != null) {
         socket.bind(new InetSocketAddress(from, 0));
       }
       socket.connect(target);
