@@ -1,12 +1,16 @@
 package dev.keel.kafka;
 
 import dev.keel.client.internal.InternalClient;
+import dev.keel.common.Bytes;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.lab.fuzz.FuzzInput;
 import dev.keel.lab.fuzz.FuzzedCluster;
 import dev.keel.lab.fuzz.Fuzzer;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.runtime.access.Authenticator;
+import dev.keel.runtime.access.Principal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -36,9 +40,10 @@ public final class KafkaFuzzer implements Fuzzer {
   private static final int ATTRIBUTES_AT = 21;
   private static final Address LISTENER = new Address("broker-0", 9092);
 
-  private static final Authenticator WITH_TOKENS = new Authenticator(AccessSecret.generate());
+  private static final Authenticator WITH_TOKENS =
+      new Authenticator(new AccessSecret(0, Bytes.wrap(new byte[32])));
 
-private FuzzedCluster target = new FuzzedCluster();
+  private FuzzedCluster target = new FuzzedCluster();
 
   @Override
   public void run(FuzzInput input) {
@@ -55,20 +60,26 @@ private FuzzedCluster target = new FuzzedCluster();
         new ProduceResponder(client, ClusterMap.DEFAULT_MAX_RECORD_BYTES, metadata, budget);
     var exchange = new KafkaExchange(budget);
     var sasl = new SaslSession(input.oneIn(8) ? WITH_TOKENS : Authenticator.disabled(), "fuzzer");
-CompletableFuture<?> response;
     if (input.oneIn(2)) {
-      response = produces.produce(requestWith(batchOf(input)), Authenticator.disabled().authenticate(null, "fuzzer"), exchange);
+      Principal anyone = Authenticator.disabled().authenticate(null, "fuzzer");
+      target.cluster().await(produces.produce(requestWith(batchOf(input)), anyone, exchange));
     } else {
+      dispatchAll(new KafkaRequestDispatcher(sasl, metadata, produces), input, exchange);
+    }
+    produces.close();
+  }
+
+  private void dispatchAll(
+      KafkaRequestDispatcher requests, FuzzInput input, KafkaExchange exchange) {
+    while (input.hasMore()) {
+      CompletableFuture<?> response;
       try {
-        response =
-            new KafkaRequestDispatcher(metadata, produces)
-                .dispatch(ByteBuffer.wrap(input.rest()), exchange);
+        response = requests.dispatch(ByteBuffer.wrap(input.bytes(input.below(256))), exchange);
       } catch (RuntimeException malformed) {
         return;
       }
+      target.cluster().runUntil(response::isDone);
     }
-    target.cluster().runUntil(response::isDone);
-    produces.close();
   }
 
   private static ProduceRequestData requestWith(MemoryRecords batch) {

@@ -6,6 +6,7 @@ import dev.keel.gateway.api.HttpApi;
 import dev.keel.lab.fuzz.FuzzInput;
 import dev.keel.lab.fuzz.FuzzedCluster;
 import dev.keel.lab.fuzz.Fuzzer;
+import dev.keel.runtime.access.Authenticator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -27,8 +28,9 @@ public final class HttpFuzzer implements Fuzzer {
   private static final String MEMBERS = "POST /v1/groups/billing/members";
 
   private final Map<String, String> answered = new HashMap<>();
-  private final HttpAuthorizer authorizer = new HttpAuthorizer(Authenticator.disabled(), CROSS, "fuzzer");
-private FuzzedCluster target;
+  private final HttpAuthorizer authorizer =
+      new HttpAuthorizer(Authenticator.disabled(), new CrossSiteCheck("a"), "fuzzer");
+  private FuzzedCluster target;
   private HttpRouter router;
 
   public HttpFuzzer() {
@@ -47,7 +49,8 @@ private FuzzedCluster target;
     target = new FuzzedCluster();
     router =
         new HttpRouter(
-            HttpApi.routes(target.cluster().client(), () -> false, Optional::empty, Runnable::run), authorizer);
+            HttpApi.routes(target.cluster().client(), () -> false, Optional::empty, Runnable::run),
+            authorizer);
     send(MEMBERS + " HTTP/1.1\n\n{\"topics\": [\"arrivals\"]}");
     send(
         MEMBERS
@@ -70,7 +73,8 @@ private FuzzedCluster target;
     }
     var channel =
         new EmbeddedChannel(
-            new HttpServerCodec(), new RequestAssembler(1 << 20, new MemoryBudget(1 << 20), authorizer));
+            new HttpServerCodec(),
+            new RequestAssembler(1 << 20, new MemoryBudget(1 << 20), authorizer));
     channel.writeInbound(Unpooled.wrappedBuffer(text.getBytes(ISO_8859_1)));
     for (Object request : channel.inboundMessages()) {
       if (request instanceof IncomingRequest.Whole whole) {

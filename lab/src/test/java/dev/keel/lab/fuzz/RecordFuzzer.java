@@ -7,6 +7,7 @@ import dev.keel.client.Start;
 import dev.keel.common.Bytes;
 import dev.keel.common.KeelException;
 import dev.keel.common.NewRecord;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
@@ -18,7 +19,10 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.zip.CRC32C;
 
-/** Packed records, their zstd form, and the text that applications pass back: cursors and ids. */
+/**
+ * Packed records, their zstd form, and the text that applications pass back: cursors, ids and
+ * access tokens.
+ */
 final class RecordFuzzer implements Fuzzer {
   private final ValueGenerator values = new ValueGenerator();
 
@@ -29,7 +33,7 @@ final class RecordFuzzer implements Fuzzer {
   @Override
   public void run(FuzzInput input) {
     try {
-      switch (input.below(6)) {
+      switch (input.below(7)) {
         case 0 -> scan(BatchFlags.packed(input.below(3), Bytes.wrap(input.rest())));
         case 1 -> scan(BatchFlags.packed(BatchFlags.ZSTD, patchedZstd(input)));
         case 2 -> use(DecodedCursor.parse(withChecksum(input.rest())));
@@ -38,6 +42,7 @@ final class RecordFuzzer implements Fuzzer {
                 .generate(DecodedCursor.class, input)
                 .ifPresent(cursor -> use(DecodedCursor.parse(cursor.toString())));
         case 4 -> Start.parse(new String(input.rest(), UTF_8));
+        case 6 -> AccessSecret.parse(new String(input.rest(), UTF_8));
         default -> parseId(new String(input.rest(), UTF_8));
       }
     } catch (KeelException refused) {
