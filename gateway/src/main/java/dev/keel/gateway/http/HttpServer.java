@@ -93,7 +93,7 @@ public final class HttpServer {
             authenticator, crossSite, BearerTokens.originOf("HTTP", channel.remoteAddress()));
     var router = new HttpRouter(routes, authorizer);
     var heads = new HeadBudget(headBudget);
-var decoding =
+    var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_URL_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES);
@@ -102,7 +102,8 @@ var decoding =
         .addLast(
             heads.beforeDecoder(),
             new HttpServerCodec(decoding, MAX_PIPELINED),
-            heads.afterDecoder(), new RequestAssembler(limits.bodyBytes(), memoryBudget, authorizer),
+            heads.afterDecoder(),
+            new RequestAssembler(limits.bodyBytes(), memoryBudget, authorizer),
             new HttpConnection(channel, router, limits, memoryBudget, requestPermits));
   }
 

@@ -87,7 +87,11 @@ enum ArchitectureRule {
 
   private static DescribedPredicate<JavaClass> edge() {
     return resideInAnyPackage(
-            "dev.keel.runtime.real..", "dev.keel.gateway..", "dev.keel.cli..", "dev.keel.lab..")
+            "dev.keel.runtime.real..",
+            "dev.keel.gateway..",
+            "dev.keel.kafka..",
+            "dev.keel.cli..",
+            "dev.keel.lab..")
         .or(
             describe(
                 "InternalClient",

@@ -17,6 +17,8 @@ import java.util.zip.CRC32C;
  * it.
  */
 public final class ChunkReader {
+  private static final int LARGE_BYTES = 16 << 20;
+
   private ChunkReader() {}
 
   /** The contents of the chunk at that place in {@code bytes}, if a whole one is there. */
@@ -90,9 +92,15 @@ public final class ChunkReader {
     return bytes;
   }
 
-  /** An extent comes from another chunk, and is compared with the file before it is allocated. */
+  /**
+   * An extent comes from another chunk. A large one is compared with the file before it is
+   * allocated.
+   */
   private static ByteBuffer readExtent(DiskFile file, String name, long offset, int length) {
-    if (offset < 0 || length < 0 || offset > file.size() - length) {
+    if (offset < 0
+        || length < 0
+        || offset + length < 0
+        || (length > LARGE_BYTES && offset + length > file.size())) {
       throw new DamageException(name, "is damaged at byte " + offset);
     }
     return readUnchecked(file, name, offset, ByteBuffer.allocate(length));

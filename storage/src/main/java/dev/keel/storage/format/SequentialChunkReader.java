@@ -51,7 +51,7 @@ public final class SequentialChunkReader {
     return length <= buffer.capacity()
         && !covers(offset, length)
         && offset >= 0
-        && offset < file.size();
+        && offset + buffer.capacity() >= 0;
   }
 
   private boolean covers(long offset, int chunkBytes) {
