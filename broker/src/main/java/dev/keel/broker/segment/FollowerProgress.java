@@ -1,6 +1,7 @@
 package dev.keel.broker.segment;
 
 import dev.keel.protocol.cluster.DiskId;
+import org.jspecify.annotations.Nullable;
 
 /** A writer's record of how far one follower has replicated, like Raft's next and match indexes. */
 final class FollowerProgress {
@@ -23,7 +24,7 @@ final class FollowerProgress {
     this.flushed = sent;
   }
 
-  boolean isOn(DiskId disk) {
+  boolean isOn(@Nullable DiskId disk) {
     return replicator.disk().equals(disk);
   }
 }

@@ -30,8 +30,11 @@ public interface SegmentTail {
    */
   long announced();
 
-  /** The position after the last record that every follower flushed while it was not fenced. */
-  long onAllFollowers();
+  /**
+   * The position after the last record that every follower flushed while it was not fenced, save
+   * one that the vnode has recorded as excluded.
+   */
+  long onInSyncFollowers();
 
   /** Whether {@link #committed} will never rise again. */
   boolean isClosed();

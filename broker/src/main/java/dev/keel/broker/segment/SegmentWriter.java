@@ -53,6 +53,7 @@ final class SegmentWriter implements SegmentTail {
   private final ProducerDeduplicator deduplicator;
   private final LoadMeter meter = new LoadMeter();
   private final FollowerQuorum quorum;
+  private final FollowerExcluder excluder;
   private final Deque<PendingAck> pendingAcks = new ArrayDeque<>(2);
   private final Deque<Batch> unannounced = new ArrayDeque<>(2);
   private final TailListeners tailListeners = new TailListeners();
@@ -90,6 +91,7 @@ final class SegmentWriter implements SegmentTail {
     this.announced = end;
     this.lastTimestampMillis = open.notBeforeMillis();
     this.quorum = new FollowerQuorum(this, owner, context.peers(), segment.placement());
+    this.excluder = new FollowerExcluder(context.router(), this);
   }
 
   Segment segment() {
@@ -195,7 +197,7 @@ final class SegmentWriter implements SegmentTail {
   }
 
   boolean hasUnavailableFollower() {
-    return !quorum.allAcceptAppends();
+    return !quorum.allAcceptAppendsBut(null);
   }
 
   boolean isMajorityUnreachable() {
@@ -230,17 +232,27 @@ final class SegmentWriter implements SegmentTail {
     if (stopping && pendingAcks.isEmpty()) {
       close();
     }
-    // A permit covers only what every follower has, and waiting for the slower follower is quicker
-    // than asking the gate.
     if (committed > before) {
       long now = context.loop().nanoTime();
       owner.announcementTimer().noteCommitTime(now - awaitingCommitNanos);
       awaitingCommitNanos = now;
     }
-    boolean awaitsAll = !closed && !tailListeners.isEmpty() && quorum.allAcceptAppends();
-    announce(awaitsAll ? Math.min(committed, quorum.flushedOnAll()) : committed);
-    if (committed > Math.max(before, announced)) {
-      owner.announcementTimer().add(this, committed);
+    if (closed || (tailListeners.isEmpty() && excluder.requested() == null)) {
+      announce(committed);
+    } else {
+      announceUnderPermits(committed > before);
+    }
+  }
+
+  /** Waiting for the slower follower, or for a down one's exclusion, is cheaper than the gate. */
+  private void announceUnderPermits(boolean committedMore) {
+    excluder.exclude(quorum.outOfSync(excluder.requested()));
+    if (!excluder.isAwaited()) {
+      boolean awaitsAll = quorum.allAcceptAppendsBut(excluder.excluded());
+      announce(awaitsAll ? Math.min(committed, onInSyncFollowers()) : committed);
+      if (committed > announced && committedMore) {
+        owner.announcementTimer().add(this, committed);
+      }
     }
   }
 
@@ -394,8 +406,8 @@ final class SegmentWriter implements SegmentTail {
   }
 
   @Override
-  public long onAllFollowers() {
-    return quorum.flushedOnAll();
+  public long onInSyncFollowers() {
+    return quorum.flushedOnAllBut(excluder.excluded());
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFencing {
   private final ConnectionPool replicas;
   private final Segment segment;
-  private final Runnable onFence;
+  private final Consumer<DiskId> onFence;
   private final Callback<CopySummary> done;
   private final Map<DiskId, CopySummary> replies = new LinkedHashMap<>();
   private Map.@Nullable Entry<DiskId, CopySummary> longest;
@@ -35,7 +36,10 @@ final class SegmentFencing {
 
   /** {@code onFence} runs for each replica that has flushed its fence. */
   SegmentFencing(
-      ConnectionPool replicas, Segment segment, Runnable onFence, Callback<CopySummary> done) {
+      ConnectionPool replicas,
+      Segment segment,
+      Consumer<DiskId> onFence,
+      Callback<CopySummary> done) {
     this.replicas = replicas;
     this.segment = segment;
     this.onFence = onFence;
@@ -52,7 +56,7 @@ final class SegmentFencing {
   }
 
   private void onFenced(DiskId replica, CopySummary summary) {
-    onFence.run();
+    onFence.accept(replica);
     replies.put(replica, summary);
     if (longest != null) {
       fillToEnd(

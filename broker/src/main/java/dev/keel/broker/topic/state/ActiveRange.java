@@ -3,6 +3,7 @@ package dev.keel.broker.topic.state;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
+import dev.keel.protocol.segment.FollowerExclusion;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     fall. A writer ignores one that is far in the future
  * @param formerFollowers dropped followers, which may hold part of the segment and never follow it
  *     again
+ * @param exclusion the follower that permits do without; it is final once the seal has begun
  * @param sealing set once a leader has begun the seal; every later leader must finish it
  * @param reviving set once an operator has allowed the seal to end without a majority
  */
@@ -29,6 +31,7 @@ public record ActiveRange(
     ProducerTable producers,
     long notBeforeMillis,
     List<DiskId> formerFollowers,
+    FollowerExclusion exclusion,
     @Nullable SealPlan sealing,
     boolean reviving)
     implements ReplicatedSegment {
@@ -59,6 +62,11 @@ public record ActiveRange(
     return placement().replicas().stream().filter(map::isServing).toList();
   }
 
+  /** Whether a fence at one of these replicas would revoke the segment's permits. */
+  public boolean canRevokePermitsAt(List<DiskId> replicas) {
+    return !replicas.stream().allMatch(exclusion::excludes);
+  }
+
   /** Whether too few of its replicas are left to commit a record or to seal the segment. */
   public boolean isOffline(ClusterMap map) {
     return survivors(map).size() < placement().majority();
@@ -66,12 +74,38 @@ public record ActiveRange(
 
   ActiveRange sealedBy(SealPlan plan) {
     return new ActiveRange(
-        segment, layoutVersion, producers, notBeforeMillis, formerFollowers, plan, reviving);
+        segment,
+        layoutVersion,
+        producers,
+        notBeforeMillis,
+        formerFollowers,
+        exclusion,
+        plan,
+        reviving);
   }
 
   ActiveRange revived() {
     return new ActiveRange(
-        segment, layoutVersion, producers, notBeforeMillis, formerFollowers, sealing, true);
+        segment,
+        layoutVersion,
+        producers,
+        notBeforeMillis,
+        formerFollowers,
+        exclusion,
+        sealing,
+        true);
+  }
+
+  ActiveRange with(FollowerExclusion changed) {
+    return new ActiveRange(
+        segment,
+        layoutVersion,
+        producers,
+        notBeforeMillis,
+        formerFollowers,
+        changed,
+        sealing,
+        reviving);
   }
 
   ActiveRange replacing(DiskId out, DiskId in) {
@@ -81,6 +115,7 @@ public record ActiveRange(
         producers,
         notBeforeMillis,
         Stream.concat(formerFollowers.stream(), Stream.of(out)).toList(),
+        exclusion,
         null,
         false);
   }

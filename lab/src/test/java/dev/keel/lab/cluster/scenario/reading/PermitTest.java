@@ -5,24 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.keel.client.Start;
 import dev.keel.client.internal.group.FetchRequest;
-import dev.keel.client.internal.group.GroupCalls;
 import dev.keel.common.Bytes;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimBroker;
-import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.OpenStream;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
-import dev.keel.lab.cluster.scenario.fixture.ResponseWatcher;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.LeaderHint;
 import dev.keel.protocol.cluster.Term;
 import dev.keel.protocol.cluster.VnodeId;
-import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.group.FencingToken;
-import dev.keel.protocol.group.GroupName;
-import dev.keel.protocol.group.MemberRef;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.DataRequest;
 import dev.keel.protocol.wire.Frame;
@@ -32,54 +25,23 @@ import dev.keel.protocol.wire.TopicRequest;
 import dev.keel.protocol.wire.VnodeRequest;
 import dev.keel.protocol.wire.VnodeRequest.ConfirmFetches;
 import dev.keel.simulator.Transmission;
-import dev.keel.simulator.World;
-import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * One story for each rule that lets a writer deliver without asking. The writer, its followers, the
- * topic's leader and the coordinator are five brokers, so that a fault can be aimed at one of them.
- */
+/** One story for each rule that lets a writer deliver without asking. */
 @SuppressWarnings("FutureReturnValueIgnored") // A held answer is a future of a future.
-class PermitTest {
-  private static final int WIDE = 1 << 20;
-
-  /** Too short for a link to be suspected. */
-  private static final Duration A_WHILE = Duration.ofMillis(400);
-
+class PermitTest extends PermitFixture {
   /** The ways in which a client can come to know of a token. */
   enum Sight {
     JOIN,
     SYNC,
     DESCRIBE,
     GUESSED_COMMIT
-  }
-
-  private final SimCluster cluster = new SimCluster(new World(3), 7, 8, StorageSettings.DEFAULT);
-  private final String topic = firstName("arrivals", this::isLedFromElsewhere);
-  private final Segment segment = cluster.describe(topic).ranges().getFirst();
-  private final SimBroker writer = cluster.writerOf(topic);
-  private final String group = firstName("billing", this::isCoordinatedFromElsewhere);
-  private final GroupCalls calls = cluster.client().groupCalls();
-  private final ResponseWatcher answers = new ResponseWatcher(cluster);
-  private final RawClient probe = new RawClient(cluster);
-  private final MemberRef holder = seatOf(join());
-  private final MemberRef idler = seatOf(join());
-  private final FencingToken token = cluster.await(calls.heartbeat(holder)).token();
-  private SimBroker coordinator = cluster.coordinatorOf(group);
-
-  @BeforeEach
-  void haveTheWriterOpenItsSegment() {
-    cluster.read(topic, Start.EARLIEST);
   }
 
   @Test
@@ -368,31 +330,6 @@ class PermitTest {
     assertIsFenced(stream);
   }
 
-  /** Leaves the topic's leader and the coordinator only this one of the segment's followers. */
-  private void cutOffAllBut(int reachable) {
-    List<SimBroker> followers = keepersOf(segment).subList(1, 3);
-    cluster
-        .world()
-        .partition(
-            List.of(writer.machine(), followers.get(1 - reachable).machine()),
-            List.of(
-                followers.get(reachable).machine(),
-                cluster.leaderFor(topic).machine(),
-                coordinator.machine()));
-  }
-
-  private OpenStream streamWithPermit() {
-    var stream = new OpenStream(cluster, segment, holder, token, WIDE);
-    assertThat(stream.awaitServed()).isTrue();
-    return stream;
-  }
-
-  /** The record is acknowledged by the stream's own writer, so it is the gate that stops it. */
-  private void assertIsFenced(OpenStream stream) {
-    cluster.await(probe.produce(segment, 0, 1, "late"));
-    assertThat(stream.awaitValue("late")).isEmpty();
-  }
-
   /** Changes the generation without anyone being shown it, and guesses the token. */
   private FencingToken newGeneration() {
     cluster.await(calls.leave(idler));
@@ -448,49 +385,8 @@ class PermitTest {
     assertThat(seen.isAfter(token)).isTrue();
   }
 
-  private Assignment join() {
-    return cluster.await(calls.join(group, List.of(topic), Start.EARLIEST));
-  }
-
   private void joinForAnotherTopic() {
     cluster.createTopic("departures");
     cluster.await(calls.join(group, List.of("departures"), Start.EARLIEST));
-  }
-
-  private MemberRef seatOf(Assignment joined) {
-    return new MemberRef(new GroupName(group), joined.member());
-  }
-
-  private boolean isLedFromElsewhere(String name) {
-    Segment first = cluster.createTopic(name).ranges().getFirst();
-    return !keepersOf(first).contains(cluster.leaderFor(name)) && outlivesTwoOf(first, name);
-  }
-
-  private boolean isCoordinatedFromElsewhere(String name) {
-    SimBroker coordinator = cluster.coordinatorOf(name);
-    return !keepersOf(segment).contains(coordinator)
-        && !coordinator.equals(cluster.leaderFor(topic))
-        && outlivesTwoOf(segment, name);
-  }
-
-  /** Whether the vnode of a name keeps its majority without any two of the segment's replicas. */
-  private boolean outlivesTwoOf(Segment kept, String name) {
-    ClusterMap map = cluster.await(cluster.admin().view()).map();
-    return map.replicasOf(map.ring().ownerOf(name)).stream()
-            .filter(kept.placement().replicas()::contains)
-            .count()
-        < 2;
-  }
-
-  private List<SimBroker> keepersOf(Segment kept) {
-    return kept.placement().replicas().stream().map(cluster::withDisk).toList();
-  }
-
-  private static String firstName(String stem, Predicate<String> test) {
-    return IntStream.range(0, 100)
-        .mapToObj(i -> stem + "-" + i)
-        .filter(test)
-        .findFirst()
-        .orElseThrow();
   }
 }
