@@ -204,6 +204,8 @@ public final class MinorityDetector {
   }
 
   private void foundTooFew(List<Broker> silent, boolean decisive) {
+    // Brokers return in blocks, which pings in the roster's order could take long to reach.
+    Collections.shuffle(silent, loop.random());
     missing.clear();
     missing.addAll(silent);
     if (decisive) {
