@@ -1,12 +1,14 @@
 package dev.keel.broker.liveness;
 
 import dev.keel.broker.liveness.gossip.GossipMessenger;
+import dev.keel.broker.liveness.gossip.GossipNeighbours;
 import dev.keel.protocol.cluster.Broker;
 import dev.keel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 
@@ -41,6 +43,7 @@ public final class MajoritySampler {
   private final Deque<Long> roundNanos;
 
   private long nextSampleNanos;
+  private boolean lastSampleFailed;
 
   public MajoritySampler(
       Loop loop,
@@ -78,7 +81,15 @@ public final class MajoritySampler {
 
   private void pingSample(long sentNanos) {
     List<Broker> others = new ArrayList<>(rosterPeers.others());
-    Collections.shuffle(others, loop.random());
+    if (lastSampleFailed) {
+      Collections.shuffle(others, loop.random());
+    } else {
+      // The gossip neighbours are a random sample too, and need no dials from a broker in trouble.
+      others.sort(
+          Comparator.comparingLong(
+              peer -> GossipNeighbours.distance(rosterPeers.self(), peer.disk())));
+    }
+    lastSampleFailed = true;
     int size = Math.min(SAMPLE_SIZE, others.size());
     int wanted = Math.ceilDiv(size * rosterPeers.othersForHalf(), others.size());
     List<Broker> answered = new ArrayList<>();
@@ -95,6 +106,7 @@ public final class MajoritySampler {
   }
 
   private void renew(long sentNanos) {
+    lastSampleFailed = false;
     proof.extendTo(sentNanos + VALID_NANOS);
     nextSampleNanos = sentNanos + RENEWAL_NANOS;
   }

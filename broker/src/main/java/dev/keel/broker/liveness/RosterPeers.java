@@ -7,6 +7,7 @@ import dev.keel.protocol.cluster.Broker;
 import dev.keel.protocol.cluster.BrokerId;
 import dev.keel.protocol.cluster.ClusterId;
 import dev.keel.protocol.cluster.ClusterMap;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.MemberState;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,10 @@ public final class RosterPeers {
   /** Each where it is most likely to be found. There are none until there is a cluster. */
   public List<Broker> others() {
     return roster().stream().filter(entry -> !isSelf(entry)).map(this::whereabouts).toList();
+  }
+
+  DiskId self() {
+    return members.self().broker().disk();
   }
 
   /** How many of the others gossip holds to be alive. */

@@ -13,7 +13,7 @@ import java.util.List;
  * the nearest that are up. So they are a random sample, are mostly mutual, and change only one at a
  * time as brokers come and go. News crosses such a graph in a logarithmic number of hops.
  */
-final class GossipNeighbours {
+public final class GossipNeighbours {
   /** Up to thirteen brokers, it is everybody. */
   static final int COUNT = 12;
 
@@ -34,7 +34,7 @@ final class GossipNeighbours {
         < COUNT;
   }
 
-  private static long distance(DiskId one, DiskId other) {
+  public static long distance(DiskId one, DiskId other) {
     // Disk ids are random, so their product is too, and it is the same from either end.
     return (one.value() | 1) * (other.value() | 1);
   }
