@@ -11,7 +11,7 @@ import java.util.List;
  */
 final class AnnouncementTimer {
   private static final long SHORTEST_PERIOD_NANOS = Duration.ofMillis(10).toNanos();
-  private static final long LONGEST_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long LONGEST_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int PERIOD_IN_COMMIT_TIMES = 3;
   private static final int COMMITS_AVERAGED = 32;
 

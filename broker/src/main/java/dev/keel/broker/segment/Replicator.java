@@ -25,6 +25,12 @@ final class Replicator {
   private static final int BATCH_OVERHEAD_BYTES = 64;
   private static final long LIVE_WINDOW_BYTES = 32 << 20;
 
+  /** Batches wait beyond this, so the slower the network, the fewer packets it is given. */
+  private static final int MAX_SMALL_MESSAGES_IN_FLIGHT = 3;
+
+  /** A larger message needs several packets anyway, so it gains little by waiting. */
+  private static final int SMALL_MESSAGE_BYTES = 8 << 10;
+
   /** Small, so that live batches never queue long behind old ones. */
   private static final long CATCH_UP_WINDOW_BYTES = 2 << 20;
 
@@ -39,6 +45,7 @@ final class Replicator {
   private List<Replicate.Append> appends = new ArrayList<>();
   private int unsentBytes;
   private long inFlightBytes;
+  private int inFlightMessages;
   private boolean reading;
   private boolean paused;
   private boolean full;
@@ -46,7 +53,7 @@ final class Replicator {
   Replicator(DataContext context, DiskId disk) {
     this.context = context;
     this.disk = disk;
-    this.sending = new Deferred(context.loop(), this::send);
+    this.sending = new Deferred(context.loop(), this::sendIfFewInFlight);
     this.catchingUp = new Deferred(context.loop(), this::catchUp);
   }
 
@@ -104,6 +111,12 @@ final class Replicator {
     }
   }
 
+  private void sendIfFewInFlight() {
+    if (inFlightMessages < MAX_SMALL_MESSAGES_IN_FLIGHT || unsentBytes >= SMALL_MESSAGE_BYTES) {
+      send();
+    }
+  }
+
   private void send() {
     if (appends.isEmpty()) {
       return;
@@ -115,6 +128,7 @@ final class Replicator {
     appends = new ArrayList<>();
     unsentBytes = 0;
     inFlightBytes += bytes;
+    inFlightMessages++;
     context
         .peers()
         .call(
@@ -122,6 +136,10 @@ final class Replicator {
             request,
             result -> {
               inFlightBytes -= bytes;
+              inFlightMessages--;
+              if (!appends.isEmpty()) {
+                sending.request();
+              }
               switch (result) {
                 case Result.Ok<Replicate.Rejections>(var rejections) ->
                     onReply(followers, request, rejections);
