@@ -70,6 +70,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Failure detection and failover
 
 - [One failure detector](failure-detector.md): the collapse at 400 brokers, and watchers in place of broadcasts.
+- [A congested network](congestion.md): a second collapse, and timeouts and batches that follow the round trip.
 - [Routes and suspicion](routes-and-suspicion.md): one route for each vnode, and suspicion by connection.
 - [How a waiting reader learns of a silent broker](waiting-readers.md): watchers against keep-alives and pings, at 12 and 400 brokers.
 - [Zones, load and drains](zones-load-and-drains.md): fixed copysets, writers that shed load, and removal of a running broker.

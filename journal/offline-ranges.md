@@ -40,8 +40,19 @@ Acknowledgments still need only a majority. With all three replicas lost there i
 
 A writer tells its streams of a record once both followers have it, or after 10 to 20 ms, and longer when both are slow (`AnnouncementTimer`), or at once if one is down or full. In the
 last two cases the batch is asked for. It was [timed later](cost-of-the-safety-fixes.md), together with other changes. [The second tuning](second-tuning.md) timed its two parts: waiting for all three replicas was no
-slower while all was well, on one shared disk; and asking for every batch added 8 ms to the median and a quarter to the cost, with a like stall. The second is now paid by the segments
-that a failed broker followed, until it returns or is replaced. In a cluster of three that is all of them.
+slower while all was well, on one shared disk; and asking for every batch added 8 ms to the median and a quarter to the cost, with a like stall. The second was paid by the segments
+that a failed broker followed, until it returned or was replaced.
+
+## Excluding a follower
+
+At 400 brokers with a zone down, confirming every batch [trebled the connections](failure-detector.md#what-is-still-slow). So a writer now has the vnode record that its permits do without a follower that is down or full (`FollowerExcluder`), as Kafka shrinks an ISR.
+
+- The vnode refuses the change once a seal has begun, so it knows for good whose fence counts.
+- The writer ignores a follower only after the vnode's ok, and stops before it asks for the next change. Each change has a version, so a late one loses.
+- Deliveries wait up to 1.5 s for the ok. Using the gate meanwhile would dial every coordinator at the worst moment.
+
+The price is one more case that waits for an operator: the writer and the in-sync follower are both lost, and the survivor was down when they last wrote.
+Excluding a follower that is only slow was not built. Every pause of a collector would cost two Raft entries for each segment, where the gate costs none.
 
 ## Reviving
 

@@ -92,6 +92,7 @@ final class ControlPlane implements RpcHandler {
     ConnectionPool replicas =
         new ConnectionPool(
             loop, network, Plane.DATA, self, watermarks, PeerDirectory.of(() -> view));
+    replicas.followTimeoutsOf(peers);
     RetryBudget retries = new RetryBudget(loop);
     PeerEventLog peerLog = new PeerEventLog(loop, self, peers, metrics.events());
     this.loop = loop;
@@ -106,6 +107,7 @@ final class ControlPlane implements RpcHandler {
             (to, group, message) -> peers.tell(to, new Notice.Raft(group, message)),
             disk -> view().isFit(disk),
             disk -> view().isSlow(disk),
+            peers::timeoutDoublings,
             metadata.minBytesBetweenSnapshots());
     this.router = new VnodeRouter(loop, peers, retries);
     this.watcher = new PeerWatcher(self, peers);

@@ -35,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +64,12 @@ public final class RaftHost {
       RaftTransport transport,
       Predicate<DiskId> isFit,
       Predicate<DiskId> isSlow,
+      IntSupplier timeoutDoublings,
       long minBytesBetweenSnapshots) {
     this.context =
         new RaftContext(
             control,
-            new PauseExcludingClock(control),
+            new PauseExcludingClock(control, timeoutDoublings),
             raftLogs,
             transport,
             isFit,

@@ -53,6 +53,7 @@ final class RaftMachine {
             (to, group, bytes) -> transport.send(disk, to, group, bytes),
             transport::isFit,
             transport::isSlow,
+            () -> 0,
             MetadataSettings.DEFAULT.minBytesBetweenSnapshots());
     process = new Running(loop, raftLogs, raft, new HashMap<>());
   }

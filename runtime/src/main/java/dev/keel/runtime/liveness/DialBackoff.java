@@ -3,7 +3,7 @@ package dev.keel.runtime.liveness;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
-/** When a connection that is down dials again: after twice as long each time, with jitter. */
+/** When a connection that is down dials again: after four times as long each time, with jitter. */
 public final class DialBackoff {
   /** A busy peer is slow to accept, and a second dial would only cost it a second handshake. */
   private static final Duration DIAL_TIMEOUT = Duration.ofSeconds(2);
@@ -28,13 +28,13 @@ public final class DialBackoff {
     dialledAt = now;
   }
 
-  public boolean hasTimedOut(long now) {
-    return now - dialledAt >= timeouts.ticksIn(DIAL_TIMEOUT);
+  public boolean hasTimedOut(long now, int doublings) {
+    return now - dialledAt >= (timeouts.ticksIn(DIAL_TIMEOUT) << Math.min(doublings, 1));
   }
 
   /** The time that a failed dial took counts towards the gap before the next. */
   public void failed(RandomGenerator random) {
-    long ceiling = Math.min(1L << Math.min(failures++, 16), timeouts.ticksIn(LONGEST_GAP));
+    long ceiling = Math.min(1L << (2 * Math.min(failures++, 8)), timeouts.ticksIn(LONGEST_GAP));
     dueAt = dialledAt + random.nextLong(ceiling / 2, ceiling + 1);
   }
 

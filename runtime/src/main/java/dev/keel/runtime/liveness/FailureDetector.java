@@ -10,8 +10,10 @@ import java.time.Duration;
  * A good report stands in for frequent pings. A bad one shortens the wait for the next ping's echo,
  * but never gives the peer up by itself.
  *
- * <p>A peer that answers soon after it was given up was only busy, and the reconnections made it
- * busier. So each such mistake doubles the timeouts, until the peer has been prompt for a while.
+ * <p>Giving up a peer that is only slow makes it slower, since its clients reconnect and its
+ * segments are sealed. So the timeouts double when an answer comes late, or soon after the peer was
+ * given up, until the peer has been prompt for a while. When many peers are slow, the timeouts of
+ * the whole pool double.
  */
 public final class FailureDetector {
   /** What the connection's users need to know of the peer just now. */
@@ -44,17 +46,19 @@ public final class FailureDetector {
   /** A server closes a connection that sends nothing for a minute, however much it receives. */
   private static final Duration LONGEST_SEND_GAP = Duration.ofSeconds(20);
 
-  private static final int MOST_DOUBLINGS = 2;
+  public static final int MOST_DOUBLINGS = 3;
+
   private static final Duration MISTAKEN_IF_BACK_WITHIN = Duration.ofSeconds(3);
 
-  /** Longer than the longest timeout, so that one slow answer carries a doubling on to the next. */
+  /** So a peer that fails after a late answer is given up within this time, at any doubling. */
   private static final Duration PROMPT_TO_UNDO_DOUBLINGS = Duration.ofSeconds(4);
 
   private static final long NEVER = Long.MAX_VALUE;
 
   private final ConnectionTimeouts timeouts;
   private Report report = Report.NONE;
-  private int doublings;
+  private int ownDoublings;
+  private int poolDoublings;
   private int silence;
 
   /** Whether anything was sent since the peer was last heard. */
@@ -73,17 +77,19 @@ public final class FailureDetector {
     this.timeouts = timeouts;
   }
 
-  public Action tick(Interest interest) {
+  /** {@code poolDoublings} is how often the slowness of other peers doubles the timeouts. */
+  public Action tick(Interest interest, int poolDoublings) {
     now++;
+    this.poolDoublings = poolDoublings;
     if (now >= doubledUntil) {
-      doublings = 0;
+      ownDoublings = 0;
     }
     if (owed
         || interest == Interest.WAITING
         || (interest == Interest.WATCHED && report != Report.RESPONSIVE)) {
       silence++;
     }
-    if (silence >= timeouts.giveUp() << doublings || isSuspectedForTooLong()) {
+    if (silence >= timeouts.giveUp() << doublings() || isSuspectedForTooLong()) {
       return Action.GIVE_UP;
     }
     return pingedAt == NEVER && isPingDue(interest) ? Action.PING : Action.NONE;
@@ -93,7 +99,7 @@ public final class FailureDetector {
   public Action reported(boolean responsive) {
     report = responsive ? Report.RESPONSIVE : Report.UNRESPONSIVE;
     reportedAt = now;
-    return !responsive && pingedAt == NEVER ? Action.PING : Action.NONE;
+    return !responsive && pingedAt == NEVER && doublings() == 0 ? Action.PING : Action.NONE;
   }
 
   public void watcherLost() {
@@ -105,6 +111,12 @@ public final class FailureDetector {
     sentAt = now;
   }
 
+  /** A new socket has been dialled. The silence of earlier ones says nothing of its delay. */
+  public void redialled() {
+    silence = 0;
+    pinged();
+  }
+
   /** A ping has been sent, or the greeting that opens a connection. */
   public void pinged() {
     sent();
@@ -114,7 +126,11 @@ public final class FailureDetector {
   /** Bytes have come from the peer, which outweighs a bad report. */
   public void heard() {
     if (silence > timeouts.ping() + 1) {
-      doubledUntil = now + timeouts.ticksIn(PROMPT_TO_UNDO_DOUBLINGS);
+      int needed = 1;
+      while ((timeouts.giveUp() << needed) < 2 * silence) {
+        needed++;
+      }
+      doubleTo(needed);
     }
     if (report == Report.UNRESPONSIVE) {
       report = Report.NONE;
@@ -132,10 +148,23 @@ public final class FailureDetector {
 
   public void connected() {
     if (now < mistakenUntil) {
-      doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
-      doubledUntil = now + timeouts.ticksIn(PROMPT_TO_UNDO_DOUBLINGS);
+      doubleTo(ownDoublings + 1);
     }
     mistakenUntil = 0;
+  }
+
+  /** How often this peer's own late answers have doubled the timeouts. */
+  public int ownDoublings() {
+    return ownDoublings;
+  }
+
+  public int doublings() {
+    return Math.max(ownDoublings, poolDoublings);
+  }
+
+  /** Whether the peer has been heard so lately that it would count as slow if it had been. */
+  public boolean wasHeardLately() {
+    return heardAt > 0 && now - heardAt < timeouts.ticksIn(PROMPT_TO_UNDO_DOUBLINGS);
   }
 
   /** Whether the silence is long enough to ping. */
@@ -145,12 +174,17 @@ public final class FailureDetector {
 
   /** Whether the silence is long enough for a watcher to report. */
   public boolean isLate() {
-    return silence >= timeouts.late() << doublings;
+    return silence >= timeouts.late() << doublings();
+  }
+
+  private void doubleTo(int needed) {
+    ownDoublings = Math.clamp(needed, ownDoublings, MOST_DOUBLINGS);
+    doubledUntil = now + timeouts.ticksIn(PROMPT_TO_UNDO_DOUBLINGS);
   }
 
   private boolean isSuspectedForTooLong() {
     return report == Report.UNRESPONSIVE
-        && doublings == 0
+        && doublings() == 0
         && pingedAt != NEVER
         && now - Math.max(pingedAt, reportedAt) >= timeouts.giveUpSuspected();
   }

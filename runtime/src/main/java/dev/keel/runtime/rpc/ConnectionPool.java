@@ -11,6 +11,7 @@ import dev.keel.runtime.Network;
 import dev.keel.runtime.Plane;
 import dev.keel.runtime.Timer;
 import dev.keel.runtime.liveness.ConnectionTimeouts;
+import dev.keel.runtime.liveness.PoolSlowness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionPool {
   /** However many peers are down, a pool dials again at a bounded rate. */
   private static final int REDIALS_PER_TICK = 4;
+
+  /** A larger pool would have each report on a broker sent to every other. */
+  private static final int MOST_TO_SUBSCRIBE_FOR_ALL = 24;
 
   /** Hears of the brokers that were called by their disks. */
   public interface Listener {
@@ -98,7 +102,15 @@ public final class ConnectionPool {
         self == null ? ConnectionTimeouts.CLIENT : ConnectionTimeouts.BROKER;
     this.shared =
         new PeerConnection.Shared(
-            loop, network, plane, self, secret, watermarks, timeouts, listeners);
+            loop,
+            network,
+            plane,
+            self,
+            secret,
+            watermarks,
+            timeouts,
+            new PoolSlowness(),
+            listeners);
     this.directory = directory;
     listen(
         new Listener() {
@@ -175,6 +187,19 @@ public final class ConnectionPool {
     return connection != null && connection.isDown();
   }
 
+  /** How often the timeouts are doubled just now, because many peers answer late. */
+  public int timeoutDoublings() {
+    return shared.slowness().doublings();
+  }
+
+  /**
+   * For a pool that is mostly idle: its timeouts double with those of a busier one on the same
+   * loop.
+   */
+  public void followTimeoutsOf(ConnectionPool busier) {
+    shared.slowness().follow(busier.shared.slowness());
+  }
+
   /** Whether the connection was last lost through silence, and not because its socket closed. */
   public boolean wentSilent(DiskId peer) {
     return connection(peer).wentSilent();
@@ -218,6 +243,11 @@ public final class ConnectionPool {
   /** Only a broker may have another pass its requests on. */
   boolean mayRelayThrough(DiskId peer) {
     return shared.self() != null && !shared.self().equals(peer);
+  }
+
+  /** Whether even a connection that needs no reports just now should subscribe to them. */
+  boolean subscribesForAll() {
+    return all.size() <= MOST_TO_SUBSCRIBE_FOR_ALL;
   }
 
   /** Watchers are dialled one at a time, so the slower the cluster, the fewer. */
@@ -271,6 +301,7 @@ public final class ConnectionPool {
         entry.subscription().tick();
       }
     }
+    shared.slowness().endCount();
     if (anyClosed) {
       all.removeIf(entry -> entry.connection().isClosed());
     }

@@ -25,6 +25,7 @@ import dev.keel.runtime.liveness.DialBackoff;
 import dev.keel.runtime.liveness.FailureDetector;
 import dev.keel.runtime.liveness.FailureDetector.Action;
 import dev.keel.runtime.liveness.FailureDetector.Interest;
+import dev.keel.runtime.liveness.PoolSlowness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,7 @@ final class PeerConnection implements Connection.Handler {
       @Nullable AccessSecret secret,
       WatermarkExchange watermarks,
       ConnectionTimeouts timeouts,
+      PoolSlowness slowness,
       List<ConnectionPool.Listener> listeners) {}
 
   private enum State {
@@ -154,9 +156,11 @@ final class PeerConnection implements Connection.Handler {
    */
   boolean needsWatcher() {
     // A connection that was made only for reports needs none, or each slow dial would cause the
+
     // next.
     boolean awaited = watches > 0 || !calls.isEmpty();
     return state != State.DOWN
+        && detector.doublings() == 0
         && ((awaited && detector.isSlow()) || (reliesOnWatcher() && isEstablished()));
   }
 
@@ -175,6 +179,9 @@ final class PeerConnection implements Connection.Handler {
   void addWatches(int change) {
     watches += change;
     usedAt = now;
+    if (change > 0 && state == State.DOWN) {
+      backoff.hurry();
+    }
   }
 
   /** Holds it open, and checks it now and then, for as long as this is called at every tick. */
@@ -189,12 +196,13 @@ final class PeerConnection implements Connection.Handler {
       usedAt = now;
     }
     calls.expire(now, this);
-    Action action = detector.tick(interest());
+    Action action = detector.tick(interest(), shared.slowness().doublings());
+    shared.slowness().count(detector);
     if (watches == 0 && now - usedAt > shared.timeouts().ticksIn(idleLimit())) {
       close();
     } else if (state != State.DOWN) {
       act(action);
-    } else if (socket != null && backoff.hasTimedOut(now)) {
+    } else if (socket != null && backoff.hasTimedOut(now, detector.doublings())) {
       fail();
     }
     if (state == State.UP && reportedLate != detector.isLate()) {
@@ -224,10 +232,12 @@ final class PeerConnection implements Connection.Handler {
         .ifPresent(
             found -> socket = shared.network().connect(shared.loop(), found, shared.plane(), this));
     send(new Frame.Hello(shared.self(), peer, VersionRange.PROTOCOL, shared.secret()));
-    if (state == State.DOWN && socket == null) {
+    if (state != State.DOWN) {
+      detector.pinged();
+    } else if (socket == null) {
       backoff.failed(shared.loop().random());
     } else {
-      detector.pinged();
+      detector.redialled();
     }
   }
 
@@ -315,7 +325,10 @@ final class PeerConnection implements Connection.Handler {
       return Interest.WAITING;
     }
     if (watches > 0) {
-      return Interest.WATCHED;
+      // Thousands of clients without a watcher would otherwise ping most when the network is
+
+      // slowest.
+      return shared.slowness().doublings() == 0 ? Interest.WATCHED : Interest.KEEP_ALIVE;
     }
     return keptAliveAt >= now - 2 ? Interest.KEEP_ALIVE : Interest.NONE;
   }

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one connection the reports of a watcher of its peer, so a report goes only to those who have
- * dealings with its subject. It subscribes at once if the pool is connected to a watcher anyway.
- * Otherwise a client dials one for each connection that it uses, and a broker only when its peer is
- * slow.
+ * dealings with its subject. A small pool subscribes at once if it is connected to a watcher
+ * anyway. Otherwise a client dials one for each connection that it uses, and a broker only when its
+ * peer is slow.
  */
 final class WatcherSubscription {
   private final ConnectionPool pool;
@@ -29,10 +29,10 @@ final class WatcherSubscription {
   }
 
   void tick() {
-    if (watcher == null) {
-      subscribe();
-    } else if (connection.reliesOnWatcher()) {
+    if (watcher != null && connection.reliesOnWatcher()) {
       watcher.keepAlive();
+    } else if (watcher == null && (pool.subscribesForAll() || connection.needsWatcher())) {
+      subscribe();
     }
   }
 

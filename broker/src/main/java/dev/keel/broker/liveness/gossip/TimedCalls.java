@@ -11,7 +11,10 @@ import dev.keel.runtime.Timer;
 import dev.keel.runtime.rpc.ConnectionPool;
 import java.time.Duration;
 
-/** Calls by address that give up when gossip chooses, which may be sooner than a link would. */
+/**
+ * Calls by address that give up when gossip chooses, which may be sooner than a link would. The
+ * wait doubles with the pool's timeouts.
+ */
 public final class TimedCalls {
   private final Loop loop;
   private final ConnectionPool connections;
@@ -23,7 +26,10 @@ public final class TimedCalls {
 
   public <R> void call(Address address, Request<R> request, Duration patience, Callback<R> done) {
     Callback<R> first = new FirstOnly<>(done);
-    Timer timer = loop.schedule(patience, () -> first.fail(tooSlow(address)));
+    Timer timer =
+        loop.schedule(
+            patience.multipliedBy(1L << connections.timeoutDoublings()),
+            () -> first.fail(tooSlow(address)));
     connections.call(
         address,
         request,

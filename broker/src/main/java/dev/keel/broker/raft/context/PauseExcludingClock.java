@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * The clock and the timers of all Raft groups on a broker, driven by one timer of the loop.
@@ -20,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  * leader. Timers fire together on a tick, and all groups' heartbeats on the same one, so that they
  * share one write to each peer.
  */
-public final class PauseExcludingClock extends Clock {
+public final class PauseExcludingClock {
   private static final Duration TICK = Duration.ofMillis(20);
 
   /** Long enough that a loop which is merely busy still sends a heartbeat on every tick. */
@@ -34,13 +35,18 @@ public final class PauseExcludingClock extends Clock {
       new PriorityQueue<>(
           Comparator.comparingLong(ScheduledTask::dueMillis)
               .thenComparingLong(ScheduledTask::order));
+  private final IntSupplier timeoutDoublings;
+  private final TimeoutClock timeoutClock = new TimeoutClock();
   private long scheduledCount;
   private long lastTickNanos;
 
   /** MicroRaft takes zero for "never heard", so that must be long ago from the start. */
   private long runningNanos = Duration.ofDays(1).toNanos();
 
-  public PauseExcludingClock(Loop loop) {
+  private long timeoutNanos = runningNanos;
+
+  public PauseExcludingClock(Loop loop, IntSupplier timeoutDoublings) {
+    this.timeoutDoublings = timeoutDoublings;
     this.loop = loop;
     this.lastTickNanos = loop.nanoTime();
     loop.every(TICK, this::tick);
@@ -56,30 +62,45 @@ public final class PauseExcludingClock extends Clock {
 
   private void tick() {
     long nowNanos = loop.nanoTime();
-    runningNanos += Math.min(nowNanos - lastTickNanos, MAX_STEP_NANOS);
+    long stepNanos = Math.min(nowNanos - lastTickNanos, MAX_STEP_NANOS);
+    runningNanos += stepNanos;
+    timeoutNanos += stepNanos >> timeoutDoublings.getAsInt();
     lastTickNanos = nowNanos;
     while (!scheduled.isEmpty() && scheduled.element().dueMillis() <= millis()) {
       scheduled.remove().task().run();
     }
   }
 
-  @Override
   public long millis() {
     return TimeUnit.NANOSECONDS.toMillis(runningNanos);
   }
 
-  @Override
-  public Instant instant() {
-    return Instant.ofEpochMilli(millis());
+  /**
+   * Measures a peer's silence. It runs slower while many peers answer late, but heartbeats do not.
+   */
+  public Clock timeoutClock() {
+    return timeoutClock;
   }
 
-  @Override
-  public ZoneId getZone() {
-    return ZoneOffset.UTC;
-  }
+  private final class TimeoutClock extends Clock {
+    @Override
+    public long millis() {
+      return TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
+    }
 
-  @Override
-  public Clock withZone(ZoneId zone) {
-    throw new UnsupportedOperationException("This clock tells no time of day.");
+    @Override
+    public Instant instant() {
+      return Instant.ofEpochMilli(millis());
+    }
+
+    @Override
+    public ZoneId getZone() {
+      return ZoneOffset.UTC;
+    }
+
+    @Override
+    public Clock withZone(ZoneId zone) {
+      throw new UnsupportedOperationException("This clock tells no time of day.");
+    }
   }
 }

@@ -60,7 +60,7 @@ public final class FollowerProgressTracker {
 
   public boolean wasHeardWithin(ReplicaIncarnation follower, long millis) {
     FollowerState state = node.follower(follower);
-    return state != null && clock.millis() - state.responseTimestamp() < millis;
+    return state != null && clock.timeoutClock().millis() - state.responseTimestamp() < millis;
   }
 
   public boolean hasAnsweredAfter(ReplicaIncarnation follower, long round) {

@@ -87,7 +87,7 @@ public final class MicroRaftNode {
                 .setStore(store)
                 .setStateMachine(applier)
                 .setModelFactory(MicroRaftModels.FACTORY)
-                .setClock(context.clock())
+                .setClock(context.clock().timeoutClock())
                 .setRandom(Random.from(context.loop().random()))
                 .build();
   }

@@ -112,6 +112,7 @@ public final class TopicLeader {
   private final FollowerReplacement followerReplacement;
   private final OrphanAudit orphans;
   private final Timer rounds;
+  private long roundsRun;
 
   public TopicLeader(TopicContext context) {
     Set<SegmentId> open = new HashSet<>();
@@ -479,8 +480,10 @@ public final class TopicLeader {
     taskRunner.newRound();
     retention.runRound();
     autoSplitMerge.runRound();
+    // While many brokers answer late, moving or copying segments makes them later still.
+    boolean isDue = ++roundsRun % (1L << (2 * context.replicas().timeoutDoublings())) == 0;
     // A broker in a minority has a wrong view of which brokers are up.
-    if (!context.view().get().inMinority()) {
+    if (isDue && !context.view().get().inMinority()) {
       ClusterFitness clusterFitness = new ClusterFitness(context);
       writerBalancer.runRound(clusterFitness);
       census.whenCurrent(Callback.of(current -> runRepairRound(), resigned -> {}));
