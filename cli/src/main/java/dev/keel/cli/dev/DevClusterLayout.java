@@ -2,6 +2,8 @@ package dev.keel.cli.dev;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.keel.cli.terminal.TokenFile;
+import dev.keel.client.ClientOptions;
 import dev.keel.protocol.cluster.Address;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,5 +73,13 @@ record DevClusterLayout(Path launcher, Path directory, int firstPort, int broker
         .flatMap(List::stream)
         .map(String::valueOf)
         .toList();
+  }
+
+  /** The brokers inherit this process's environment, which may have them require access tokens. */
+  ClientOptions clientOptions() {
+    String file = System.getenv().getOrDefault("KEEL_BOOTSTRAP_TOKEN_FILE", "");
+    return file.isBlank()
+        ? ClientOptions.DEFAULT
+        : ClientOptions.DEFAULT.withAccessToken(TokenFile.read(Path.of(file)).getFirst().reveal());
   }
 }

@@ -49,7 +49,7 @@ final class DevClusterStartup {
   }
 
   void complete() {
-    try (InternalClient client = InternalClient.connect(layout.servers())) {
+    try (InternalClient client = InternalClient.connect(layout.servers(), layout.clientOptions())) {
       ClusterAdmin admin = client.clusterAdmin();
       var initRetryLoop =
           new InitRetryLoop(

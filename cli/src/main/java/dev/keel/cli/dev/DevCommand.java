@@ -98,7 +98,7 @@ public final class DevCommand implements Runnable {
   /** The banner links to a topic, so it waits until the topic exists. */
   private static void runDemo(
       DevClusterLayout layout, String banner, CompletableFuture<Done> interrupt) {
-    KeelClient client = KeelClient.connect(layout.servers());
+    KeelClient client = KeelClient.connect(layout.servers(), layout.clientOptions());
     try {
       DemoTraffic traffic = new DemoTraffic(client);
       System.out.print(banner);
