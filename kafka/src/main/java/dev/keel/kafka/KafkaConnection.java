@@ -3,6 +3,7 @@ package dev.keel.kafka;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.runtime.access.ByteQuota;
 import dev.keel.runtime.real.ConnectionLimiter;
+import dev.keel.runtime.real.ReadThrottle;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -174,6 +175,7 @@ final class KafkaConnection extends ByteToMessageDecoder {
       drop(malformed.toString());
       return;
     }
+    ReadThrottle.onValidMessage(channel);
     discardingInput |= !ConnectionLimiter.establish(channel) || exchange.refusesLaterRequests();
     pending.add(new Pending(exchange, response));
     account(1, exchange.heldBytes());

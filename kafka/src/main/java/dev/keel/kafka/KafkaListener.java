@@ -5,6 +5,7 @@ import dev.keel.gateway.http.BearerTokens;
 import dev.keel.gateway.http.MemoryBudget;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.ConnectionLimiter;
+import dev.keel.runtime.real.ReadThrottle;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -32,6 +33,7 @@ public final class KafkaListener {
   private final Authenticator authenticator;
   private final BooleanSupplier inMinority;
   private final MetadataResponder metadata;
+  private final ReadThrottle throttle = new ReadThrottle();
   private final ConnectionLimiter connections =
       new ConnectionLimiter(
           ConnectionLimiter.percentOfFileLimit(5, 10_000), ConnectionLimiter.HANDSHAKE_TIMEOUT);
@@ -98,6 +100,7 @@ public final class KafkaListener {
    */
   private void serve(SocketChannel channel) {
     connections.accept(channel);
+    throttle.install(channel);
     var unused =
         client
             .clusterAdmin()

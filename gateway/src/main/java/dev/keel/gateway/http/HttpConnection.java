@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.result.Failure;
+import dev.keel.runtime.real.ReadThrottle;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -139,6 +140,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<IncomingRequest> 
   private void answer(Exchange exchange, @Nullable Object body, @Nullable Throwable thrown) {
     if (!exchange.equals(current)) {
       return; // Its time ran out, or the HTTP client disconnected.
+    }
+    if (thrown == null) {
+      ReadThrottle.onValidMessage(channel);
     }
     PendingResponse pendingResponse = exchange.pendingResponse();
     FullHttpResponse response =

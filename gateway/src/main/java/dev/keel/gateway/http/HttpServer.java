@@ -3,6 +3,7 @@ package dev.keel.gateway.http;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.runtime.access.Authenticator;
 import dev.keel.runtime.real.ConnectionLimiter;
+import dev.keel.runtime.real.ReadThrottle;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -44,6 +45,7 @@ public final class HttpServer {
   private final Semaphore requestPermits;
 
   private final ConnectionLimiter connections;
+  private final ReadThrottle throttle = new ReadThrottle();
   private final MemoryBudget headBudget = new MemoryBudget(MAX_LARGE_HEADS_BYTES);
 
   public HttpServer(List<HttpRoute> routes, HttpLimits limits, Authenticator authenticator) {
@@ -85,6 +87,7 @@ public final class HttpServer {
 
   private void accept(SocketChannel channel, @Nullable SslContext tls, CrossSiteCheck crossSite) {
     connections.accept(channel);
+    throttle.install(channel);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }

@@ -29,6 +29,7 @@ final class IoThreads {
   }
 
   private final RealHost host;
+  private final ReadThrottle throttle = new ReadThrottle();
   private final int maxThreads =
       Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
   private final List<IoThread> ioThreads = new ArrayList<>();
@@ -48,6 +49,7 @@ final class IoThreads {
             ? startThread()
             : least;
     chosen.connections.incrementAndGet();
+    throttle.install(channel);
     channel.closeFuture().addListener(closed -> chosen.connections.decrementAndGet());
     return chosen.loop;
   }

@@ -128,9 +128,11 @@ final class RealConnection implements Connection {
   }
 
   void receive(ByteBuf bytes) {
+    boolean anyWhole = false;
     while (!closed && !reader.isBroken() && bytes.isReadable()) {
       Bytes frame = reader.next(bytes);
       if (frame != null) {
+        anyWhole = true;
         socketLoop.noteWork();
         socketLoop.post(loop, () -> deliver(frame));
       } else if (reader.isBroken()) {
@@ -139,6 +141,10 @@ final class RealConnection implements Connection {
         int soFarBytes = reader.filledBytes();
         socketLoop.post(loop, () -> deliverPart(soFarBytes));
       }
+    }
+    if (anyWhole) {
+      // If a frame is malformed, its handler closes the connection.
+      ReadThrottle.onValidMessage(requireNonNull(channel));
     }
   }
 
