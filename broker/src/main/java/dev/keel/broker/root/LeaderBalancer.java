@@ -18,12 +18,15 @@ import java.util.Set;
 
 /**
  * Balances preferred leaders across brokers by reordering vnodes' replica sets. A broker with too
- * many may share no vnode with one that has too few, so leaderships are shifted along a path of
- * brokers.
+ * many may share no vnode with one that has too few, so leaderships are shifted along a short path
+ * of brokers.
  */
 final class LeaderBalancer {
-  /** A vnode whose leadership could shift from one broker to the next on a path. */
-  private record Edge(VnodeId vnode, DiskId from) {}
+  /** Each step is an election, and in a large cluster a path could lead round half of the ring. */
+  private static final int LONGEST_PATH = 8;
+
+  /** A vnode whose leadership could shift from one broker to the next, as a path's step from 1. */
+  private record Edge(VnodeId vnode, DiskId from, int step) {}
 
   private final ReplicaPlan plan;
   private final Map<DiskId, List<VnodeId>> led = new LinkedHashMap<>();
@@ -88,12 +91,14 @@ final class LeaderBalancer {
     Queue<DiskId> frontier = new ArrayDeque<>(List.of(start));
     while (!frontier.isEmpty()) {
       DiskId from = frontier.remove();
+      int step = from.equals(start) ? 1 : requireNonNull(reached.get(from)).step() + 1;
       for (VnodeId vnode : ledBy(from)) {
         for (DiskId to : plan.replicaSet(vnode).disks()) {
           if (plan.isServing(to)
               && !to.equals(start)
               && !shifted.contains(to)
-              && reached.putIfAbsent(to, new Edge(vnode, from)) == null) {
+              && reached.putIfAbsent(to, new Edge(vnode, from, step)) == null
+              && step < LONGEST_PATH) {
             frontier.add(to);
           }
         }

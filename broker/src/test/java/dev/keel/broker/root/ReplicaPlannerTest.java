@@ -8,13 +8,16 @@ import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaMove;
 import dev.keel.protocol.cluster.ReplicaSet;
 import dev.keel.protocol.cluster.VnodeId;
+import dev.keel.protocol.cluster.Zone;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlannerTest {
   @ParameterizedTest
@@ -67,6 +70,24 @@ class ReplicaPlannerTest {
       fixture.settle();
       assertEven(fixture);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17, 140, 250, 399})
+  void aBrokerThatJoinsALargeClusterCostsAFewElections(int place) {
+    PlannerFixture fixture = new PlannerFixture("abc".repeat(133) + "b", 400);
+    DiskId replaced = fixture.disk(place);
+    Zone zone = fixture.view(false).map().broker(replaced).orElseThrow().zone();
+    fixture.lose(replaced);
+    fixture.settle();
+    List<DiskId> before = preferredLeaders(fixture);
+
+    fixture.add(zone);
+    fixture.settle();
+
+    List<DiskId> after = preferredLeaders(fixture);
+    assertThat(IntStream.range(0, after.size()).filter(i -> !after.get(i).equals(before.get(i))))
+        .hasSizeLessThan(12);
   }
 
   @Test
@@ -176,6 +197,12 @@ class ReplicaPlannerTest {
     fixture.add();
     fixture.settle();
     assertThat(fixture.map.root().disks()).hasSize(5);
+  }
+
+  private static List<DiskId> preferredLeaders(PlannerFixture fixture) {
+    return fixture.view(false).map().replicaSets().values().stream()
+        .map(replicaSet -> replicaSet.disks().getFirst())
+        .toList();
   }
 
   private static void assertEven(PlannerFixture fixture) {
