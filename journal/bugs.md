@@ -169,3 +169,5 @@
 | Joins to an existing group grew its vnode's state on a full disk, until no topic could be deleted. | It was a known limit. The stories made new groups, whose members left at once. | A group may return to its size, but not grow. | `FullDiskClusterTest` |
 | Under overload the producers' windows overshot again and again, which caused refusals and failovers of live writers. | `OverloadTest` found it, and was changed to pass. | [The window grows slowly once responses are slow](overload.md#a-window-that-never-settled). | `OverloadTest` |
 | On two cores, `keel consume` did not leave its group when it was interrupted during a blocked write: the write held the common pool's only thread, which its timeout needed. | The tests had never run on two cores. | The write has a thread of its own. | `CommandLineIT.aMemberThatIsStuckInAWriteStillLeavesWhenInterrupted` |
+| A drain reported `drained`, and a removal went ahead, while the broker had yet to give a copy's end or its tail awaited the audit. Its disk could hold the only copy of acknowledged records. | The story drained only after the tail was reported. `simulate` met it at seed 843, and its operator was changed to discard the tail. | Unchecked copies and unaudited tails count as segments to go. The simulated operator discards nothing after `drained`. | `OrphanedTailTest` |
+| In Python and Node, a commit that failed as unknown with its keys lost returned true when it was retried, though another member might bill those records. | No scenario retried a commit, and a real cluster rarely gives that answer. | The failure is repeated until the next poll. | `test_client.py`, `client.test.js` |

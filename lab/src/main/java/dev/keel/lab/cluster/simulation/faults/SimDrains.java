@@ -34,6 +34,7 @@ final class SimDrains {
   private final ClusterAdmin admin;
   private final BrokerDrains drains;
   private final UnreachableTime unreachableTime;
+  private Duration begunAt = Duration.ZERO;
   private boolean underWay;
   private boolean ordered;
   private boolean removing;
@@ -60,6 +61,7 @@ final class SimDrains {
 
   void begin(SimBroker victim) {
     underWay = true;
+    begunAt = context.world().now();
     String name = victim.toString();
     context.runLog().note("drain " + name);
     disks.addSuccessorIfNeeded(victim);
@@ -106,11 +108,14 @@ final class SimDrains {
 
   /**
    * Dropping a broker that was not out of reach for long is a fault of the system. Half of the time
-   * that makes a broker lost may go to its start, and to gossip of its return.
+   * that makes a broker lost may go to its start, and to gossip of its return. An absence that
+   * ended long before the drain excuses nothing.
    */
   private boolean wasDroppedAsLost(SimBroker victim, DrainProgress progress) {
+    Duration half = SimBroker.LOST_AFTER.dividedBy(2);
     return progress.state() == State.ABSENT
-        && unreachableTime.of(victim).compareTo(SimBroker.LOST_AFTER.dividedBy(2)) >= 0;
+        && unreachableTime.of(victim).compareTo(half) >= 0
+        && unreachableTime.wasUnreachableSince(victim, begunAt.minus(half));
   }
 
   /** Only then can a tail have been acknowledged. A drain that waits for any other is stuck. */

@@ -13,6 +13,7 @@ final class UnreachableTime {
   private final FaultContext context;
   private final SimNetworkFaults network;
   private final Map<SimBroker, Duration> totals = new HashMap<>();
+  private final Map<SimBroker, Duration> lastTimes = new HashMap<>();
 
   UnreachableTime(FaultContext context, SimNetworkFaults network) {
     this.context = context;
@@ -24,11 +25,17 @@ final class UnreachableTime {
     return totals.getOrDefault(broker, Duration.ZERO);
   }
 
+  boolean wasUnreachableSince(SimBroker broker, Duration time) {
+    Duration last = lastTimes.get(broker);
+    return last != null && last.compareTo(time) >= 0;
+  }
+
   private void sample() {
     for (SimBroker broker : context.cluster().brokers()) {
       Machine machine = broker.machine();
       if (!machine.isRunning() || machine.isPaused() || network.isCutFromHalf(machine)) {
         totals.merge(broker, SAMPLE_PERIOD, Duration::plus);
+        lastTimes.put(broker, context.world().now());
       }
     }
     context.world().after(SAMPLE_PERIOD, this::sample);
