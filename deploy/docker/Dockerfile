@@ -1,4 +1,5 @@
 # Build from the top of an unpacked release: docker build -f deploy/docker/Dockerfile -t keel .
+# A broker starts only with TLS and access tokens (docs/security.md), or else with KEEL_INSECURE=true.
 FROM eclipse-temurin:25-jre
 
 RUN useradd --system --uid 7400 keel && install -d -o keel /var/lib/keel

@@ -9,23 +9,25 @@ x-broker: &broker
   # A broker takes up to 20 s to hand its work over.
   stop_grace_period: 30s
 
-x-seeds: &seeds
+x-flags: &flags
+  # For a trial on one machine: no TLS and no access tokens, with ports published only on loopback.
+  KEEL_INSECURE: "true"
   KEEL_SEEDS: keel-a:7400,keel-b:7400,keel-c:7400
 
 services:
   keel-a:
     <<: *broker
-    environment: {<<: *seeds, KEEL_ID: keel-a, KEEL_ADVERTISE: "keel-a:7400", KEEL_ZONE: a}
+    environment: {<<: *flags, KEEL_ID: keel-a, KEEL_ADVERTISE: "keel-a:7400", KEEL_ZONE: a}
     volumes: ["a:/var/lib/keel"]
     ports: ["127.0.0.1:7401:7401", "127.0.0.1:7500:7500"]
   keel-b:
     <<: *broker
-    environment: {<<: *seeds, KEEL_ID: keel-b, KEEL_ADVERTISE: "keel-b:7400", KEEL_ZONE: b}
+    environment: {<<: *flags, KEEL_ID: keel-b, KEEL_ADVERTISE: "keel-b:7400", KEEL_ZONE: b}
     volumes: ["b:/var/lib/keel"]
     ports: ["127.0.0.1:7403:7401", "127.0.0.1:7502:7500"]
   keel-c:
     <<: *broker
-    environment: {<<: *seeds, KEEL_ID: keel-c, KEEL_ADVERTISE: "keel-c:7400", KEEL_ZONE: c}
+    environment: {<<: *flags, KEEL_ID: keel-c, KEEL_ADVERTISE: "keel-c:7400", KEEL_ZONE: c}
     volumes: ["c:/var/lib/keel"]
     ports: ["127.0.0.1:7405:7401", "127.0.0.1:7504:7500"]
   prometheus:

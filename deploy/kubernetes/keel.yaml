@@ -1,5 +1,10 @@
-# Brokers spread over zones. Push the image of ../docker/Dockerfile and name it below, apply this, and then, once:
-#   kubectl exec keel-0 -- keel cluster init --wait 2m
+# Brokers spread over zones. Push the image of ../docker/Dockerfile and name it below. Make the secret, here for the namespace "default":
+#   keel certs '*.keel.default.svc,keel-http.default.svc,keel-grpc.default.svc,127.0.0.1'
+#   keel token bootstrap bootstrap.token
+#   kubectl create secret generic keel --from-file=certs/ca.pem --from-file=bootstrap.token \
+#     --from-file=broker.pem=certs/broker-all.keel.default.svc.pem --from-file=broker-key.pem=certs/broker-all.keel.default.svc-key.pem
+# Apply this file, and then, once:
+#   kubectl exec keel-0 -- keel cluster init --wait 2m --token-file /etc/keel/bootstrap.token
 # Kubernetes copies a node's zone label to its pods from version 1.35. Before that, make one StatefulSet
 # for each zone, with a fixed KEEL_ZONE. Check the ZONE column of `keel cluster status`.
 apiVersion: v1
@@ -13,7 +18,7 @@ spec:
   selector: {app: keel}
   ports:
     - {name: keel, port: 7400}
-    # Give the Python and Node.js clients several pods' names, as keel-0.keel:7500, so that they can leave one that has failed.
+    # Give the Python and Node.js clients several pods' names, as keel-0.keel.default.svc:7500, so that they can leave one that has failed.
     - {name: grpc, port: 7500}
 ---
 apiVersion: v1
@@ -82,7 +87,12 @@ spec:
             - name: NAMESPACE
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
             - {name: KEEL_ADVERTISE, value: "$(KEEL_ID).keel.$(NAMESPACE).svc:7400"}
-            - {name: KEEL_SEEDS, value: "keel-0.keel:7400,keel-1.keel:7400,keel-2.keel:7400"}
+            - name: KEEL_SEEDS
+              value: "keel-0.keel.$(NAMESPACE).svc:7400,keel-1.keel.$(NAMESPACE).svc:7400,keel-2.keel.$(NAMESPACE).svc:7400"
+            - {name: KEEL_TLS_CERT, value: /etc/keel/broker.pem}
+            - {name: KEEL_TLS_KEY, value: /etc/keel/broker-key.pem}
+            - {name: KEEL_TLS_CA, value: /etc/keel/ca.pem}
+            - {name: KEEL_BOOTSTRAP_TOKEN_FILE, value: /etc/keel/bootstrap.token}
             # Longer than it takes to move a pod and its volume.
             - {name: KEEL_LOST_AFTER, value: 5m}
             - {name: KEEL_LOG_FORMAT, value: json}
@@ -95,19 +105,23 @@ spec:
             requests: {cpu: "2", memory: 6Gi}
           # The HTTP port opens only once the journal has been recovered.
           startupProbe:
-            httpGet: {path: /health/live, port: http}
+            httpGet: {path: /health/live, port: http, scheme: HTTPS}
             periodSeconds: 5
             failureThreshold: 120
           livenessProbe:
-            httpGet: {path: /health/live, port: http}
+            httpGet: {path: /health/live, port: http, scheme: HTTPS}
             timeoutSeconds: 5
             failureThreshold: 6
           readinessProbe:
-            httpGet: {path: /health/ready, port: http}
+            httpGet: {path: /health/ready, port: http, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 5
           volumeMounts:
             - {name: data, mountPath: /var/lib/keel}
+            - {name: secrets, mountPath: /etc/keel, readOnly: true}
+      volumes:
+        - name: secrets
+          secret: {secretName: keel, defaultMode: 0440}
   volumeClaimTemplates:
     - metadata:
         name: data

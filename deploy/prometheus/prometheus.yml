@@ -1,4 +1,8 @@
 # Scrapes the three brokers of ../docker/compose.yaml. For another cluster, name its HTTP addresses.
+# For one with TLS and access tokens, add to the job:
+#   scheme: https
+#   tls_config: {ca_file: ca.pem}
+#   authorization: {credentials_file: prometheus.token}
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

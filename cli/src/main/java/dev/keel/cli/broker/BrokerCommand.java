@@ -28,9 +28,11 @@ import dev.keel.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +48,8 @@ import picocli.CommandLine.Option;
       "Run one broker, until interrupted. It then hands its work to the others, and exits.",
       "A flag that is left out comes from the environment, as in KEEL_DATA, or else from the --config file."
     },
-    footer = "  keel broker --data /var/lib/keel --listen alpha:7400 --seeds alpha:7400,beta:7400",
+    footer =
+        "  keel broker --data /var/lib/keel --listen alpha:7400 --seeds alpha:7400,beta:7400 --insecure",
     defaultValueProvider = FlagDefaults.class)
 public final class BrokerCommand implements Runnable {
   /** A broker logs a line with these words once all of its ports are open. */
@@ -109,6 +112,8 @@ public final class BrokerCommand implements Runnable {
 
   @Mixin TlsFlags tlsFlags = new TlsFlags();
 
+  @Mixin ExposureCheck exposure = new ExposureCheck();
+
   @Option(
       names = "--bootstrap-token-file",
       paramLabel = "FILE",
@@ -170,6 +175,10 @@ public final class BrokerCommand implements Runnable {
     BrokerTls tls = tlsFlags.loadAndWatch(at.advertised().host());
 
     Authenticator authenticator = authenticator();
+    exposure.check(
+        Stream.of(at.listen(), at.http(), grpc, kafka.listen).filter(Objects::nonNull).toList(),
+        tls != null,
+        bootstrapTokenFile != null);
     CompletableFuture<Done> stop = SignalHandler.watch();
     var metrics = new MetricsEndpoint();
     var broker =

@@ -63,6 +63,7 @@ public final class KeelSystem implements SystemUnderTest {
             Stream.of(
                 home.resolve("bin/keel").toString(),
                 "broker",
+                "--insecure",
                 "--id",
                 idOf(site.index()),
                 "--data",

@@ -29,9 +29,11 @@ class BrokerCommandIT {
     assertThat(keel("cluster", "init", "--wait", "0").sentence(1)).contains("Only 1 of the 3");
 
     String wildcard = "0.0.0.0:" + sandbox.ports().port(2);
-    listening(
-        sandbox.keel(
-            Map.of("KEEL_DATA", "b", "KEEL_LISTEN", wildcard, "KEEL_SEEDS", address(0)), "broker"));
+    var exposed = Map.of("KEEL_DATA", "b", "KEEL_LISTEN", wildcard, "KEEL_SEEDS", address(0));
+    assertThat(sandbox.keel(exposed, "broker").finish().sentence(2))
+        .contains(wildcard, "--insecure");
+    assertThat(sandbox.directory().resolve("b")).doesNotExist();
+    listening(sandbox.keel(exposed, "broker", "--insecure"));
     Files.write(
         sandbox.directory().resolve("c.conf"),
         List.of(

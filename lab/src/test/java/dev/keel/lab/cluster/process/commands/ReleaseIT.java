@@ -11,8 +11,10 @@ import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.Sandbox;
 import dev.keel.lab.cluster.process.fixture.TestProcess;
 import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +30,10 @@ import org.junit.jupiter.api.Test;
 
 /** Installs the tarball as docs/operations.md says, with no Maven, no compiler and no checkout. */
 class ReleaseIT {
-  private static final String JRE_MODULES = "java.se,jdk.management,jdk.unsupported";
+  private static final String JRE_MODULES = "java.se,jdk.crypto.ec,jdk.management,jdk.unsupported";
+
+  private static final String TOKEN_FILE = "bootstrap.token";
+  private static final String CA = "certs/ca.pem";
 
   @AutoClose private final Sandbox sandbox = new Sandbox();
   private final Path installed = sandbox.directory().resolve("opt/keel");
@@ -44,6 +49,8 @@ class ReleaseIT {
     assertThat(keel(Map.of("JAVA_HOME", "/nowhere"), "--version").finish().sentence(1))
         .contains("needs Java 21");
 
+    keel(Map.of(), "certs", "127.0.0.1").finish().lines();
+    keel(Map.of(), "token", "bootstrap", TOKEN_FILE).finish().lines();
     List<TestProcess> brokers = IntStream.range(0, 3).mapToObj(this::startBroker).toList();
     brokers.forEach(broker -> broker.awaitOutput(BrokerCommand.LISTENING));
     JsonNode cluster =
@@ -57,8 +64,16 @@ class ReleaseIT {
         .containsExactlyInAnyOrder("zone-0", "zone-1", "zone-2");
     assertThat(keel(Map.of(), "consume", "arrivals", "--max", "1").finish().lines())
         .containsExactly("ship-7\tdocked");
+    var trust =
+        TlsChannelCredentials.newBuilder().trustManager(sandbox.directory().resolve(CA).toFile());
+    var headers = new Metadata();
+    headers.put(
+        Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
+        "Bearer " + Files.readString(sandbox.directory().resolve(TOKEN_FILE)).strip());
     ManagedChannel grpc =
-        Grpc.newChannelBuilder(grpcAddress(0), InsecureChannelCredentials.create()).build();
+        Grpc.newChannelBuilder(grpcAddress(0), trust.build())
+            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+            .build();
     try {
       assertThat(
               AdminGrpc.newBlockingStub(grpc).listTopics(Empty.getDefaultInstance()).getNamesList())
@@ -130,6 +145,12 @@ class ReleaseIT {
             grpcAddress(index),
             "KEEL_SEEDS",
             sandbox.ports().address(0),
+            "KEEL_TLS_CERT",
+            "certs/broker-127.0.0.1.pem",
+            "KEEL_TLS_KEY",
+            "certs/broker-127.0.0.1-key.pem",
+            "KEEL_BOOTSTRAP_TOKEN_FILE",
+            TOKEN_FILE,
             "KEEL_LOG_FORMAT",
             "json"),
         "broker",
@@ -146,6 +167,8 @@ class ReleaseIT {
     environment.put("JAVA_HOME", jre.toString());
     environment.put("KEEL_JAVA_OPTS", "--limit-modules " + JRE_MODULES);
     environment.put("KEEL_SERVER", sandbox.ports().address(0));
+    environment.put("KEEL_TLS_CA", CA);
+    environment.put("KEEL_TOKEN_FILE", TOKEN_FILE);
     environment.putAll(more);
     return sandbox.start(
         environment,

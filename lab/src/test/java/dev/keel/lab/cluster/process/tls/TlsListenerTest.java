@@ -54,6 +54,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who may speak to a real listener under TLS, and as what. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -137,17 +138,19 @@ class TlsListenerTest {
     assertThat(client.greet(address, Plane.CLIENTS, AS_BROKER)).isEmpty();
   }
 
-  @Test
-  void aForgedRecordClosesOnlyItsConnection() throws IOException {
+  /** The first byte says that it is a record of data, or that it is no TLS record at all. */
+  @ParameterizedTest
+  @ValueSource(bytes = {23, 0})
+  void aForgedRecordClosesOnlyItsConnection(byte type) throws IOException {
     var client = new TlsPeer(ours.ca(), null);
     try (var plain = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
       SSLSocket secured = client.over(plain, address);
       assertThat(TlsPeer.greet(secured, Plane.CLIENTS, AS_CLIENT)).isPresent();
 
-      plain.getOutputStream().write(new byte[] {23, 3, 3, 0, 32});
+      plain.getOutputStream().write(new byte[] {type, 3, 3, 0, 32});
       plain.getOutputStream().write(new byte[32]);
 
-      assertThatThrownBy(secured.getInputStream()::read).isInstanceOf(IOException.class);
+      assertThat(endsWithoutMoreData(secured)).isTrue();
     }
     assertThat(client.greet(address, Plane.CLIENTS, AS_CLIENT)).isPresent();
   }
@@ -246,6 +249,14 @@ class TlsListenerTest {
                   .build(FixedClientCertificate.keyIn(ours.caKey()))));
     }
     return new TlsFiles(ours.ca(), file, files.key());
+  }
+
+  private static boolean endsWithoutMoreData(SSLSocket socket) {
+    try {
+      return socket.getInputStream().read() == -1;
+    } catch (IOException alertOrReset) {
+      return true;
+    }
   }
 
   private long sessionStart(TlsPeer peer, Frame.Hello hello) throws IOException {
