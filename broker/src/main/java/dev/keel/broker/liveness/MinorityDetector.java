@@ -59,7 +59,9 @@ public final class MinorityDetector {
       silent.clear();
       answersWanted = wanted;
       outstanding = others.size();
-      others.forEach(peer -> gossipMessenger.ping(peer, PATIENCE, reached -> note(peer, reached)));
+      // Any longer, and a minority would not refuse within the promised time.
+      Duration patience = gossipMessenger.doubleIfSlow(PATIENCE);
+      others.forEach(peer -> gossipMessenger.ping(peer, patience, reached -> note(peer, reached)));
     }
 
     private void note(Broker peer, boolean reached) {

@@ -50,6 +50,11 @@ public final class GossipMessenger {
             failure -> reached.accept(false)));
   }
 
+  /** The wait, or twice that while many peers answer late. */
+  public Duration doubleIfSlow(Duration patience) {
+    return calls.stretch(patience, 1);
+  }
+
   /** Trades news with whoever is at an address. */
   void hail(Address address, Callback<GossipMessage> done) {
     call(address, new ClusterRequest.Ping(gossip(List.of(), List.of())), PATIENCE, done);

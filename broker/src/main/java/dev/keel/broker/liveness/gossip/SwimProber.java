@@ -8,6 +8,7 @@ import dev.keel.protocol.result.Gather;
 import dev.keel.protocol.result.Result;
 import dev.keel.protocol.wire.ClusterRequest;
 import dev.keel.runtime.Loop;
+import dev.keel.runtime.liveness.FailureDetector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,8 @@ public final class SwimProber {
   }
 
   public void probeForAnother(Broker target, Callback<ClusterRequest.Probed> done) {
-    gossipMessenger.ping(target, PATIENCE, reached -> done.ok(new ClusterRequest.Probed(reached)));
+    gossipMessenger.ping(
+        target, beforeSuspecting(PATIENCE), reached -> done.ok(new ClusterRequest.Probed(reached)));
   }
 
   /** Only a prompt answer eases doubt, or a slow broker would keep talking itself out of it. */
@@ -78,12 +80,20 @@ public final class SwimProber {
             .filter(helper -> !helper.disk().equals(target.disk()))
             .limit(HELPERS)
             .toList();
-    Duration patience = members.doubt().stretch(PATIENCE).plus(PATIENCE);
+    Duration patience = beforeSuspecting(members.doubt().stretch(PATIENCE).plus(PATIENCE));
     var request = new ClusterRequest.Probe(target.broker());
     Gather.<MemberState, ClusterRequest.Probed>each(
         helpers,
         (helper, answer) -> calls.call(helper.address(), request, patience, answer),
         answers -> judge(target, answers));
+  }
+
+  /**
+   * Only the indirect probes wait longer on a slow network. The direct ones must find a minority in
+   * time.
+   */
+  private Duration beforeSuspecting(Duration patience) {
+    return calls.stretch(patience, FailureDetector.MOST_DOUBLINGS);
   }
 
   /** The suspicion is of the incarnation that was probed, so it cannot touch a later boot. */

@@ -24,12 +24,14 @@ public final class TimedCalls {
     this.connections = connections;
   }
 
+  /** A wait that doubles with the pool's timeouts, at most so many times. */
+  Duration stretch(Duration patience, int mostDoublings) {
+    return patience.multipliedBy(1L << Math.min(mostDoublings, connections.timeoutDoublings()));
+  }
+
   public <R> void call(Address address, Request<R> request, Duration patience, Callback<R> done) {
     Callback<R> first = new FirstOnly<>(done);
-    Timer timer =
-        loop.schedule(
-            patience.multipliedBy(1L << connections.timeoutDoublings()),
-            () -> first.fail(tooSlow(address)));
+    Timer timer = loop.schedule(patience, () -> first.fail(tooSlow(address)));
     connections.call(
         address,
         request,
