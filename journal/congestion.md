@@ -26,7 +26,7 @@ timeouts stretched only when a loop missed its ticks, and batches grew only when
 | A broker that had stalled dialled twelve random brokers every 2 s | It asks its gossip neighbours first |
 | Segments were moved off degraded brokers in the middle of the overload | Moves and repairs are 4 to 64 times rarer while the pool is slow |
 
-`CongestedNetworkTest` lets the round trip grow to 1.2 s, and allows no seal and no election. It failed before, and twice more on the way: an idle pool had no evidence of its own, and gossip kept its fixed timeouts.
+The changes are 3e218693 to b7c1495f. `CongestedNetworkTest` lets the round trip grow to 1.2 s, and allows no seal and no election. It failed before, and twice more on the way: an idle pool had no evidence of its own, and gossip kept its fixed timeouts.
 
 ## What it gave
 
@@ -36,7 +36,7 @@ One run for each cell, with the [raw results](results/README.md#scale). "Settled
 |---|---|---|
 | 96 brokers, four cores a machine | settled in 20 s; the longest wait 18.6 s | 7 s; 6.2 s |
 | 400 brokers, four cores | collapse | 14 s, and one more bad second at 18; 21.5 s |
-| 400 brokers, six cores | not run | under 5 s; 5.1 s |
+| 400 brokers, six cores | not run | 4.5 s; 5.1 s |
 | The first records of a run, at 400 brokers on four cores | overloaded for 40 s | for 4 s |
 
 ## Options
@@ -45,9 +45,15 @@ One run for each cell, with the [raw results](results/README.md#scale). "Settled
 |---|---|
 | A client waits twice as long while a watcher reports the peer responsive | Built and dropped. A client whose own path had failed took 1.8 s to notice, and `WatcherTest` holds that to 0.9 |
 | Ping less often as the timeouts double | Built and dropped. The longer silence itself then counted as a late answer, so a connection never calmed down |
+| Double all of gossip's waits with the pool's | Built and narrowed (0e97123d). In seed 327 a minority then took a record after 5.3 s. With none doubled, a round trip of 1.2 s made a false minority |
 | The in-flight limit for messages of any size | Built and narrowed to messages under 8 KiB. Large ones need several packets anyway |
 | Brokers announce congestion to their clients | Not built. A client's own evidence is thin, so it may give up one connection wrongly, but that no longer spreads |
 | Keep a silent socket open | Not built. It saves the dial, but not the look-up and the resending, which cost more |
+
+## One broker, 171 elections
+
+In the full run on six cores, the longest stall came 5 s after a lost broker had joined again. With one vnode for each broker, the only broker with a leadership to spare was half of the ring away,
+and `LeaderBalancer` shifted a leadership along the whole path at once. A path now has at most eight steps (c831057c), so a distant broker may keep two leaderships while another has none.
 
 ## The price
 

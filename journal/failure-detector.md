@@ -59,15 +59,13 @@ So the infinity stands for a real stall, of a length that the run cannot tell.
 
 **The wait of 10.1 s as late groups joined** did not recur: in the second of that join the longest wait was 153 ms at 100 brokers and 177 ms at 400. Its cause was not found.
 
-## What is still slow
+## What was still slow
 
-The loss of a quarter of the brokers stalls deliveries for 5 s at 100 brokers, for under 4 s in the simulator, and for 17 to 35 s at 400 real brokers. In the 16 s that followed the second such loss, a broker had 3,400 connections
+The loss of a quarter of the brokers stalled deliveries for 5 s at 100 brokers, for under 4 s in the simulator, and for 17 to 35 s at 400 real brokers. In the 16 s that followed the second such loss, a broker had 3,400 connections
 in place of 1,200, and a machine 41,000 packets a second in place of 25,000, the busiest 76,000. Brokers logged 50 to 200 false suspicions a second, and went on sealing segments of living writers.
 
-The likely cause is the rule that [a permit needs both followers](offline-ranges.md): with a zone down, every batch is confirmed with a coordinator. That was not proved by removing it.
-Why a hundredth of the deliveries waited until the brokers returned, in that run only, was not found. A broker of another zone had been killed 40 s before, and its rebuilding had ended a second or two before the loss.
-
-The next step is to let the vnode record that a segment does without a follower, so that a fence on that follower no longer ends a permit. That changes the safety argument, and so was not hurried.
+The suspect was the rule that [a permit needs both followers](offline-ranges.md): with a zone down, every batch was confirmed with a coordinator. That has [been changed](offline-ranges.md#excluding-a-follower), and was [not the whole cause](congestion.md).
+Why a hundredth of the deliveries waited until the brokers returned, in that run only, was not found, and it has not recurred.
 
 ## A thousand simulated brokers
 

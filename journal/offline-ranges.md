@@ -45,7 +45,7 @@ that a failed broker followed, until it returned or was replaced.
 
 ## Excluding a follower
 
-At 400 brokers with a zone down, confirming every batch [trebled the connections](failure-detector.md#what-is-still-slow). So a writer now has the vnode record that its permits do without a follower that is down or full (`FollowerExcluder`), as Kafka shrinks an ISR.
+At 400 brokers with a zone down, confirming every batch [trebled the connections](failure-detector.md#what-was-still-slow). So a writer now has the vnode record that its permits do without a follower that is down or full (`FollowerExcluder`), as Kafka shrinks an ISR.
 
 - The vnode refuses the change once a seal has begun, so it knows for good whose fence counts.
 - The writer ignores a follower only after the vnode's ok, and stops before it asks for the next change. Each change has a version, so a late one loses.

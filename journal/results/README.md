@@ -30,6 +30,12 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `100-faults` | 78 a machine paused for 8 s; 99 six machines' brokers killed, and 119 started again; 154 six machines cut off for 10 s |
 | `400-first-faults` | 73 a machine paused; 92 25 machines cut off for 10 s; 125 100 brokers killed |
 | `400-second-faults` | 74 one broker killed; 95 a machine paused; 114 100 brokers killed, and 135 started again; 182 25 machines cut off for 10 s |
+| `96-loss-before`, `96-loss-after` | 56 24 brokers killed. The first is marked incorrect: two topics were not audited, probably because their auditor's three seeds were all among the dead. A new client then read every topic to its end |
+| `400-third-faults` | 71 a machine paused; 96 100 brokers killed, and 121 started again |
+| `400-six-cores-faults` | 61 a machine paused; 86 100 brokers killed, and 109 started again; 153 25 machines cut off for 10 s |
+| `400-six-cores-full` | 200 one broker killed, and 300 started again |
+
+`scale/400-collapse.csv` is the progress of a run that [collapsed](../congestion.md), and was never scored.
 
 `scale/waiting-readers.csv` sums up the runs of [three designs](../waiting-readers.md), at drafts of 7cf41209 (`--rate 0 --seconds 0 --recovery 36`) and of a7b83757 (`--disturbance PAUSE --seconds 4 --recovery 2`).
 Its frames, cores and connections are of the last 4 s before the pause, or before the end.
