@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * it.
  */
 public final class ChunkReader {
-  private static final int LARGE_BYTES = 16 << 20;
+  private static final int LARGE_BYTES = 1 << 20;
 
   private ChunkReader() {}
 
