@@ -29,6 +29,10 @@ public final class Gateway implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("keel-http", true), NioIoHandler.newFactory());
 
+  private final EventLoopGroup acceptor =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("keel-http-accept", true), NioIoHandler.newFactory());
+
   private Gateway() {}
 
   /**
@@ -56,7 +60,7 @@ public final class Gateway implements AutoCloseable {
               HttpApi.routes(client, inMinority, whyNotReady, gateway.thread, brokerRoutes));
       routes.addAll(ConsoleFiles.routes());
       new HttpServer(routes, HttpLimits.DEFAULT, authenticator)
-          .listen(gateway.thread, listen, tls == null ? null : tls.forGateway());
+          .listen(gateway.acceptor, gateway.thread, listen, tls == null ? null : tls.forGateway());
       return gateway;
     } catch (UncheckedIOException e) {
       gateway.close();
@@ -67,6 +71,7 @@ public final class Gateway implements AutoCloseable {
   /** Drops every connection, and returns once the port is free. */
   @Override
   public void close() {
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

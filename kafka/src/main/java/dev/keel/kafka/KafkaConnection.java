@@ -231,7 +231,9 @@ final class KafkaConnection extends ByteToMessageDecoder {
                     var unusedShutdown = channel.shutdownOutput();
                   });
       channel.config().setAutoRead(true);
-      var unusedTimeout = closeAfterTimeout();
+      ScheduledFuture<?> timeout = closeAfterTimeout();
+      // The timer would keep a closed connection in memory.
+      var unusedListener = channel.closeFuture().addListener(closed -> timeout.cancel(false));
     }
   }
 

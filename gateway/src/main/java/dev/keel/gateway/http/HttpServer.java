@@ -58,8 +58,14 @@ public final class HttpServer {
     this.memoryBudget = new MemoryBudget(limits.bytesInFlight());
   }
 
-  /** Serves on {@code thread}, which must be a single one, until that is shut down. */
-  public void listen(EventLoopGroup thread, Address address, @Nullable SslContext tls) {
+  /**
+   * Serves on {@code thread}, which must be a single one, until that is shut down.
+   *
+   * @param acceptor accepts connections, which blocks for tens of milliseconds whenever Linux grows
+   *     the process's table of file descriptors
+   */
+  public void listen(
+      EventLoopGroup acceptor, EventLoopGroup thread, Address address, @Nullable SslContext tls) {
     InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
     if (local.isUnresolved()) {
       throw cannotListen(address, new UnknownHostException("no host has that name"));
@@ -68,7 +74,7 @@ public final class HttpServer {
     var crossSite = new CrossSiteCheck(trustsLoopback ? address.host() : null);
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(thread)
+            .group(acceptor, thread)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(

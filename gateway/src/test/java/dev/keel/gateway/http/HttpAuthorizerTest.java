@@ -139,7 +139,7 @@ class HttpAuthorizerTest {
                       Duration.ofHours(1),
                       () -> pollCleanedUp.complete(Done.DONE));
                 }));
-    new HttpServer(routes, HttpLimits.DEFAULT, authenticator).listen(thread, address, null);
+    new HttpServer(routes, HttpLimits.DEFAULT, authenticator).listen(thread, thread, address, null);
     return new RawHttpClient(address);
   }
 }

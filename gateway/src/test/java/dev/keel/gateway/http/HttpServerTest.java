@@ -214,7 +214,7 @@ class HttpServerTest {
                   return PendingResponse.waiting(
                       slowAnswer, Duration.ZERO, () -> slowCleanedUp.complete(Done.DONE));
                 }));
-    new HttpServer(routes, limits, Authenticator.disabled()).listen(thread, address, null);
+    new HttpServer(routes, limits, Authenticator.disabled()).listen(thread, thread, address, null);
     return new RawHttpClient(address);
   }
 }

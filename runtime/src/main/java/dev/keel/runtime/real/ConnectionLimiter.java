@@ -2,6 +2,7 @@ package dev.keel.runtime.real;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -127,10 +128,14 @@ public final class ConnectionLimiter {
     close(channel);
   }
 
-  /** A socket may move to another loop while the task waits. */
+  /**
+   * Bypasses the handlers, since gRPC and TLS would wait for the peer before they close. A socket
+   * may move to another loop while the task waits.
+   */
   private static void close(Channel channel) {
     if (channel.eventLoop().inEventLoop()) {
-      var unused = channel.close();
+      ChannelHandlerContext first = channel.pipeline().firstContext();
+      var unused = first == null ? channel.close() : first.close();
     } else if (!channel.eventLoop().isShuttingDown()) {
       channel.eventLoop().execute(() -> close(channel));
     }

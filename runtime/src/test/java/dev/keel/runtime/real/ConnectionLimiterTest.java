@@ -3,6 +3,9 @@ package dev.keel.runtime.real;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetSocketAddress;
@@ -60,6 +63,24 @@ class ConnectionLimiterTest {
     }
 
     assertThat(all).allMatch(Channel::isOpen);
+  }
+
+  @Test
+  void noHandlerCanDelayAnEviction() {
+    Channel graceful = accept(NAT);
+    graceful
+        .pipeline()
+        .addLast(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void close(ChannelHandlerContext context, ChannelPromise promise) {}
+            });
+
+    for (int i = 0; i < 10; i++) {
+      accept(NAT);
+    }
+
+    assertThat(graceful.isOpen()).isFalse();
   }
 
   @Test
