@@ -90,6 +90,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The Kafka listener](kafka-listener.md): one partition, led by node 0, so that resends stay in order.
 - [Stateless HTTP](http-keeps-no-state.md): any broker serves any request.
 - [The gRPC API](grpc-api.md): callers keep the state, deliveries are pulled, and a stream reads ahead.
+- [Gateways check their own callers](gateways-check-their-own-callers.md): their shared client has every right, and each route declares the one that it needs.
 - [Class data sharing](classes-archived-at-build.md): classes are archived at build time, for a quick start.
 - [Port checks](ports-are-checked-first.md): ports are checked before a data directory is claimed.
 - [The console](console.md): static files on the HTTP API, with history from the time index and searches that each vnode answers.

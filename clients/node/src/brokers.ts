@@ -2,6 +2,7 @@ import { randomInt } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client as Channel, connectivityState, credentials } from "@grpc/grpc-js";
+import { authorization } from "./access.js";
 import { Call, type Method } from "./call.js";
 import { afterUnknownAttempt, KeelError, type Outcome } from "./errors.js";
 
@@ -24,9 +25,10 @@ export class Brokers {
   #current: number;
   #closed = false;
 
-  constructor(addresses: string[], timeoutMs: number, tlsCa?: string) {
+  constructor(addresses: string[], timeoutMs: number, tlsCa?: string, token?: string) {
+    const options = { ...CHANNEL_OPTIONS, interceptors: authorization(token) };
     const security = tlsCa ? trusting(tlsCa) : credentials.createInsecure();
-    this.#channels = addresses.map((address) => new Channel(address, security, CHANNEL_OPTIONS));
+    this.#channels = addresses.map((address) => new Channel(address, security, options));
     this.#current = randomInt(addresses.length);
     this.#timeoutMs = timeoutMs;
   }

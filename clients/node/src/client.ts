@@ -14,6 +14,8 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** Uses TLS, and trusts only the CAs in this PEM file. The default is the variable KEEL_TLS_CA. */
   tlsCa?: string;
+  /** The access token. The default is in the file that KEEL_TOKEN_FILE names, or in KEEL_TOKEN. */
+  token?: string;
 }
 
 /** Those that are left out get their defaults. A retention of 0 is no limit. */
@@ -41,9 +43,9 @@ export class Client {
    * @param servers brokers' gRPC addresses, as "HOST:PORT,...". The default is the variable
    *   KEEL_GRPC, or else the dev cluster.
    */
-  constructor(servers?: string, { timeoutMs = 60_000, tlsCa }: ClientOptions = {}) {
+  constructor(servers?: string, { timeoutMs = 60_000, tlsCa, token }: ClientOptions = {}) {
     const addresses = (servers || process.env.KEEL_GRPC || DEV_CLUSTER).trim().split(/\s*,\s*/);
-    this.#brokers = new Brokers(addresses, timeoutMs, tlsCa || process.env.KEEL_TLS_CA);
+    this.#brokers = new Brokers(addresses, timeoutMs, tlsCa || process.env.KEEL_TLS_CA, token);
   }
 
   /** Creates a topic, unless it exists with these settings. */

@@ -76,8 +76,14 @@ export class Membership {
     while (!this.left.aborted) {
       const member = this.#current?.member;
       if (member && performance.now() < this.#heartbeatsEnd) {
-        // The next poll or commit meets any lasting failure.
-        await this.#brokers.call(Keel.Heartbeat, member, this.left).catch(() => {});
+        try {
+          await this.#brokers.call(Keel.Heartbeat, member, this.left);
+        } catch (error) {
+          // The next poll or commit meets any lasting failure.
+          if (hasCode(error, "UNAUTHENTICATED")) {
+            return;
+          }
+        }
       }
       await sleep(HEARTBEAT_PERIOD_MS, undefined, { ref: false });
     }

@@ -25,7 +25,8 @@ _CHANNEL_OPTIONS = [
 class Brokers:
     """Sends all calls to one broker, and moves to the next when that one fails."""
 
-    def __init__(self, addresses: list[str], timeout: float, tls_ca: Optional[str]):
+    def __init__(self, addresses: list[str], timeout: float, tls_ca: Optional[str], metadata):
+        self.metadata = metadata
         self._channels = [_open(address, tls_ca) for address in addresses]
         random.shuffle(self._channels)
         self._current = 0
@@ -36,7 +37,7 @@ class Brokers:
         """Gives the one response to a request, for a method such as "Keel.Join"."""
 
         def attempt(channel):
-            response = _start(channel, name, request, _ANSWER_TIMEOUT)
+            response = _start(channel, name, request, _ANSWER_TIMEOUT, self.metadata)
             return list(response)[0]
 
         return self.retry(attempt)
@@ -45,7 +46,7 @@ class Brokers:
         """Gives the first response of a server stream, and the call, from which the rest come."""
 
         def attempt(channel):
-            call = _start(channel, name, request, None)
+            call = _start(channel, name, request, None, self.metadata)
             return next(call), call
 
         return self.retry(attempt)
@@ -101,7 +102,7 @@ class ConsumeStream:
             self._requests = queue.SimpleQueue()
             self._call = channel.stream_stream(
                 "/keel.v1.Keel/Consume", response_deserializer=keel_pb2.Delivery.FromString
-            )(iter(self._requests.get, None))
+            )(iter(self._requests.get, None), metadata=self._brokers.metadata)
             self._channel = channel
         try:
             self._requests.put(request.SerializeToString())
@@ -121,7 +122,7 @@ def _open(address, tls_ca):
     return grpc.secure_channel(address, grpc.ssl_channel_credentials(roots), _CHANNEL_OPTIONS)
 
 
-def _start(channel, name, request, timeout):
+def _start(channel, name, request, timeout, metadata):
     """On the wire, every kind of call that has one request is a server stream."""
     service, method = name.split(".")
     output = keel_pb2.DESCRIPTOR.services_by_name[service].methods_by_name[method].output_type
@@ -129,4 +130,4 @@ def _start(channel, name, request, timeout):
         f"/keel.v1.{service}/{method}",
         request_serializer=type(request).SerializeToString,
         response_deserializer=getattr(keel_pb2, output.name).FromString,
-    )(request, timeout=timeout)
+    )(request, timeout=timeout, metadata=metadata)

@@ -6,6 +6,7 @@ from typing import Iterator, Optional
 import grpc
 
 from . import keel_pb2
+from .access import authorization
 from .brokers import Brokers
 from .consumer import Consumer
 from .errors import from_rpc
@@ -20,15 +21,21 @@ class Client:
 
     `servers` lists brokers' gRPC addresses, as "HOST:PORT,...". The default is the variable
     KEEL_GRPC, or else the dev cluster. A call is retried for `timeout` seconds. With `tls_ca`, or
-    the variable KEEL_TLS_CA, it uses TLS and trusts only the CAs in that PEM file.
+    the variable KEEL_TLS_CA, it uses TLS and trusts only the CAs in that PEM file. `token` is the
+    access token. The default is in the file that KEEL_TOKEN_FILE names, or else in KEEL_TOKEN.
     """
 
     def __init__(
-        self, servers: Optional[str] = None, timeout: float = 60, tls_ca: Optional[str] = None
+        self,
+        servers: Optional[str] = None,
+        timeout: float = 60,
+        tls_ca: Optional[str] = None,
+        token: Optional[str] = None,
     ):
         servers = servers or os.environ.get("KEEL_GRPC") or _DEV_CLUSTER
         addresses = [address.strip() for address in servers.split(",")]
-        self._brokers = Brokers(addresses, timeout, tls_ca or os.environ.get("KEEL_TLS_CA"))
+        tls_ca = tls_ca or os.environ.get("KEEL_TLS_CA")
+        self._brokers = Brokers(addresses, timeout, tls_ca, authorization(token))
         self._opened = weakref.WeakSet()
 
     def create_topic(self, name: str, **settings: int) -> None:

@@ -161,5 +161,8 @@ class Consumer:
         while not self._closed.wait(_HEARTBEAT_PERIOD):
             membership = self._membership
             if membership and time.monotonic() - self._polled < self._max_poll_interval:
-                with suppress(KeelError):  # The next poll or commit meets any lasting failure.
+                try:
                     self._brokers.call("Keel.Heartbeat", membership.member)
+                except KeelError as error:  # The next poll or commit meets any lasting failure.
+                    if error.code == "UNAUTHENTICATED":
+                        return

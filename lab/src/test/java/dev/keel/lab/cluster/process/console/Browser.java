@@ -26,14 +26,14 @@ import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.remote.RemoteWebDriver;
 
 /** Headless Chromium, whose processes belong to a sandbox. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   private static final Path SCREENSHOTS =
       Path.of(System.getProperty("keel.home"), "lab", "target", "screenshots");
   private static final Pattern DRIVER_PORT = Pattern.compile("started successfully on port (\\d+)");
 
   private final RemoteWebDriver driver;
 
-  Browser(Sandbox sandbox) {
+  public Browser(Sandbox sandbox) {
     TestProcess chromedriver =
         sandbox
             .start(Map.of(), List.of("chromedriver", "--port=0"))
@@ -69,13 +69,13 @@ final class Browser implements AutoCloseable {
   }
 
   /** Loads the page anew, even if only the fragment differs. */
-  void open(String url) {
+  public void open(String url) {
     driver.get("about:blank");
     driver.get(url);
   }
 
   /** The text of each element that a CSS selector matches. */
-  List<String> texts(String selector) {
+  public List<String> texts(String selector) {
     List<?> texts =
         (List<?>)
             requireNonNull(
@@ -86,7 +86,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** Waits until the {@link #texts} pass a test, and gives them. */
-  List<String> await(String selector, Predicate<List<String>> test) {
+  public List<String> await(String selector, Predicate<List<String>> test) {
     AtomicReference<List<String>> last = new AtomicReference<>(List.of());
     boolean passed =
         Deadline.after(TestProcess.PATIENCE)
@@ -99,12 +99,12 @@ final class Browser implements AutoCloseable {
     return requireNonNull(last.get());
   }
 
-  void awaitText(String selector, String part) {
+  public void awaitText(String selector, String part) {
     await(selector, texts -> texts.stream().anyMatch(text -> text.contains(part)));
   }
 
   /** Clicks the first link, button or record that begins with this text, once there is one. */
-  void click(String text) {
+  public void click(String text) {
     By target =
         By.xpath("(//a|//button|//summary/span)[starts-with(normalize-space(), '" + text + "')]");
     assertThat(Deadline.after(TestProcess.PATIENCE).await(() -> tryClick(target)))
@@ -112,12 +112,12 @@ final class Browser implements AutoCloseable {
         .isTrue();
   }
 
-  void search(String text) {
+  public void type(String text) {
     await("input", inputs -> inputs.size() == 1);
     driver.findElement(By.tagName("input")).sendKeys(text);
   }
 
-  @Nullable Object run(String script, Object... arguments) {
+  public @Nullable Object run(String script, Object... arguments) {
     return driver.executeScript(script, arguments);
   }
 
@@ -129,7 +129,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** For people to look at. No test compares it. */
-  void saveScreenshot(String name) {
+  public void saveScreenshot(String name) {
     byte[] png = driver.getScreenshotAs(OutputType.BYTES);
     Unchecked.get(
         () -> Files.write(Files.createDirectories(SCREENSHOTS).resolve(name + ".png"), png));

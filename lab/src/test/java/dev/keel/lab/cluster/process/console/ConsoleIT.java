@@ -98,7 +98,7 @@ class ConsoleIT {
         .forEach(answer -> answer.join().ok());
     BROWSER.open(ORIGIN + "/console/#/topics");
 
-    BROWSER.search("FLEET");
+    BROWSER.type("FLEET");
     BROWSER.await(FIRST_COLUMN, names.subList(0, 50)::equals);
     BROWSER.click("Next");
     BROWSER.await(FIRST_COLUMN, names.subList(50, 60)::equals);
@@ -157,6 +157,33 @@ class ConsoleIT {
 
   @Test
   @Order(7)
+  void aPageFromElsewhereCannotDriveAnyListener() {
+    String topic = httpScript.topic("cross-site", 1);
+    String post =
+        """
+        const body = JSON.stringify({records: [{key: "k", value: location.hostname}]});
+        return fetch(arguments[0], {method: "POST", mode: "no-cors", body})
+          .then(() => "answered", () => "dropped");
+        """;
+    String records = topic + "/records";
+    List<String> others = List.of(CLUSTER.brokers().getFirst().address(), CLUSTER.grpc(0), CLUSTER.kafka(0));
+
+    BROWSER.open(ORIGIN.replace("127.0.0.1", "localhost") + "/health/live");
+    assertThat(BROWSER.run(post, ORIGIN + records)).isEqualTo("answered");
+    assertThat(others).allSatisfy(other -> assertThat(BROWSER.run(post, "http://" + other)).isEqualTo("dropped"));
+    // Chromium resolves this name to loopback, as an attacker's DNS server would after rebinding.
+    BROWSER.open(ORIGIN.replace("127.0.0.1", "rebound.localhost") + "/v1/topics");
+    BROWSER.awaitText("body", "no other host name");
+    assertThat(BROWSER.run(post, records)).isEqualTo("answered");
+    BROWSER.open(ORIGIN + "/health/live");
+    BROWSER.run(post, records);
+
+    assertThat(httpScript.readAll(topic, "earliest")).map(record -> record.get("value").asText()).containsExactly("127.0.0.1");
+    assertThat(BROWSER.takeErrors()).anyMatch(error -> error.contains("403"));
+  }
+
+  @Test
+  @Order(8)
   void aKilledBrokerIsShownAndSoIsTheLossOfTheConsolesOwn() {
     CLUSTER.kill(2);
     BROWSER.open(ORIGIN + "/console/#/");

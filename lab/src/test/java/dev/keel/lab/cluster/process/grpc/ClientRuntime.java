@@ -6,18 +6,18 @@ import java.util.Locale;
 import java.util.Map;
 
 /** How to run a program that uses one of the clients in {@code clients/}. */
-enum ClientRuntime {
+public enum ClientRuntime {
   PYTHON,
   NODE;
 
   static final Path HOME = Path.of(System.getProperty("keel.home"));
 
   /** The name of its directory, and the start of the name of its page. */
-  String id() {
+  public String id() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  Map<String, String> environment(String servers) {
+  public Map<String, String> environment(String servers) {
     return switch (this) {
       case PYTHON ->
           Map.of(
@@ -31,10 +31,11 @@ enum ClientRuntime {
     };
   }
 
-  List<String> driver() {
+  /** Runs a program in the client's directory of tests. */
+  public List<String> script(String name) {
     return switch (this) {
-      case PYTHON -> List.of("/usr/bin/python3", directory().resolve("tests/driver.py").toString());
-      case NODE -> List.of("node", directory().resolve("tests/driver.js").toString());
+      case PYTHON -> List.of("/usr/bin/python3", directory().resolve("tests/" + name + ".py").toString());
+      case NODE -> List.of("node", directory().resolve("tests/" + name + ".js").toString());
     };
   }
 

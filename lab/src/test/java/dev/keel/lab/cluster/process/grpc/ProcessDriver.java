@@ -23,7 +23,7 @@ final class ProcessDriver implements ClientDriver {
 
   ProcessDriver(ClientRuntime runtime, String servers) {
     var builder =
-        new ProcessBuilder(runtime.driver()).redirectError(ProcessBuilder.Redirect.INHERIT);
+        new ProcessBuilder(runtime.script("driver")).redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().putAll(runtime.environment(servers));
     process = Unchecked.get(builder::start);
     calls = new PrintStream(process.getOutputStream(), true, UTF_8);
