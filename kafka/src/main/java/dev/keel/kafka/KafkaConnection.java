@@ -146,6 +146,11 @@ final class KafkaConnection extends ByteToMessageDecoder {
   /** Whether the next frame must wait for the quota. If so, decoding resumes by itself. */
   private boolean isThrottled(ChannelHandlerContext context) {
     long delayNanos = quota.delayNanos(System.nanoTime());
+    if (delayNanos > TRANSFER_TIMEOUT.toNanos()) {
+      // The producer would give up first, and a socket that is not read does not show its close.
+      drop("its access token is far over its quota");
+      return true;
+    }
     if (delayNanos > 0 && !throttled) {
       throttled = true;
       updateAutoRead();

@@ -2,13 +2,19 @@ package dev.keel.lab.cluster.process.commands;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.keel.lab.benchmark.fleet.PortBlock;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
+import dev.keel.protocol.cluster.Address;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AutoClose;
@@ -51,6 +57,21 @@ class DevCommandIT {
 
     cluster.startDev();
     assertThat(cluster.keel("consume", "t", "--max", "1").lines()).containsExactly("k\tkept");
+  }
+
+  /** A listener on every interface would answer at 127.0.0.2 too. */
+  @Test
+  void itListensOnlyOnLoopback() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      DevClusterFixture.Broker broker = cluster.brokers().get(i);
+      for (String listener :
+          List.of(broker.address(), broker.http(), cluster.grpc(i), cluster.kafka(i))) {
+        int port = Address.parseAll(listener).getFirst().port();
+        new Socket(InetAddress.getLoopbackAddress(), port).close();
+        assertThatThrownBy(() -> new Socket("127.0.0.2", port).close())
+            .isInstanceOf(ConnectException.class);
+      }
+    }
   }
 
   @Test

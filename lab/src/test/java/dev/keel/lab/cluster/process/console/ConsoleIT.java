@@ -166,11 +166,13 @@ class ConsoleIT {
           .then(() => "answered", () => "dropped");
         """;
     String records = topic + "/records";
-    List<String> others = List.of(CLUSTER.brokers().getFirst().address(), CLUSTER.grpc(0), CLUSTER.kafka(0));
+    List<String> others =
+        List.of(CLUSTER.brokers().getFirst().address(), CLUSTER.grpc(0), CLUSTER.kafka(0));
 
     BROWSER.open(ORIGIN.replace("127.0.0.1", "localhost") + "/health/live");
     assertThat(BROWSER.run(post, ORIGIN + records)).isEqualTo("answered");
-    assertThat(others).allSatisfy(other -> assertThat(BROWSER.run(post, "http://" + other)).isEqualTo("dropped"));
+    assertThat(others)
+        .allSatisfy(other -> assertThat(BROWSER.run(post, "http://" + other)).isEqualTo("dropped"));
     // Chromium resolves this name to loopback, as an attacker's DNS server would after rebinding.
     BROWSER.open(ORIGIN.replace("127.0.0.1", "rebound.localhost") + "/v1/topics");
     BROWSER.awaitText("body", "no other host name");
@@ -178,7 +180,9 @@ class ConsoleIT {
     BROWSER.open(ORIGIN + "/health/live");
     BROWSER.run(post, records);
 
-    assertThat(httpScript.readAll(topic, "earliest")).map(record -> record.get("value").asText()).containsExactly("127.0.0.1");
+    assertThat(httpScript.readAll(topic, "earliest"))
+        .map(record -> record.get("value").asText())
+        .containsExactly("127.0.0.1");
     assertThat(BROWSER.takeErrors()).anyMatch(error -> error.contains("403"));
   }
 

@@ -34,7 +34,8 @@ public enum ClientRuntime {
   /** Runs a program in the client's directory of tests. */
   public List<String> script(String name) {
     return switch (this) {
-      case PYTHON -> List.of("/usr/bin/python3", directory().resolve("tests/" + name + ".py").toString());
+      case PYTHON ->
+          List.of("/usr/bin/python3", directory().resolve("tests/" + name + ".py").toString());
       case NODE -> List.of("node", directory().resolve("tests/" + name + ".js").toString());
     };
   }
