@@ -3,8 +3,10 @@ package dev.keel.lab.fuzz;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.ThreadMXBean;
+import dev.keel.gateway.grpc.GrpcFuzzer;
 import dev.keel.gateway.http.HttpFuzzer;
 import dev.keel.kafka.KafkaFuzzer;
+import dev.keel.runtime.real.FramingFuzzer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -24,7 +26,8 @@ public enum FuzzTarget {
   DISK(DiskFuzzer::new, 128),
   REQUESTS(RequestFuzzer::new, 1024),
   HTTP(HttpFuzzer::new, 1024),
-  KAFKA(KafkaFuzzer::new, 1024);
+  KAFKA(KafkaFuzzer::new, 1024),
+  WIRE(FuzzTarget::framingAndGrpc, 16);
 
   private static @Nullable Consumer<byte[]> chosen;
 
@@ -37,6 +40,11 @@ public enum FuzzTarget {
   FuzzTarget(Supplier<Fuzzer> factory, long maxAllocatedMebibytes) {
     this.factory = factory;
     this.maxAllocatedBytes = maxAllocatedMebibytes << 20;
+  }
+
+  private static Fuzzer framingAndGrpc() {
+    List<Fuzzer> both = List.of(new FramingFuzzer(), new GrpcFuzzer());
+    return input -> input.oneOf(both).run(input);
   }
 
   public static void fuzzerInitialize(String[] arguments) {
