@@ -171,3 +171,4 @@
 | On two cores, `keel consume` did not leave its group when it was interrupted during a blocked write: the write held the common pool's only thread, which its timeout needed. | The tests had never run on two cores. | The write has a thread of its own. | `CommandLineIT.aMemberThatIsStuckInAWriteStillLeavesWhenInterrupted` |
 | A drain reported `drained`, and a removal went ahead, while the broker had yet to give a copy's end or its tail awaited the audit. Its disk could hold the only copy of acknowledged records. | The story drained only after the tail was reported. `simulate` met it at seed 843, and its operator was changed to discard the tail. | Unchecked copies and unaudited tails count as segments to go. The simulated operator discards nothing after `drained`. | `OrphanedTailTest` |
 | In Python and Node, a commit that failed as unknown with its keys lost returned true when it was retried, though another member might bill those records. | No scenario retried a commit, and a real cluster rarely gives that answer. | The failure is repeated until the next poll. | `test_client.py`, `client.test.js` |
+| A request for an orphaned tail was served under any topic's name and up to any end, and a look-up could report any topic's writer. | Review, for access tokens. | The tail must equal the stored one, and a report counts only for the topic named. | `OrphanedTailTest.theyCannotBeReadUnderTheNameOfAnotherTopic`, `AccessRightsTest` |

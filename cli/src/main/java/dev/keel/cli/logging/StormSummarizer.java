@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on the first few lines of each format in a window, and sums up the rest in one line at its
@@ -21,7 +22,19 @@ final class StormSummarizer extends AppenderBase<ILoggingEvent> {
   static final int WINDOW_SECONDS = 5;
   static final int LINES_PER_WINDOW = 5;
 
-  private record Kind(String logger, String format) {}
+  /** For each token's administrative acts, which matter one by one. No token can hide another's. */
+  static final int ACTS_PER_WINDOW = 500;
+
+  private record Kind(String logger, String format, @Nullable Object token) {
+    static Kind of(ILoggingEvent event) {
+      Object token = AuditLog.ACT.equals(event.getMessage()) ? event.getArgumentArray()[0] : null;
+      return new Kind(event.getLoggerName(), event.getMessage(), token);
+    }
+
+    int limit() {
+      return token == null ? LINES_PER_WINDOW : ACTS_PER_WINDOW;
+    }
+  }
 
   private record Window(int lines, ILoggingEvent last) {}
 
@@ -40,29 +53,28 @@ final class StormSummarizer extends AppenderBase<ILoggingEvent> {
   @Override
   protected synchronized void append(ILoggingEvent event) {
     // Whoever asks for DEBUG wants every line.
-    // An administrative act is never left out, or a storm of harmless ones could hide it.
-    if (!event.getLevel().isGreaterOrEqual(Level.INFO) || AuditLog.ACT.equals(event.getMessage())) {
+    if (!event.getLevel().isGreaterOrEqual(Level.INFO)) {
       out.accept(event);
       return;
     }
-    Kind kind = new Kind(event.getLoggerName(), event.getMessage());
+    Kind kind = Kind.of(event);
     Window window =
         windows.merge(
             kind, new Window(1, event), (open, next) -> new Window(open.lines() + 1, event));
     if (window.lines() == 1) {
       afterWindow.execute(() -> endWindow(kind));
     }
-    if (window.lines() <= LINES_PER_WINDOW) {
+    if (window.lines() <= kind.limit()) {
       out.accept(event);
     }
   }
 
   private synchronized void endWindow(Kind kind) {
     Window window = requireNonNull(windows.remove(kind));
-    if (window.lines() > LINES_PER_WINDOW) {
+    if (window.lines() > kind.limit()) {
       ILoggingEvent last = window.last();
       Object[] arguments = {
-        window.lines() - LINES_PER_WINDOW, WINDOW_SECONDS, last.getFormattedMessage()
+        window.lines() - kind.limit(), WINDOW_SECONDS, last.getFormattedMessage()
       };
       out.accept(
           new LoggingEvent(

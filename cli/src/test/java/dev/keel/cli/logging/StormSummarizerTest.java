@@ -6,6 +6,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
+import dev.keel.runtime.access.AuditLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -39,16 +40,29 @@ class StormSummarizerTest {
   }
 
   @Test
+  void oneTokensStormOfActsHidesNoActOfAnother() {
+    IntStream.range(0, 600)
+        .forEach(i -> log(Level.INFO, AuditLog.ACT, "script", "here", "create a topic"));
+    log(Level.INFO, AuditLog.ACT, "ops", "there", "revoke a token");
+    windowEnds.forEach(Runnable::run);
+
+    assertThat(lines)
+        .hasSize(StormSummarizer.ACTS_PER_WINDOW + 2)
+        .endsWith(
+            "Token 'ops' from there asked to revoke a token.",
+            "100 more in 5 s, of which the last: Token 'script' from here asked to create a topic.");
+  }
+
+  @Test
   void debugLinesAreAllKept() {
     IntStream.range(0, 100).forEach(i -> log(Level.DEBUG, "Sealed {}.", i));
 
     assertThat(lines).hasSize(100);
   }
 
-  private void log(Level level, String format, int argument) {
+  private void log(Level level, String format, Object... arguments) {
     summarizer.append(
-        new LoggingEvent(
-            null, loggers.getLogger("test"), level, format, null, new Object[] {argument}));
+        new LoggingEvent(null, loggers.getLogger("test"), level, format, null, arguments));
   }
 
   /** A real appender prepares each event, and drops one that was not made with a logger. */

@@ -1,6 +1,7 @@
 package dev.keel.runtime.access;
 
 import dev.keel.protocol.result.Failure;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,11 +10,12 @@ public final class AuditLog {
   /** The logger's name. */
   public static final String NAME = "dev.keel.audit";
 
-  /** The format of an act's line. Only a caller with a right to administer can cause one. */
+  /** The format of an act's line, whose first argument is the token's name. */
   public static final String ACT = "Token '{}' from {} asked to {}.";
 
   private static final Logger LOG = LoggerFactory.getLogger(NAME);
   private static final int MAX_CHARS = 2000;
+  private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
   private AuditLog() {}
 
@@ -31,6 +33,8 @@ public final class AuditLog {
 
   /** A caller may have chosen part of the text, and must not be able to forge a line. */
   private static String printable(String text) {
-    return text.substring(0, Math.min(text.length(), MAX_CHARS)).replaceAll("[^ -~]", "?");
+    return UNPRINTABLE
+        .matcher(text.substring(0, Math.min(text.length(), MAX_CHARS)))
+        .replaceAll("?");
   }
 }

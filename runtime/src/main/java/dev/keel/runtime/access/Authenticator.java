@@ -28,7 +28,7 @@ public final class Authenticator {
       Failure.refused(ErrorCode.UNAUTHENTICATED, "The access token is not one of this cluster's.");
 
   /** Transient, so that a client can use a token at once, while gossip still spreads it. */
-  private static final Failure NOT_KNOWN_YET =
+  public static final Failure NOT_KNOWN_YET =
       Failure.refused(
           ErrorCode.UNAVAILABLE,
           "The broker has not heard of that access token yet: if this lasts, the token is of another cluster.");

@@ -5,6 +5,7 @@ import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Result;
 import dev.keel.runtime.Loop;
 import dev.keel.runtime.Timer;
+import dev.keel.runtime.access.Authenticator;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -79,7 +80,8 @@ final class HedgedRequest<R> {
     if (!(result instanceof Result.Failed<R>(var failure))) {
       finish(result);
     } else if (inFlight.remove(attempt)) {
-      reason = failure.isTransient() ? reason : failure;
+      reason =
+          failure.isTransient() && !failure.equals(Authenticator.NOT_KNOWN_YET) ? reason : failure;
       attemptNext();
     }
   }

@@ -129,7 +129,7 @@ final class RoundClients implements AutoCloseable {
   private ClientProcess clientProcess(String name, ClientZone clientZone) {
     RemappedNetwork network =
         new RemappedNetwork(host.network(), broker -> chaosCluster.addressFor(clientZone, broker));
-    return new ClientProcess(name, loop, network, chaosCluster.brokers(), recorder);
+    return new ClientProcess(name, loop, network, chaosCluster.brokers(), null, recorder);
   }
 
   private void await(String what, Supplier<BooleanSupplier> step) {

@@ -92,7 +92,8 @@ public final class SimCluster {
         AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, world.random()));
   }
 
-  private SimCluster(
+  /** With a {@code bootstrapToken}, the brokers check access tokens. */
+  public SimCluster(
       World world,
       int brokerCount,
       int seedCount,
@@ -120,6 +121,10 @@ public final class SimCluster {
 
   public World world() {
     return world;
+  }
+
+  public @Nullable AccessSecret bootstrapToken() {
+    return bootstrapToken;
   }
 
   public StorageSettings storage() {

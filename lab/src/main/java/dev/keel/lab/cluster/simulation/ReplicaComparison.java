@@ -63,7 +63,9 @@ final class ReplicaComparison {
     this.runLog = runLog;
     this.cluster = cluster;
     this.client = cluster.newClient();
-    this.session = new ClientSession(client.loop(), client.network(), cluster.seeds(), null);
+    this.session =
+        new ClientSession(
+            client.loop(), client.network(), cluster.seeds(), cluster.bootstrapToken());
   }
 
   /** A segment that was sealed a moment ago may still be being filled in, so it tries again. */

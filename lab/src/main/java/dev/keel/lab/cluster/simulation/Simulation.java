@@ -6,12 +6,14 @@ import dev.keel.lab.checker.recording.HistoryRecorder;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.simulation.faults.ClientHosts;
+import dev.keel.lab.cluster.simulation.faults.RandomAccessTokens;
 import dev.keel.lab.cluster.simulation.faults.RandomVnodeSplits;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.simulation.faults.SimNemesis;
 import dev.keel.lab.cluster.traffic.HostClients;
 import dev.keel.lab.cluster.traffic.RandomChoices;
 import dev.keel.lab.cluster.traffic.Traffic;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ public final class Simulation {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int SEEDS_PER_FULL_CLUSTER_CHECK = 50;
+  private static final int SEEDS_PER_RUN_WITH_ACCESS_TOKENS = 7;
 
   private final long seed;
   private final SeedPlan scenario;
@@ -83,7 +86,10 @@ public final class Simulation {
             scenario.brokers(),
             scenario.zones(),
             scenario.vnodes(),
-            scenario.hardwareProfile().storage());
+            scenario.hardwareProfile().storage(),
+            seed % SEEDS_PER_RUN_WITH_ACCESS_TOKENS == 1
+                ? AccessSecret.generate(AccessSecret.BOOTSTRAP_ID, world.random())
+                : null);
     scenario.hardwareProfile().impose(cluster);
     SurplusCase.count(world, runLog);
     ClientHosts clientHosts = new ClientHosts(cluster, recorder, scenario.mix());
@@ -104,12 +110,16 @@ public final class Simulation {
             vnodeSplits);
     nemesis.begin();
     vnodeSplits.begin();
+    var accessTokens = new RandomAccessTokens(cluster, runLog);
+    accessTokens.begin();
     world.runFor(scenario.faultPhase());
 
     BooleanSupplier faultsHavePassed = nemesis.endFaults();
+    BooleanSupplier tokenChangesAreAnswered = accessTokens.end();
     await("the vnode splits are answered", vnodeSplits.end());
     await("the operator is done", traffic.calm());
     await("the faults have passed", faultsHavePassed);
+    await("the changes of access tokens are answered", tokenChangesAreAnswered);
     await(
         "every produce is answered",
         () -> clientHosts.hostClients().stream().allMatch(HostClients::isIdle));
@@ -123,6 +133,7 @@ public final class Simulation {
     await("the audit has read all", traffic.audit());
     SnapshotCase.count(cluster.brokers().getFirst(), runLog);
     traffic.handlerCases().forEach((reached, times) -> runLog.count("handlers", reached, times));
+    accessTokens.check();
     runLog.note("comparing the copies");
     scenario.mix().topics().keySet().forEach(new ReplicaComparison(cluster, runLog)::inspect);
     cluster

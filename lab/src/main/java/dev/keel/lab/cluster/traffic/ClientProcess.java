@@ -1,7 +1,9 @@
 package dev.keel.lab.cluster.traffic;
 
+import dev.keel.client.ClientOptions;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.lab.checker.recording.HistoryRecorder;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.cluster.Address;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Result;
@@ -10,21 +12,36 @@ import dev.keel.runtime.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client process. {@code name} is what the log of faults calls its host. */
 public final class ClientProcess {
   final Loop loop;
   final Network network;
   final InternalClient keel;
+  final boolean hasAccessToken;
   final RandomChoices random;
   final HistoryRecorder recorder;
   final HistoryRecorder probes;
 
   public ClientProcess(
-      String name, Loop loop, Network network, List<Address> seeds, HistoryRecorder recorder) {
+      String name,
+      Loop loop,
+      Network network,
+      List<Address> seeds,
+      @Nullable AccessSecret secret,
+      HistoryRecorder recorder) {
     this.loop = loop;
     this.network = network;
-    this.keel = InternalClient.on(loop, network, seeds);
+    this.keel =
+        InternalClient.on(
+            loop,
+            network,
+            seeds,
+            secret == null
+                ? ClientOptions.DEFAULT
+                : ClientOptions.DEFAULT.withAccessToken(secret.reveal()));
+    this.hasAccessToken = secret != null;
     this.random = new RandomChoices(loop.random());
     this.recorder = recorder.on(name);
     this.probes = recorder.pinnedOn(hostsOf(name).getLast());

@@ -16,9 +16,12 @@ final class RawConnections {
   }
 
   RawConnection to(Address address) {
+    // A probe has no signed location, so where one is needed it greets as a broker to reach the
+    // gate.
+    DiskId self = clientProcess.hasAccessToken ? new DiskId(0) : null;
     return connections.computeIfAbsent(
         address,
-        unused -> new RawConnection(clientProcess.loop, clientProcess.network, address, null));
+        unused -> new RawConnection(clientProcess.loop, clientProcess.network, address, self));
   }
 
   /** Goes on only if the client process's client knows where the disk is. */

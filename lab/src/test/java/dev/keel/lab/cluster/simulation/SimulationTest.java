@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.keel.lab.checker.CoverageCase;
 import dev.keel.lab.cluster.simulation.faults.DrainEnd;
 import dev.keel.lab.cluster.simulation.faults.FaultTrigger;
+import dev.keel.lab.cluster.simulation.faults.RandomAccessTokens;
 import dev.keel.lab.cluster.simulation.faults.RandomVnodeSplits;
 import dev.keel.lab.cluster.simulation.faults.RunLog;
 import dev.keel.lab.cluster.simulation.faults.SimFaults;
@@ -33,6 +34,7 @@ class SimulationTest {
         .containsKeys(names("drains", DrainEnd.values()))
         .containsKeys(names("remedies", MajorityLoss.Remedy.values()))
         .containsKeys(names("vnode_splits", RandomVnodeSplits.Moved.values()))
+        .containsKeys(names("access_tokens", RandomAccessTokens.Fate.values()))
         .containsKeys(names("snapshot", SnapshotCase.values()))
         .containsKeys(names("handlers", HandlerCase.values()))
         .containsKeys(names("surplus", SurplusCase.values()))

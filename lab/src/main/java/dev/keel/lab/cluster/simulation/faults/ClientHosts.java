@@ -65,6 +65,11 @@ public final class ClientHosts {
   private ClientProcess startOn(Machine machine) {
     Host host = machine.start();
     return new ClientProcess(
-        machine.name(), host.newLoop("client"), host.network(), cluster.seeds(), recorder);
+        machine.name(),
+        host.newLoop("client"),
+        host.network(),
+        cluster.seeds(),
+        cluster.bootstrapToken(),
+        recorder);
   }
 }

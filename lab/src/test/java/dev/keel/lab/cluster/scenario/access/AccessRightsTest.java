@@ -17,6 +17,7 @@ import dev.keel.common.Outcome;
 import dev.keel.lab.cluster.harness.SimBroker;
 import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.protocol.access.AccessRule;
+import dev.keel.protocol.access.AccessSecret;
 import dev.keel.protocol.access.NamePattern;
 import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.keys.StepFunction;
@@ -95,6 +96,14 @@ class AccessRightsTest {
         .isEqualTo(ErrorCode.FORBIDDEN);
     assertThat(cluster.awaitFailure(secured.clientWith(null).admin().listTopics()).code())
         .isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void aTokenOfAnotherClusterIsNamedAsTheProblem() {
+    String foreign = AccessSecret.generate(1_000, cluster.world().random()).reveal();
+
+    assertThat(cluster.awaitFailure(secured.clientWith(foreign).admin().listTopics()).message())
+        .contains("another cluster");
   }
 
   @Test

@@ -14,8 +14,10 @@ import dev.keel.lab.cluster.harness.SimCluster;
 import dev.keel.lab.cluster.scenario.fixture.RawClient;
 import dev.keel.protocol.cluster.Boot;
 import dev.keel.protocol.cluster.FlushWatermark;
+import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.segment.Segment;
 import dev.keel.protocol.topic.OrphanedTail;
+import dev.keel.protocol.topic.TopicName;
 import dev.keel.protocol.wire.ClusterRequest.GetWatermarks;
 import dev.keel.protocol.wire.DataRequest.CheckWatermarks;
 import dev.keel.protocol.wire.DataRequest.CompleteCopy;
@@ -26,6 +28,7 @@ import dev.keel.storage.StorageSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +55,30 @@ class OrphanedTailTest {
     cluster.await(cluster.admin().discardOrphans(tail));
     assertThat(status().orphanedTails()).isEmpty();
     assertThat(cluster.awaitFailure(cluster.admin().readOrphans(tail, tail.from())).code())
+        .isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void theyCannotBeReadUnderTheNameOfAnotherTopic() {
+    OrphanedTail tail = sealOutByRollback("a2");
+    Ring ring = cluster.await(cluster.admin().view()).map().ring();
+    String neighbour =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "other-" + i)
+            .filter(name -> ring.ownerOf(name).equals(ring.ownerOf("arrivals")))
+            .findFirst()
+            .orElseThrow();
+    var forged =
+        new OrphanedTail(
+            new TopicName(neighbour),
+            tail.segment(),
+            tail.from(),
+            tail.to(),
+            tail.holder(),
+            tail.peers(),
+            tail.revived());
+
+    assertThat(cluster.awaitFailure(cluster.admin().readOrphans(forged, tail.from())).code())
         .isEqualTo(ErrorCode.CONFLICT);
   }
 
