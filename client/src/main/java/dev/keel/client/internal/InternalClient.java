@@ -45,6 +45,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,7 +197,12 @@ public final class InternalClient implements KeelClient {
   }
 
   public AccessTokenAdmin accessTokens() {
-    return new AccessTokenAdmin(session, new SecureRandom());
+    return accessTokens(new SecureRandom());
+  }
+
+  /** Draws the secrets from {@code random}, so that a simulated run can be replayed. */
+  public AccessTokenAdmin accessTokens(RandomGenerator random) {
+    return new AccessTokenAdmin(session, random);
   }
 
   public ClusterAdmin clusterAdmin() {

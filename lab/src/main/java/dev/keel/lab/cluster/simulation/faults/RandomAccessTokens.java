@@ -59,7 +59,7 @@ public final class RandomAccessTokens {
 
   public void begin() {
     if (cluster.bootstrapToken() != null) {
-      changeNowAndThen(cluster.newClient().keel().accessTokens());
+      changeNowAndThen(cluster.newClient().keel().accessTokens(cluster.world().random()));
     }
   }
 

@@ -39,7 +39,7 @@ final class SecuredCluster {
   }
 
   AccessTokenAdmin tokens() {
-    return cluster.client().accessTokens();
+    return cluster.client().accessTokens(cluster.world().random());
   }
 
   InternalClient clientWith(@Nullable String secret) {
