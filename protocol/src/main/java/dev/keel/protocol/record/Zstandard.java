@@ -80,7 +80,7 @@ public final class Zstandard {
    */
   public static Optional<Bytes> decompress(Bytes compressed, long maxBytes) {
     int length = plainLength(compressed);
-    if (length < 0 || length > maxBytes) {
+    if (length < 0 || length > maxBytes || length != frameContentSize(compressed)) {
       return Optional.empty();
     }
     byte[] plain = new byte[length];
@@ -97,6 +97,15 @@ public final class Zstandard {
     } catch (ZstdException malformed) {
       return Optional.empty();
     }
+  }
+
+  /** What the zstd frame's own header claims, or a negative number. */
+  private static long frameContentSize(Bytes compressed) {
+    int frameBytes = compressed.length() - Integer.BYTES;
+    return frameBytes == 0
+        ? -1
+        : Zstd.getFrameContentSize(
+            compressed.array(), compressed.offset() + Integer.BYTES, frameBytes);
   }
 
   private static boolean looksRandom(Bytes bytes) {
