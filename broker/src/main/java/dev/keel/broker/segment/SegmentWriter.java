@@ -64,6 +64,9 @@ final class SegmentWriter implements SegmentTail {
   private long committed;
   private long announced;
 
+  /** The highest position that the {@link AnnouncementTimer} has been given. */
+  private long timedUpTo;
+
   /** Since when the commit position has been behind the end without moving. */
   private long awaitingCommitNanos;
 
@@ -240,17 +243,18 @@ final class SegmentWriter implements SegmentTail {
     if (closed || (tailListeners.isEmpty() && excluder.requested() == null)) {
       announce(committed);
     } else {
-      announceUnderPermits(committed > before);
+      announceUnderPermits();
     }
   }
 
   /** Waiting for the slower follower, or for a down one's exclusion, is cheaper than the gate. */
-  private void announceUnderPermits(boolean committedMore) {
+  private void announceUnderPermits() {
     excluder.exclude(quorum.outOfSync(excluder.requested()));
     if (!excluder.isAwaited()) {
       boolean awaitsAll = quorum.allAcceptAppendsBut(excluder.excluded());
       announce(awaitsAll ? Math.min(committed, onInSyncFollowers()) : committed);
-      if (committed > announced && committedMore) {
+      if (committed > Math.max(announced, timedUpTo)) {
+        timedUpTo = committed;
         owner.announcementTimer().add(this, committed);
       }
     }

@@ -157,11 +157,15 @@ public final class SegmentWriters implements ConnectionPool.Listener {
 
   /**
    * A writer that cannot reach a majority can commit nothing, so it abandons its segment and its
-   * clients look up the successor.
+   * clients look up the successor. Committed records stop waiting for a follower that is down.
    */
   @Override
   public void down(DiskId peer) {
     abandonAll(SegmentWriter::isMajorityUnreachable);
+    writing.values().stream()
+        .filter(writer -> writer.announced() < writer.committed())
+        .toList()
+        .forEach(SegmentWriter::advance);
   }
 
   /**

@@ -114,6 +114,89 @@ class ExcludedFollowerTest extends PermitFixture {
     assertThat(cluster.awaitFailure(answer).code()).isEqualTo(ErrorCode.CONFLICT);
   }
 
+  @Test
+  void permitsNeedAFollowerAgainBeforeItsReadmissionIsAnswered() {
+    var stream = streamWithPermit();
+    follower.machine().kill();
+    deliver(stream, "a1");
+    var readmitted = answers.holdNextTo(TopicRequest.ExcludeFollower.class, Duration.ofMinutes(1));
+    follower.start();
+    cluster.await(readmitted);
+    cutOffAllBut(0);
+
+    join();
+
+    cluster.await(probe.produce(segment, sequence, ++sequence, "late"));
+    assertThat(stream.awaitValue("late")).containsExactly("a1");
+  }
+
+  @Test
+  void aRecordThatWaitedForAnExclusionDoesNotThenWaitForTheReadmittedFollower() {
+    var stream = streamWithPermit();
+    var held = answers.holdNextTo(TopicRequest.ExcludeFollower.class, A_WHILE);
+    follower.machine().kill();
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.await(probe.produce(segment, 0, 1, "a1"));
+    cluster.await(held);
+    cluster
+        .world()
+        .tap(
+            sent -> {
+              if (sent.to().equals(follower.machine().name())
+                  && Frame.CODEC.decode(sent.frame()) instanceof Frame.Call call
+                  && call.request() instanceof DataRequest.Replicate) {
+                sent.hold(Duration.ofMinutes(1));
+              }
+            });
+
+    follower.start();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(stream.values()).containsExactly("a1");
+  }
+
+  @Test
+  void afterSlowCommitsADeliveryStillWaitsForAFollowerOnlyUntilItIsDown() {
+    var stream = streamWithPermit();
+    int slowCommits = 80;
+    answers.onEachTo(
+        DataRequest.Replicate.class,
+        reply -> reply.hold(sequence <= slowCommits ? A_WHILE : Duration.ZERO));
+    while (sequence < slowCommits) {
+      deliver(stream, "a" + sequence);
+      sendHeartbeats();
+    }
+    for (int i = 0; i < 5; i++) {
+      cluster.runFor(TO_SETTLE);
+      sendHeartbeats();
+    }
+    follower.machine().pause();
+    Duration began = cluster.world().now();
+
+    deliver(stream, "last");
+
+    assertThat(cluster.world().now().minus(began)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void theAnswerToAnEarlierChangeDoesNotRecordALaterExclusion() {
+    var stream = streamWithPermit();
+    follower.machine().kill();
+    deliver(stream, "a1");
+    var held = answers.holdNextTo(TopicRequest.ExcludeFollower.class, A_WHILE);
+    follower.start();
+    cluster.await(held);
+    holdExclusions(Duration.ofMinutes(1));
+    follower.machine().kill();
+    cluster.runFor(Duration.ofMillis(10));
+    List<Transmission> verdicts = new ArrayList<>();
+    answers.onEachTo(ConfirmFetches.class, verdicts::add);
+
+    deliver(stream, "a2");
+
+    assertThat(verdicts).isNotEmpty();
+  }
+
   /** The vnode reaches the excluded follower alone, while the writer still delivers by permit. */
   private void assertThatItsFenceRevokesNothing(OpenStream stream) {
     List<Transmission> fences = new ArrayList<>();
@@ -132,6 +215,11 @@ class ExcludedFollowerTest extends PermitFixture {
   private void deliver(OpenStream stream, String value) {
     cluster.await(probe.produce(segment, sequence, ++sequence, value));
     assertThat(stream.awaitValue(value)).endsWith(value);
+  }
+
+  private void sendHeartbeats() {
+    cluster.await(calls.heartbeat(holder));
+    cluster.await(calls.heartbeat(idler));
   }
 
   private void holdExclusions(Duration delay) {
