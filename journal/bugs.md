@@ -172,3 +172,6 @@
 | A drain reported `drained`, and a removal went ahead, while the broker had yet to give a copy's end or its tail awaited the audit. Its disk could hold the only copy of acknowledged records. | The story drained only after the tail was reported. `simulate` met it at seed 843, and its operator was changed to discard the tail. | Unchecked copies and unaudited tails count as segments to go. The simulated operator discards nothing after `drained`. | `OrphanedTailTest` |
 | In Python and Node, a commit that failed as unknown with its keys lost returned true when it was retried, though another member might bill those records. | No scenario retried a commit, and a real cluster rarely gives that answer. | The failure is repeated until the next poll. | `test_client.py`, `client.test.js` |
 | A request for an orphaned tail was served under any topic's name and up to any end, and a look-up could report any topic's writer. | Review, for access tokens. | The tail must equal the stored one, and a report counts only for the topic named. | `OrphanedTailTest.theyCannotBeReadUnderTheNameOfAnotherTopic`, `AccessRightsTest` |
+| One late broker doubled the timeouts of its peers' whole pools, since gossip's connection and Raft's counted as two peers. | The only story made every broker late. | Late peers are counted by address. | `PoolSlownessTest` |
+| A record that was committed while an exclusion was awaited got no announcement timer. If the follower was then readmitted and never answered, the record was not delivered until the next produce. | The stories' followers stayed down, or came back healthy. | Every committed position that is not announced gets the timer. | `ExcludedFollowerTest` |
+| After slow commits, a quiet segment's delivery waited up to 2 s for a follower that was already known to be down. | The stories' commits were quick. | A writer advances when a follower goes down. | `ExcludedFollowerTest` |

@@ -83,6 +83,32 @@ class MajoritySamplerTest {
     world.runUntil(() -> !serving.isEmpty(), PROMPTLY);
   }
 
+  @SeededTest
+  void aMinorityOnACongestedNetworkRefusesWithinFiveSeconds(long seed) {
+    World world = new World(seed);
+    List<MembershipNode> nodes = MembershipCluster.form(world, "b", 12);
+    watch(world, nodes.getFirst());
+    congest(world);
+    assertThat(refusing).isEmpty();
+
+    world.partition(
+        MembershipCluster.machines(nodes.subList(0, 5)),
+        MembershipCluster.machines(nodes.subList(5, 12)));
+    Duration deadline = world.now().plus(DETECTION);
+    world.runFor(DETECTION.multipliedBy(3));
+
+    assertThat(serving.getLast()).isLessThan(deadline);
+  }
+
+  /** The round trip grows to 1.2 s, so the pools' timeouts double. */
+  private static void congest(World world) {
+    for (int millis = 100; millis <= 600; millis += 100) {
+      world.setUsualLatency(Duration.ofMillis(millis), Duration.ofMillis(millis + 1));
+      world.runFor(PROMPTLY);
+    }
+    world.runFor(DETECTION);
+  }
+
   private void watch(World world, MembershipNode node) {
     MembershipNode.Running running = node.running();
     Runnable look =

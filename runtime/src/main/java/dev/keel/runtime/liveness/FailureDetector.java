@@ -50,7 +50,9 @@ public final class FailureDetector {
 
   private static final Duration MISTAKEN_IF_BACK_WITHIN = Duration.ofSeconds(3);
 
-  /** So a peer that fails after a late answer is given up within this time, at any doubling. */
+  /**
+   * So a peer that fails after a late answer is given up within this time, unless its pool is slow.
+   */
   private static final Duration PROMPT_TO_UNDO_DOUBLINGS = Duration.ofSeconds(4);
 
   private static final long NEVER = Long.MAX_VALUE;

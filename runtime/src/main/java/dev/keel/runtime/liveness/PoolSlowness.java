@@ -1,6 +1,11 @@
 package dev.keel.runtime.liveness;
 
+import dev.keel.protocol.cluster.Address;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PoolSlowness {
   private static final int FEWEST_SLOW_PEERS = 2;
-  private static final int PEERS_FOR_EACH_SLOW_ONE = 5;
+  private static final int CONNECTIONS_FOR_EACH_SLOW_ONE = 5;
 
-  private final int[] peersByDoublings = new int[FailureDetector.MOST_DOUBLINGS + 1];
+  private final int[] connectionsByDoublings = new int[FailureDetector.MOST_DOUBLINGS + 1];
+
+  /** By address, since a broker has two connections to one peer: gossip's and Raft's. */
+  private final Map<Address, Integer> slowPeers = new HashMap<>();
+
   private int doublings;
   private @Nullable PoolSlowness busierPool;
 
@@ -23,23 +32,31 @@ public final class PoolSlowness {
     busierPool = busier;
   }
 
-  public void count(FailureDetector detector) {
+  /** {@code address} is asked only of a connection whose answers were late. */
+  public void count(FailureDetector detector, Supplier<Optional<Address>> address) {
     if (detector.wasHeardLately()) {
-      peersByDoublings[detector.ownDoublings()]++;
+      int own = detector.ownDoublings();
+      connectionsByDoublings[own]++;
+      if (own > 0) {
+        address.get().ifPresent(peer -> slowPeers.merge(peer, own, Math::max));
+      }
     }
   }
 
-  /** Takes the most doublings that enough of the peers counted since the last call have reached. */
+  /** Takes the most doublings reached by enough of the connections counted since the last call. */
   public void endCount() {
-    int peers = 0;
-    for (int count : peersByDoublings) {
-      peers += count;
+    doublings = slowPeers.size() < FEWEST_SLOW_PEERS ? 0 : FailureDetector.MOST_DOUBLINGS;
+    while (doublings > 0 && !haveEnoughReached(doublings)) {
+      doublings--;
     }
-    int enough = Math.max(FEWEST_SLOW_PEERS, peers / PEERS_FOR_EACH_SLOW_ONE);
-    doublings = FailureDetector.MOST_DOUBLINGS;
-    for (int slow = peersByDoublings[doublings]; doublings > 0 && slow < enough; ) {
-      slow += peersByDoublings[--doublings];
-    }
-    Arrays.fill(peersByDoublings, 0);
+    Arrays.fill(connectionsByDoublings, 0);
+    slowPeers.clear();
+  }
+
+  private boolean haveEnoughReached(int level) {
+    int all = Arrays.stream(connectionsByDoublings).sum();
+    int slow = Arrays.stream(connectionsByDoublings).skip(level).sum();
+    return slow >= all / CONNECTIONS_FOR_EACH_SLOW_ONE
+        && slowPeers.values().stream().filter(own -> own >= level).count() >= FEWEST_SLOW_PEERS;
   }
 }

@@ -155,9 +155,7 @@ final class PeerConnection implements Connection.Handler {
    * Whether to dial a watcher. A client waits a moment first, so that a crowd's own dials go ahead.
    */
   boolean needsWatcher() {
-    // A connection that was made only for reports needs none, or each slow dial would cause the
-
-    // next.
+    // A connection made only for reports needs none, or each slow dial would cause the next.
     boolean awaited = watches > 0 || !calls.isEmpty();
     return state != State.DOWN
         && detector.doublings() == 0
@@ -197,7 +195,7 @@ final class PeerConnection implements Connection.Handler {
     }
     calls.expire(now, this);
     Action action = detector.tick(interest(), shared.slowness().doublings());
-    shared.slowness().count(detector);
+    shared.slowness().count(detector, address);
     if (watches == 0 && now - usedAt > shared.timeouts().ticksIn(idleLimit())) {
       close();
     } else if (state != State.DOWN) {
@@ -325,9 +323,7 @@ final class PeerConnection implements Connection.Handler {
       return Interest.WAITING;
     }
     if (watches > 0) {
-      // Thousands of clients without a watcher would otherwise ping most when the network is
-
-      // slowest.
+      // Thousands of clients without a watcher would otherwise ping most on a congested network.
       return shared.slowness().doublings() == 0 ? Interest.WATCHED : Interest.KEEP_ALIVE;
     }
     return keptAliveAt >= now - 2 ? Interest.KEEP_ALIVE : Interest.NONE;
