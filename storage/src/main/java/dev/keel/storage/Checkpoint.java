@@ -42,12 +42,11 @@ record Checkpoint(
    */
   static Supplier<Checkpoint> read(Disk disk, SortedFileSettings settings, LongConsumer sizeBytes) {
     if (!disk.exists(NAME)) {
-      var noFiles = new SortedFileSet(List.of());
       return () ->
           new Checkpoint(
               JournalFileStart.FIRST,
               0,
-              noFiles,
+              SortedFileSet.EMPTY,
               new DeadBytes(),
               new SegmentCatalog(settings.gapBytes(), settings.catalogRows()));
     }

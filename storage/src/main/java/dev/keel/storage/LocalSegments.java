@@ -20,6 +20,7 @@ import dev.keel.storage.sorted.BatchCollector;
 import dev.keel.storage.sorted.SortedFile;
 import dev.keel.storage.sorted.SortedFileSet;
 import dev.keel.storage.sorted.SortedFileSettings;
+import dev.keel.storage.sorted.SortedRun;
 import dev.keel.storage.space.DiskUsage;
 import dev.keel.storage.space.FreeSpaceEstimate;
 import java.time.Duration;
@@ -170,8 +171,8 @@ final class LocalSegments {
     if (writeBufferIndex.read(version, collector)) {
       done.ok(collector.batches());
     } else {
-      List<SortedFile> files = fileSet.during(version.extentHolding(from));
-      readThreadPool.search(reader -> reader.read(files, id, collector), done);
+      List<SortedRun> runs = fileSet.runsDuring(version.extentHolding(from));
+      readThreadPool.search(reader -> reader.read(runs, id, collector), done);
     }
   }
 
@@ -191,9 +192,9 @@ final class LocalSegments {
     if (inMemory.isPresent() && isFirstOrFollowsOneInMemory(version, inMemory.get())) {
       done.ok(inMemory.get());
     } else {
-      List<SortedFile> files = fileSet.during(version.extentReaching(timestampMillis));
+      List<SortedRun> runs = fileSet.runsDuring(version.extentReaching(timestampMillis));
       readThreadPool.search(
-          reader -> reader.seek(files, id, timestampMillis).or(() -> inMemory),
+          reader -> reader.seek(runs, id, timestampMillis).or(() -> inMemory),
           // A search steps over damage, which may have hidden an earlier record than it found.
           found -> done.complete(isCurrent(id) ? found : Result.failed(ReadThreadPool.DAMAGED)));
     }
@@ -209,7 +210,7 @@ final class LocalSegments {
             version.holds(from)
                 ? ReadThreadPool.resultOf(
                     reader.read(
-                        files.during(version.extentHolding(from)),
+                        files.runsDuring(version.extentHolding(from)),
                         version.idIn(segment),
                         collector))
                 : Result.failed(NOT_HELD),
@@ -226,7 +227,7 @@ final class LocalSegments {
                 ? Result.ok(version.end())
                 : ReadThreadPool.resultOf(
                     reader.seek(
-                        files.during(version.extentReaching(timestampMillis)),
+                        files.runsDuring(version.extentReaching(timestampMillis)),
                         version.idIn(segment),
                         timestampMillis)),
         (version, found) ->

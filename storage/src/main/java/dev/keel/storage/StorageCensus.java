@@ -7,9 +7,16 @@ import java.util.List;
 /**
  * Counts of the files that a disk's last checkpoint names, for tools and tests.
  *
- * @param mergedFiles the sorted files that compaction made of several
+ * @param mergedFiles the sorted files whose runs compaction has merged
+ * @param mergedInPlaceFiles those of them whose long blocks it did not copy
+ * @param filesOfSeveralRuns the sorted files whose runs are yet to be merged
  */
-public record StorageCensus(int sortedFiles, long mergedFiles, int catalogFiles) {
+public record StorageCensus(
+    int sortedFiles,
+    long mergedFiles,
+    long mergedInPlaceFiles,
+    long filesOfSeveralRuns,
+    int catalogFiles) {
   /** Blocks. The storage engine must be stopped, or the disk a copy. */
   public static StorageCensus of(Disk disk) {
     Checkpoint checkpoint =
@@ -18,6 +25,8 @@ public record StorageCensus(int sortedFiles, long mergedFiles, int catalogFiles)
     return new StorageCensus(
         files.size(),
         files.stream().filter(file -> file.tier() > 0).count(),
+        files.stream().filter(SortedFile::mergedInPlace).count(),
+        files.stream().filter(file -> file.runs().size() > 1).count(),
         checkpoint.catalog().files().files().size());
   }
 }

@@ -29,10 +29,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Writes flushed changes from the write buffer to a sorted file and a checkpoint, like an LSM
- * tree's memtable flush, which lets old journal files go. Between sorts it runs compaction in small
- * steps. It has a loop of its own. On a full disk, the changes stay in memory and the sort is
- * retried.
+ * Writes flushed changes from the write buffer to a sorted run and a checkpoint, like an LSM tree's
+ * memtable flush, which lets old journal files go. Between sorts it runs compaction in small steps.
+ * It has a loop of its own. On a full disk, the changes stay in memory and the sort is retried.
  */
 final class WriteBufferSorter {
   /** Rewriting a file each time that two fifths are dead goes through it 2.5 times in all. */
@@ -186,11 +185,12 @@ final class WriteBufferSorter {
   }
 
   private void sort(boolean withCheckpoint, Optional<JournalFileMap> finished) {
+    DiskUsage usage = measure();
     retryNeeded = true;
     long sortedBytes = 0;
     try {
       compactor
-          .add(unsortedBatches, finished, buffer)
+          .add(unsortedBatches, finished, usage, buffer)
           .flatMap(SortedFile::retainedFile)
           .ifPresent(this::retain);
       sortedBytes = unsortedBatches.appendedBytes();

@@ -27,7 +27,7 @@ class AgingTest {
   private int checkpoints;
 
   @Test
-  void tidewatersFilesAreMerged() {
+  void tidewatersSortsShareAFile() {
     var fixture = new StorageFixture(1, StorageSettings.DEFAULT).start();
     for (int tick = 0; tick < 1_000; tick++) {
       for (int i = 0; i < 1_125; i++) {
@@ -36,7 +36,7 @@ class AgingTest {
       fixture.world.runFor(Duration.ofMillis(100));
     }
 
-    assertThat(StorageCensus.of(fixture.machine.disk()).mergedFiles()).isPositive();
+    assertThat(fixture.files(FileKind.SORTED)).hasSize(1);
   }
 
   @Test

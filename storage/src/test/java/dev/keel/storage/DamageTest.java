@@ -133,6 +133,9 @@ class DamageTest {
   void damageToAHalfRepairedVersionCostsNoneOfTheDamagedVersion() {
     List<Batch> batches = fillAndFlipSixth();
     fixture.read(FIRST, 5);
+    // A retained journal file takes no more runs, so the repair has a sorted file to itself.
+    fixture.fill(List.of(SECOND), 1, 100_000);
+    fixture.idle();
     fixture.repair(FIRST, batches.subList(0, 10));
     fixture.idle();
     fixture.lose(fixture.files(FileKind.SORTED).getLast());
@@ -151,7 +154,8 @@ class DamageTest {
     fixture.idle();
     String file = fixture.flipBitOf(first.records(), FileKind.SORTED);
 
-    fixture.fill(TEN.subList(1, 10), 100, 100);
+    // The file fills, and the merge of its runs reads the short blocks.
+    fixture.fill(TEN.subList(1, 10), 200, 100);
     fixture.idle();
 
     assertThat(TEN.stream().filter(fixture::isDamaged)).containsExactly(FIRST);

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public enum FileKind {
   JOURNAL("journal", 0x4b4a4e4c, 3),
   SORTED("sorted", 0x4b535254, 4),
-  CHECKPOINT("checkpoint", 0x4b43504b, 5),
+  CHECKPOINT("checkpoint", 0x4b43504b, 6),
   CATALOG("catalog", 0x4b434154, 2);
 
   public static final int HEADER_BYTES = 20;

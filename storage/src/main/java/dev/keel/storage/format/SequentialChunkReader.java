@@ -4,6 +4,7 @@ import dev.keel.runtime.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** Reads a file's chunks in order through a read-ahead buffer. */
 public final class SequentialChunkReader {
@@ -18,10 +19,15 @@ public final class SequentialChunkReader {
     this.buffer = ByteBuffer.allocate(bytes).limit(0);
   }
 
-  /** Does as {@link ChunkReader#read}, but what it gives is good only until the next call. */
-  public ByteBuffer read(long offset, int chunkBytes) {
+  /**
+   * Does as {@link ChunkReader#read}, but what it gives is good only until the next call.
+   *
+   * @param wantedBytes how much from {@code offset} on is worth reading, if the buffer must be
+   *     filled
+   */
+  public ByteBuffer read(long offset, int chunkBytes, LongSupplier wantedBytes) {
     if (needsMove(offset, chunkBytes)) {
-      moveTo(offset);
+      moveTo(offset, Math.clamp(wantedBytes.getAsLong(), 0, buffer.capacity()));
     }
     Optional<ByteBuffer> found =
         covers(offset, chunkBytes)
@@ -35,7 +41,7 @@ public final class SequentialChunkReader {
    */
   public ByteBuffer copy(long offset, int length, int checksum) {
     if (needsMove(offset, length)) {
-      moveTo(Math.clamp(file.size() - buffer.capacity(), 0, offset));
+      moveTo(Math.clamp(file.size() - buffer.capacity(), 0, offset), buffer.capacity());
     }
     if (covers(offset, length)) {
       ByteBuffer bytes = ByteBuffer.allocate(length).put(0, buffer, (int) (offset - start), length);
@@ -58,11 +64,11 @@ public final class SequentialChunkReader {
     return chunkBytes >= 0 && start <= offset && offset - start <= buffer.limit() - chunkBytes;
   }
 
-  private void moveTo(long offset) {
+  private void moveTo(long offset, int bytes) {
     start = offset;
 
     try {
-      file.read(offset, buffer.clear());
+      file.read(offset, buffer.clear().limit(bytes));
       buffer.flip();
     } catch (UncheckedIOException e) {
       // The fault may lie beyond the chunk that is wanted, which will be read by itself.

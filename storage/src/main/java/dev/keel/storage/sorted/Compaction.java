@@ -11,13 +11,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One compaction in progress: it merges adjacent sorted files into one, a step at a time, and drops
- * dead versions and unreadable blocks.
+ * One compaction in progress: it merges the runs of adjacent sorted files into one, a step at a
+ * time. Into a new file it copies every live block, and drops dead versions and unreadable blocks.
+ * In place, it appends a merged index to its one input, and copies only the short blocks, which it
+ * joins.
  */
 final class Compaction {
+  /** Indexing so many blocks takes about as long as copying one page. */
+  private static final int INDEX_ENTRIES_PER_PAGE_OF_WORK = 4;
+
   private final Disk disk;
   private final SortedFileSettings settings;
   private final List<SortedFile> inputs;
+  private final boolean inPlace;
   private final SortedFileWriter output;
   private final Consumer<DamagedRegion> onDamage;
   private final List<SortedFileReader> opened = new ArrayList<>();
@@ -27,13 +33,19 @@ final class Compaction {
       Disk disk,
       SortedFileSettings settings,
       List<SortedFile> inputs,
+      boolean inPlace,
       SortedFileWriter output,
       Consumer<DamagedRegion> onDamage) {
     this.disk = disk;
     this.settings = settings;
     this.inputs = List.copyOf(inputs);
+    this.inPlace = inPlace;
     this.output = output;
     this.onDamage = onDamage;
+  }
+
+  boolean isInPlace() {
+    return inPlace;
   }
 
   AppendSpan span() {
@@ -43,11 +55,7 @@ final class Compaction {
   /** Goes through about {@code bytes} of the inputs, and says whether that was the last of them. */
   boolean step(SegmentCatalog catalog, long bytes) {
     while (opened.size() < inputs.size()) {
-      SortedFileReader input =
-          new SortedFileReader(disk::openUncached, inputs.get(opened.size()), onDamage);
-      opened.add(input);
-      int aheadBytes = settings.bufferBytes();
-      iterators.add(inputs.size() == 1 ? input.scanAlone(aheadBytes) : input.scan(aheadBytes));
+      open(inputs.get(opened.size()));
     }
     for (long left = bytes; left > 0; ) {
       SortedFileReader.BlockIterator iterator = lowest();
@@ -55,11 +63,17 @@ final class Compaction {
         return true;
       }
       IndexEntry block = iterator.block();
-      Optional<ByteBuffer> batches =
-          catalog.isLive(block.versionId()) ? iterator.contents() : Optional.empty();
-      batches.ifPresent(live -> copy(block, live));
-      // The time goes by the bytes before compression.
-      left -= Math.max(block.length(), batches.map(ByteBuffer::limit).orElse(0));
+      boolean live = catalog.isLive(block.versionId());
+      if (inPlace && !(live && settings.isShort(block))) {
+        // A dead block still takes space, so it stays in the index, where dead bytes are counted.
+        output.addWritten(block);
+        left -= settings.pageBytes() / INDEX_ENTRIES_PER_PAGE_OF_WORK;
+      } else {
+        Optional<ByteBuffer> batches = live ? iterator.contents() : Optional.empty();
+        batches.ifPresent(contents -> copy(block, contents));
+        // The time goes by the bytes before compression.
+        left -= Math.max(block.length(), batches.map(ByteBuffer::limit).orElse(0));
+      }
       iterator.advance();
     }
     return false;
@@ -68,12 +82,22 @@ final class Compaction {
   Optional<SortedFile> finish() {
     opened.forEach(SortedFileReader::close);
     int tier = inputs.stream().mapToInt(SortedFile::tier).max().orElseThrow();
-    return output.finish(inputs.size() > 1 ? tier + 1 : tier, span(), Optional.empty());
+    return output.finish(iterators.size() > 1 ? tier + 1 : tier, span(), Optional.empty());
   }
 
   void abort() {
     opened.forEach(SortedFileReader::close);
     output.abort();
+  }
+
+  private void open(SortedFile input) {
+    var reader = new SortedFileReader(disk::openUncached, input.number(), onDamage);
+    opened.add(reader);
+    int aheadBytes = inPlace ? 0 : settings.bufferBytes();
+    for (SortedRun run : input.runs()) {
+      iterators.add(
+          inputs.size() == 1 ? reader.scanAlone(run, aheadBytes) : reader.scan(run, aheadBytes));
+    }
   }
 
   private void copy(IndexEntry block, ByteBuffer batches) {
@@ -82,7 +106,7 @@ final class Compaction {
   }
 
   /**
-   * The oldest of the inputs that are at the lowest version id, since it has the lowest positions.
+   * The oldest of the runs that are at the lowest version id, since it has the lowest positions.
    */
   private SortedFileReader.@Nullable BlockIterator lowest() {
     SortedFileReader.BlockIterator lowest = null;

@@ -5,10 +5,11 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Chooses which sorted files to compact. Only adjacent files are merged, so a file covers one
- * stretch of time, and retention drops old files whole. Young files are merged in tiers. Old files
- * are merged by size alone, up to the largest, so that their number follows from the bytes stored
- * whatever the traffic was.
+ * Chooses which sorted file grows, and which are compacted. The newest file takes runs until it is
+ * full, and then its runs are merged, usually in place. So a busy broker's files reach the largest
+ * size with no record copied. Small files are merged in tiers, and old files by size alone, so that
+ * their number follows from the bytes stored whatever the traffic was. Only adjacent files are
+ * merged, so a file covers one stretch of time, and retention drops old files whole.
  */
 record CompactionPolicy(SortedFileSettings settings, DiskUsage usage, DeadBytes deadBytes) {
   /**
@@ -17,8 +18,11 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage, DeadBytes 
    */
   private static final int FREE_SPACE_DIVISOR = 8;
 
-  /** A merge of old files has at most this many times the inputs of a tier's merge. */
-  private static final int OLD_WIDTH_FACTOR = 4;
+  /** Merging a file's runs may write at most this fraction of the free space. */
+  private static final int RUN_MERGE_SPACE_DIVISOR = 4;
+
+  /** A merge in place may leave at most this fraction of a file unused. */
+  private static final int UNUSED_DIVISOR = 4;
 
   boolean needsDeadByteCount(SortedFile file) {
     return deadBytes.atMost(file) >= worthFreeing(file);
@@ -37,10 +41,29 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage, DeadBytes 
     return file.sizeBytes() * liveShare <= usage.freeBytes();
   }
 
-  /** The next run of adjacent files to merge into one. */
+  /**
+   * Once deletions have reached a file, new records in it would keep it from being dropped whole.
+   */
+  boolean mayGrow(SortedFile newest, long addedBytes) {
+    return newest.tier() == 0
+        && !newest.damaged()
+        && newest.retainedFile().isEmpty()
+        && deadBytes.atMost(newest) == 0
+        && newest.runs().size() < settings.widestMerge()
+        && newest.sizeBytes() + addedBytes <= outputLimit();
+  }
+
+  /** The short blocks that a merge in place joins leave their old space unused. */
+  boolean mergesInPlace(List<SortedFile> inputs) {
+    SortedFile file = inputs.getFirst();
+    return inputs.size() == 1 && file.shortBlockBytes() * UNUSED_DIVISOR <= file.bytes();
+  }
+
+  /** The next adjacent files whose runs are to be merged into one. */
   Optional<List<SortedFile>> nextCompaction(List<SortedFile> files) {
     int old = Math.max(0, files.size() - settings.youngFiles());
-    return nextTierMerge(files.subList(old, files.size()))
+    return nextWithSeveralRuns(files.subList(0, Math.max(0, files.size() - 1)))
+        .or(() -> nextTierMerge(files.subList(old, files.size())))
         .or(() -> nextMergeOfOld(files.subList(0, old)));
   }
 
@@ -48,44 +71,54 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage, DeadBytes 
     return Math.ceilDiv(file.bytes(), usage.isTight() ? 16 : 2);
   }
 
+  private Optional<List<SortedFile>> nextWithSeveralRuns(List<SortedFile> full) {
+    return full.stream()
+        .filter(file -> file.runs().size() > 1 && !file.damaged())
+        .filter(file -> file.bytes() <= spareBytes() / RUN_MERGE_SPACE_DIVISOR)
+        .findFirst()
+        .map(List::of);
+  }
+
   private Optional<List<SortedFile>> nextTierMerge(List<SortedFile> young) {
     for (int first = 0; first + settings.compactionWidth() <= young.size(); first++) {
-      List<SortedFile> run = young.subList(first, first + settings.compactionWidth());
-      if (isFullTier(run)) {
-        return Optional.of(run);
+      List<SortedFile> files = young.subList(first, first + settings.compactionWidth());
+      if (isFullTier(files)) {
+        return Optional.of(files);
       }
     }
     return Optional.empty();
   }
 
-  /** Retained journal files are left alone while young, so a short retention writes them once. */
-  private boolean isFullTier(List<SortedFile> run) {
+  /** Large files are left alone while young, so a short retention never copies them. */
+  private boolean isFullTier(List<SortedFile> files) {
     long bytes = 0;
-    boolean retains = false;
-    for (SortedFile file : run) {
+    for (SortedFile file : files) {
       bytes += file.bytes();
-      retains |= file.retainedFile().isPresent();
-      if (file.tier() != run.getFirst().tier() || file.damaged() || bytes > outputLimit()) {
+      if (file.tier() != files.getFirst().tier() || !isMergeable(file) || bytes > outputLimit()) {
         return false;
       }
     }
-    return !retains || bytes / run.size() < settings.smallFileBytes();
+    return bytes / files.size() < settings.smallFileBytes();
+  }
+
+  private static boolean isMergeable(SortedFile file) {
+    return !file.damaged() && file.runs().size() == 1;
   }
 
   /**
-   * The oldest run that can take no further file. No input may be over two thirds of the output, so
-   * a record's file grows by half each time that the record is written again.
+   * The oldest adjacent files that have no room for another. No input may be over two thirds of the
+   * output, so a record's file grows by half each time that the record is written again.
    */
   private Optional<List<SortedFile>> nextMergeOfOld(List<SortedFile> old) {
     long limit = outputLimit();
-    int width = OLD_WIDTH_FACTOR * settings.compactionWidth();
+    int width = settings.widestMerge();
     for (int first = 0; first < old.size(); first++) {
       long bytes = 0;
       long largest = 0;
       int end = first;
       for (; end < old.size() && end - first < width; end++) {
         SortedFile file = old.get(end);
-        if (file.damaged() || bytes + file.bytes() > limit) {
+        if (!isMergeable(file) || bytes + file.bytes() > limit) {
           break;
         }
         bytes += file.bytes();
@@ -102,7 +135,10 @@ record CompactionPolicy(SortedFileSettings settings, DiskUsage usage, DeadBytes 
   }
 
   private long outputLimit() {
-    long spareBytes = (usage.freeBytes() - usage.keptBytes()) / FREE_SPACE_DIVISOR;
-    return Math.min(settings.largestFileBytes(), spareBytes);
+    return Math.min(settings.largestFileBytes(), spareBytes() / FREE_SPACE_DIVISOR);
+  }
+
+  private long spareBytes() {
+    return usage.freeBytes() - usage.keptBytes();
   }
 }

@@ -16,9 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains the sorted file set: adds files, runs tiered compaction, and reclaims the space of
- * deleted records. It never deletes a file that has been in the set, since readers may still be
- * using it.
+ * Maintains the sorted file set: adds runs, merges them, and reclaims the space of deleted records.
+ * It never deletes a file that has been in the set, since readers may still be using it.
  */
 public final class Compactor {
 
@@ -87,9 +86,14 @@ public final class Compactor {
     return largestFileBytes;
   }
 
-  /** Writes the newest file, which covers the catalog's last appends, or leaves none. */
+  /**
+   * Writes a run of the catalog's last appends, if any is live, and returns the file that has it.
+   */
   public Optional<SortedFile> add(
-      UnsortedBatches unsortedBatches, Optional<JournalFileMap> finished, ByteBuffer buffer) {
+      UnsortedBatches unsortedBatches,
+      Optional<JournalFileMap> finished,
+      DiskUsage usage,
+      ByteBuffer buffer) {
     unsortedBatches.dropDead(catalog);
     long liveBytes = unsortedBatches.liveBytes();
     if (liveBytes == 0) {
@@ -109,12 +113,18 @@ public final class Compactor {
     }
     AppendSpan span =
         new AppendSpan(catalog.appends() - unsortedBatches.appends(), catalog.appends());
-    SortedFileWriter writer = newWriter(buffer);
+    Optional<SortedFile> growing =
+        retainedFile.isPresent() ? Optional.empty() : fileWithRoomFor(liveBytes, usage);
+    SortedFileWriter writer =
+        growing
+            .map(file -> SortedFileWriter.appendTo(disk, settings, file, buffer))
+            .orElseGet(() -> newWriter(buffer));
     try {
       unsortedBatches.writeLive(writer, finished.filter(map -> retainedFile.isPresent()));
-      Optional<SortedFile> added = writer.finish(0, span, retainedFile);
-      updateFileSet(span, added);
-      return added;
+      SortedFile written = writer.finish(0, span, retainedFile).orElseThrow();
+      SortedFile added = growing.map(file -> file.plus(written)).orElse(written);
+      updateFileSet(added.span(), Optional.of(added));
+      return Optional.of(added);
     } catch (DiskFullException e) {
       writer.abort();
       throw e;
@@ -167,6 +177,14 @@ public final class Compactor {
     }
   }
 
+  private Optional<SortedFile> fileWithRoomFor(long bytes, DiskUsage usage) {
+    List<SortedFile> files = fileSet.files();
+    return Optional.ofNullable(files.isEmpty() ? null : files.getLast())
+        .filter(file -> compaction == null || compaction.span().end() < file.span().end())
+        .filter(file -> policyFor(usage).mayGrow(file, bytes))
+        .filter(file -> SortedFileReader.looksWhole(disk, file));
+  }
+
   /**
    * A truncated or missing journal file is not retained, since the write buffer still has what it
    * lost.
@@ -202,13 +220,24 @@ public final class Compactor {
     }
     reclaimQueue
         .nextToRewrite(policy)
-        .map(List::of)
-        .or(() -> policy.nextCompaction(fileSet.files()))
-        .ifPresent(
-            inputs ->
-                compaction =
-                    new Compaction(disk, settings, inputs, newWriter(compactionBuffer), onDamage));
+        .ifPresentOrElse(
+            file -> begin(List.of(file), false),
+            () ->
+                policy
+                    .nextCompaction(fileSet.files())
+                    .ifPresent(inputs -> begin(inputs, policy.mergesInPlace(inputs))));
     return compaction != null;
+  }
+
+  private void begin(List<SortedFile> inputs, boolean inPlace) {
+    SortedFile first = inputs.getFirst();
+    if (inPlace && SortedFileReader.looksWhole(disk, first)) {
+      var output = SortedFileWriter.appendTo(disk, settings, first, compactionBuffer);
+      compaction = new Compaction(disk, settings, inputs, true, output, onDamage);
+    } else {
+      compaction =
+          new Compaction(disk, settings, inputs, false, newWriter(compactionBuffer), onDamage);
+    }
   }
 
   private void countDeadBytes(SortedFile file) {
@@ -224,11 +253,11 @@ public final class Compactor {
 
   private long deadBytesIn(SortedFile file) {
     long dead = 0;
-    try (SortedFileReader opened = new SortedFileReader(disk::openUncached, file, onDamage)) {
-      for (SortedFileReader.BlockIterator iterator = opened.blocks();
-          iterator.hasBlock();
-          iterator.advance()) {
-        dead += catalog.isLive(iterator.block().versionId()) ? 0 : iterator.block().length();
+    try (var opened = new SortedFileReader(disk::openUncached, file.number(), onDamage)) {
+      for (SortedRun run : file.runs()) {
+        for (var blocks = opened.blocks(run); blocks.hasBlock(); blocks.advance()) {
+          dead += catalog.isLive(blocks.block().versionId()) ? 0 : blocks.block().length();
+        }
       }
     }
     return dead;
@@ -240,12 +269,19 @@ public final class Compactor {
       return;
     }
     List<SortedFile> inputs = fileSet.during(running.span());
-    if (inputs.stream().allMatch(knownDamage::isHarmless)) {
+    // A merge in place would leave the damage on the disk.
+    if (inputs.stream()
+        .allMatch(file -> running.isInPlace() ? !file.damaged() : knownDamage.isHarmless(file))) {
       // Versions that died while the compaction ran may have been copied already.
       long bound = inputs.stream().mapToLong(deadBytes::atMost).sum();
       Optional<SortedFile> output = running.finish();
       compaction = null;
-      replace(running.span(), output);
+      if (running.isInPlace()) {
+        inputs.forEach(deadBytes::forget);
+        updateFileSet(running.span(), output);
+      } else {
+        replace(running.span(), output);
+      }
       output.ifPresent(file -> addDeadBytes(file, bound));
     } else {
       abortCompaction();
@@ -267,7 +303,7 @@ public final class Compactor {
 
   private void updateFileSet(AppendSpan span, Optional<SortedFile> replacement) {
     List<SortedFile> replaced = fileSet.during(span);
-    fileSet = fileSet.with(span, replacement.stream().toList());
+    fileSet = fileSet.with(span, replacement);
     replaced.forEach(reclaimQueue::remove);
     replacement.ifPresent(reclaimQueue::add);
     largestFileBytes =
@@ -277,6 +313,6 @@ public final class Compactor {
   }
 
   private SortedFileWriter newWriter(ByteBuffer buffer) {
-    return new SortedFileWriter(disk, settings, nextNumber++, buffer);
+    return SortedFileWriter.create(disk, settings, nextNumber++, buffer);
   }
 }

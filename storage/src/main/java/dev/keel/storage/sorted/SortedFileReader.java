@@ -3,6 +3,7 @@ package dev.keel.storage.sorted;
 import static java.util.Objects.requireNonNull;
 
 import dev.keel.protocol.segment.Batch;
+import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
 import dev.keel.storage.catalog.UnreadableSpan;
 import dev.keel.storage.format.BatchHeader;
@@ -13,7 +14,9 @@ import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.format.SequentialChunkReader;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,8 +25,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one sorted file. A damaged part is reported when it is met, with the versions that the
- * index says may have records there, and then counts as empty.
+ * Reads the runs of one sorted file. A damaged part is reported when it is met, with the versions
+ * that the index says may have records there, and then counts as empty.
  */
 final class SortedFileReader implements AutoCloseable {
   /**
@@ -39,43 +42,43 @@ final class SortedFileReader implements AutoCloseable {
 
   private final DiskFile file;
   private final Function<String, DiskFile> open;
-  private final SortedFile sorted;
+  private final long number;
   private final String name;
   private final Consumer<DamagedRegion> onDamage;
-  private final List<IndexEntry> root;
+
+  /** The roots that have been read, by offset. */
+  private final Map<Long, List<IndexEntry>> roots = new HashMap<>();
+
   private @Nullable DiskFile retainedFile;
 
-  SortedFileReader(
-      Function<String, DiskFile> open, SortedFile sorted, Consumer<DamagedRegion> onDamage) {
-    this.sorted = sorted;
-    this.name = sorted.name();
+  SortedFileReader(Function<String, DiskFile> open, long number, Consumer<DamagedRegion> onDamage) {
+    this.number = number;
+    this.name = FileKind.SORTED.fileName(number);
     this.onDamage = onDamage;
     this.open = open;
     this.file = open.apply(name);
-    this.root =
-        attempt(this::readRoot, CopyVersionId.LOWEST, CopyVersionId.HIGHEST).orElse(List.of());
   }
 
   /** Begins at the first block that can be found. */
-  BlockIterator blocks() {
-    return scan(sorted.retainedFile().isPresent() ? RETAINED_WINDOW_BYTES : 0);
+  BlockIterator blocks(SortedRun run) {
+    return scan(run, run.retainedFile().isPresent() ? RETAINED_WINDOW_BYTES : 0);
   }
 
   /** Like {@link #blocks}, with read-ahead, for a caller that reads most blocks. */
-  BlockIterator scan(int aheadBytes) {
-    return scan(aheadBytes, RETAINED_WINDOW_BYTES);
+  BlockIterator scan(SortedRun run, int aheadBytes) {
+    return scan(run, aheadBytes, RETAINED_WINDOW_BYTES);
   }
 
   /**
    * Like {@link #scan}, but buffers the whole retained journal file, which is then read once and
    * not once for each segment.
    */
-  BlockIterator scanAlone(int aheadBytes) {
-    return scan(aheadBytes, WHOLE_RETAINED_FILE_BYTES);
+  BlockIterator scanAlone(SortedRun run, int aheadBytes) {
+    return scan(run, aheadBytes, WHOLE_RETAINED_FILE_BYTES);
   }
 
-  private BlockIterator scan(int aheadBytes, int retainedWindowBytes) {
-    BlockIterator iterator = new BlockIterator(0, aheadBytes, retainedWindowBytes);
+  private BlockIterator scan(SortedRun run, int aheadBytes, int retainedWindowBytes) {
+    BlockIterator iterator = new BlockIterator(run, 0, aheadBytes, retainedWindowBytes);
     iterator.skipDamagedPages();
     return iterator;
   }
@@ -84,11 +87,23 @@ final class SortedFileReader implements AutoCloseable {
    * Begins at the first block that passes a test which all later blocks pass too. If damage hides
    * that block, the iterator is empty.
    */
-  BlockIterator blocksFrom(Predicate<IndexEntry> test) {
+  BlockIterator blocksFrom(SortedRun run, Predicate<IndexEntry> test) {
     BlockIterator iterator =
-        new BlockIterator(BinarySearch.first(root, test), 0, RETAINED_WINDOW_BYTES);
+        new BlockIterator(run, BinarySearch.first(rootOf(run), test), 0, RETAINED_WINDOW_BYTES);
     iterator.index = BinarySearch.first(iterator.page, test);
     return iterator;
+  }
+
+  /**
+   * Whether the file still has its header and its length, without which a new run would be lost.
+   */
+  static boolean looksWhole(Disk disk, SortedFile sorted) {
+    try (DiskFile file = disk.openUncached(sorted.name())) {
+      return file.size() >= sorted.endOffset()
+          && FileKind.SORTED.readHeader(file, sorted.name()) == sorted.number();
+    } catch (DamageException e) {
+      return false;
+    }
   }
 
   @Override
@@ -99,20 +114,28 @@ final class SortedFileReader implements AutoCloseable {
     }
   }
 
-  private List<IndexEntry> readRoot() {
-    if (FileKind.SORTED.readHeader(file, name) != sorted.number()) {
-      throw new DamageException(name, "holds the contents of another");
-    }
-    return readIndex(sorted.rootOffset(), sorted.rootLength());
+  private List<IndexEntry> rootOf(SortedRun run) {
+    return roots.computeIfAbsent(
+        run.rootOffset(),
+        absent ->
+            attempt(run, () -> readRoot(run), CopyVersionId.LOWEST, CopyVersionId.HIGHEST)
+                .orElse(List.of()));
   }
 
-  private <T> Optional<T> attempt(Supplier<T> reading, CopyVersionId first, CopyVersionId last) {
+  private List<IndexEntry> readRoot(SortedRun run) {
+    if (FileKind.SORTED.readHeader(file, name) != number) {
+      throw new DamageException(name, "holds the contents of another");
+    }
+    return readIndex(run.rootOffset(), run.rootLength());
+  }
+
+  private <T> Optional<T> attempt(
+      SortedRun run, Supplier<T> reading, CopyVersionId first, CopyVersionId last) {
     try {
       return Optional.of(reading.get());
     } catch (DamageException e) {
-      UnreadableSpan unreadableSpan = new UnreadableSpan(sorted.span(), first, last);
-      onDamage.accept(
-          new DamagedRegion(sorted.number(), unreadableSpan, requireNonNull(e.getMessage())));
+      UnreadableSpan unreadableSpan = new UnreadableSpan(run.span(), first, last);
+      onDamage.accept(new DamagedRegion(number, unreadableSpan, requireNonNull(e.getMessage())));
       return Optional.empty();
     }
   }
@@ -136,8 +159,10 @@ final class SortedFileReader implements AutoCloseable {
     return ChunkReader.decodeAll(chunk, name, getItem);
   }
 
-  /** Goes through the blocks in order, with one page of the index in memory. */
+  /** Goes through a run's blocks in order, with one page of the index in memory. */
   final class BlockIterator {
+    private final SortedRun run;
+    private final List<IndexEntry> root;
     private final SequentialChunkReader chunks;
     private final int retainedWindowBytes;
     private @Nullable SequentialChunkReader retainedChunks;
@@ -145,7 +170,9 @@ final class SortedFileReader implements AutoCloseable {
     private List<IndexEntry> page;
     private int index;
 
-    private BlockIterator(int pageNumber, int aheadBytes, int retainedWindowBytes) {
+    private BlockIterator(SortedRun run, int pageNumber, int aheadBytes, int retainedWindowBytes) {
+      this.run = run;
+      this.root = rootOf(run);
       this.retainedWindowBytes = retainedWindowBytes;
       this.chunks = new SequentialChunkReader(file, name, aheadBytes);
       this.pageNumber = pageNumber;
@@ -181,6 +208,7 @@ final class SortedFileReader implements AutoCloseable {
     Optional<ByteBuffer> contents() {
       IndexEntry block = block();
       return attempt(
+          run,
           () ->
               block.retainedChecksum().isEmpty() ? BlockFormat.get(read(block), name) : read(block),
           block.versionId(),
@@ -189,7 +217,7 @@ final class SortedFileReader implements AutoCloseable {
 
     /** Checks the checksum of this block, or of one that it has passed. */
     void verify(IndexEntry block) {
-      var unused = attempt(() -> read(block), block.versionId(), block.versionId());
+      var unused = attempt(run, () -> read(block), block.versionId(), block.versionId());
     }
 
     void advance() {
@@ -199,12 +227,21 @@ final class SortedFileReader implements AutoCloseable {
 
     private ByteBuffer read(IndexEntry block) {
       return block.retainedChecksum().isEmpty()
-          ? chunks.read(block.offset(), block.length())
+          ? chunks.read(block.offset(), block.length(), () -> contiguousBytesFrom(block))
           : readRetained(block);
     }
 
+    /** The blocks of a merged index lie apart, and reading ahead beyond them would be wasted. */
+    private long contiguousBytesFrom(IndexEntry first) {
+      long end = first.offset() + first.length();
+      for (int next = index + 1; next < page.size() && page.get(next).offset() == end; next++) {
+        end += page.get(next).length();
+      }
+      return end - first.offset();
+    }
+
     private ByteBuffer readRetained(IndexEntry batch) {
-      RetainedJournalFile kept = sorted.retainedFile().orElseThrow();
+      RetainedJournalFile kept = run.retainedFile().orElseThrow();
       int checksum = batch.retainedChecksum().orElseThrow();
       if (batch.length() >= LONE_BATCH_BYTES) {
         return ChunkReader.read(
@@ -233,14 +270,14 @@ final class SortedFileReader implements AutoCloseable {
         return List.of();
       }
       IndexEntry indexEntry = root.get(pageNumber);
-      return attempt(() -> readIndex(indexEntry), lastBeforePage(), indexEntry.versionId())
+      return attempt(run, () -> readIndex(indexEntry), lastBeforePage(), indexEntry.versionId())
           .orElse(List.of());
     }
 
     /** The pages that point into a retained journal file are many, and lie close together. */
     private List<IndexEntry> readIndex(IndexEntry at) {
-      return sorted.retainedFile().isPresent()
-          ? getAll(chunks.read(at.offset(), at.length()), IndexEntry::get)
+      return run.retainedFile().isPresent()
+          ? getAll(chunks.read(at.offset(), at.length(), () -> Long.MAX_VALUE), IndexEntry::get)
           : SortedFileReader.this.readIndex(at.offset(), at.length());
     }
 

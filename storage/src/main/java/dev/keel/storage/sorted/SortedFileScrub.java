@@ -37,6 +37,7 @@ public final class SortedFileScrub implements ScrubPass {
   private final Queue<IndexEntry> inRetainedFile =
       new PriorityQueue<>(Comparator.comparingLong(IndexEntry::offset));
 
+  private final Deque<SortedRun> runs = new ArrayDeque<>();
   private @Nullable SortedFileReader opened;
   private SortedFileReader.@Nullable BlockIterator iterator;
   private long unreadBytes;
@@ -60,10 +61,12 @@ public final class SortedFileScrub implements ScrubPass {
       SortedFile file = files.element();
       if (!fileSet.get().has(file)) {
         finishFile();
-      } else if (iterator == null) {
-        opened = new SortedFileReader(disk::openUncached, file, onDamage);
-        iterator = opened.scan(bytes / WINDOWS_PER_STEP);
+      } else if (opened == null) {
+        opened = new SortedFileReader(disk::openUncached, file.number(), onDamage);
+        runs.addAll(file.runs());
         unreadBytes = file.bytes();
+      } else if (iterator == null) {
+        iterator = opened.scan(runs.remove(), bytes / WINDOWS_PER_STEP);
       } else if (iterator.hasBlock()) {
         IndexEntry block = iterator.block();
         if (block.retainedChecksum().isPresent()) {
@@ -74,6 +77,8 @@ public final class SortedFileScrub implements ScrubPass {
         iterator.advance();
       } else if (!inRetainedFile.isEmpty()) {
         left -= check(iterator, inRetainedFile.remove());
+      } else if (!runs.isEmpty()) {
+        iterator = null;
       } else {
         // Blocks hidden by a damaged index count too, so that damage reports are rate-limited.
         left -= unreadBytes;
@@ -91,6 +96,7 @@ public final class SortedFileScrub implements ScrubPass {
 
   private void finishFile() {
     inRetainedFile.clear();
+    runs.clear();
     if (opened != null) {
       opened.close();
     }

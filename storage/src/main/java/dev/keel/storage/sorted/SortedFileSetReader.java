@@ -12,11 +12,11 @@ import java.util.function.Predicate;
 
 /** Finds batches across sorted files, with an LRU cache of open files. It blocks. */
 public final class SortedFileSetReader {
-  /** A read goes on into this many more files at most, so that none takes long. */
-  private static final int FURTHER_FILES = 15;
+  /** A read goes on into this many more runs at most, so that none takes long. */
+  private static final int FURTHER_RUNS = 15;
 
-  /** A block, in the file with that index. */
-  private record BlockLocation(int file, SortedFileReader.BlockIterator iterator) {}
+  /** A block, in the run with that index. */
+  private record BlockLocation(int run, SortedFileReader.BlockIterator iterator) {}
 
   private final Disk disk;
   private final int maxOpenFiles;
@@ -30,28 +30,27 @@ public final class SortedFileSetReader {
     this.maxOpenFiles = settings.openFiles();
   }
 
-  /** Reads on from the file that holds the first position wanted. Empty if none does. */
+  /** Reads on from the run that holds the first position wanted. Empty if none does. */
   public Optional<List<Batch>> read(
-      List<SortedFile> files, CopyVersionId versionId, BatchCollector collector) {
+      List<SortedRun> runs, CopyVersionId versionId, BatchCollector collector) {
     Predicate<IndexEntry> test = orBeyond(versionId, block -> block.end() > collector.from());
-    locate(files, versionId, test)
+    locate(runs, versionId, test)
         .ifPresent(
             first -> {
               boolean wantsMore = collect(first.iterator(), versionId, collector);
-              int last = Math.min(first.file() + FURTHER_FILES, files.size() - 1);
-              for (int next = first.file() + 1; wantsMore && next <= last; next++) {
-                wantsMore = collect(open(files.get(next)).blocksFrom(test), versionId, collector);
+              int last = Math.min(first.run() + FURTHER_RUNS, runs.size() - 1);
+              for (int next = first.run() + 1; wantsMore && next <= last; next++) {
+                wantsMore = collect(blocksFrom(runs.get(next), test), versionId, collector);
               }
             });
     return Optional.of(collector.batches()).filter(batches -> !batches.isEmpty());
   }
 
-  /** The position of the first batch in these files with at least this timestamp. */
-  public Optional<Long> seek(
-      List<SortedFile> files, CopyVersionId versionId, long timestampMillis) {
+  /** The position of the first batch in these runs with at least this timestamp. */
+  public Optional<Long> seek(List<SortedRun> runs, CopyVersionId versionId, long timestampMillis) {
     Predicate<IndexEntry> test =
         orBeyond(versionId, block -> block.lastTimestampMillis() >= timestampMillis);
-    return locate(files, versionId, test).stream()
+    return locate(runs, versionId, test).stream()
         .flatMap(place -> place.iterator().batches().stream())
         .filter(batch -> batch.timestampMillis() >= timestampMillis)
         .map(Batch::position)
@@ -65,7 +64,7 @@ public final class SortedFileSetReader {
     }
   }
 
-  /** Says whether the collector has taken all that the file has of the version, and wants more. */
+  /** Says whether the collector has taken all that the run has of the version, and wants more. */
   private static boolean collect(
       SortedFileReader.BlockIterator iterator, CopyVersionId versionId, BatchCollector collector) {
     for (; iterator.isAt(versionId); iterator.advance()) {
@@ -85,18 +84,18 @@ public final class SortedFileSetReader {
   }
 
   /**
-   * Finds the version's first block that is {@code farEnough}, by a binary search of the files that
+   * Finds the version's first block that is {@code farEnough}, by a binary search of the runs that
    * steps over those in which the version has nothing, or nothing that can be found.
    */
   private Optional<BlockLocation> locate(
-      List<SortedFile> files, CopyVersionId versionId, Predicate<IndexEntry> test) {
+      List<SortedRun> runs, CopyVersionId versionId, Predicate<IndexEntry> test) {
     Optional<Integer> earliest = Optional.empty();
     int low = 0;
-    int high = files.size();
+    int high = runs.size();
     int middle = high / 2;
     int probe = middle;
     while (low < high) {
-      SortedFileReader.BlockIterator iterator = open(files.get(probe)).blocksFrom(test);
+      SortedFileReader.BlockIterator iterator = blocksFrom(runs.get(probe), test);
       if (iterator.follows(versionId)) {
         if (iterator.isAt(versionId)) {
           return Optional.of(new BlockLocation(probe, iterator));
@@ -113,18 +112,18 @@ public final class SortedFileSetReader {
       middle = (low + high) / 2;
       probe = middle;
     }
-    return earliest.map(file -> new BlockLocation(file, open(files.get(file)).blocksFrom(test)));
+    return earliest.map(run -> new BlockLocation(run, blocksFrom(runs.get(run), test)));
   }
 
-  private SortedFileReader open(SortedFile file) {
-    SortedFileReader opened = open.get(file.number());
+  private SortedFileReader.BlockIterator blocksFrom(SortedRun run, Predicate<IndexEntry> test) {
+    SortedFileReader opened = open.get(run.file());
     if (opened == null) {
       if (open.size() == maxOpenFiles) {
         open.pollFirstEntry().getValue().close();
       }
-      opened = new SortedFileReader(disk::open, file, onDamage);
+      opened = new SortedFileReader(disk::open, run.file(), onDamage);
     }
-    open.putLast(file.number(), opened);
-    return opened;
+    open.putLast(run.file(), opened);
+    return opened.blocksFrom(run, test);
   }
 }

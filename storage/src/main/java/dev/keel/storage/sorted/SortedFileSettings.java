@@ -6,10 +6,10 @@ package dev.keel.storage.sorted;
  * @param blockBytes the size at which a block is closed, and so about the least that a read costs
  * @param blocksPerPage how many blocks one page of the index covers
  * @param stepBytes how much is written between flushes, and compacted between looks at other work
- * @param compactionWidth how many files of one tier are compacted into one of the next
- * @param youngFiles how many of the newest files are merged in tiers, and not yet by size alone
- * @param smallFileBytes the size under which even a young retained journal file is compacted
- * @param largestFileBytes the size beyond which files are not compacted
+ * @param compactionWidth how many small files of one tier are compacted into one of the next
+ * @param youngFiles how many of the newest files are merged only if they are small
+ * @param smallFileBytes the size under which young files are merged in tiers
+ * @param largestFileBytes the size beyond which a file neither grows nor is merged
  * @param smallBatchBytes the size under which batches are no reason to keep the journal's file
  * @param largeBatchBytes the size from which a batch may stay in the journal's file, whatever lies
  *     around it
@@ -32,6 +32,9 @@ public record SortedFileSettings(
   /** The most segments, of equal size, that can share a file and each be dense in it. */
   private static final int DENSE_SEGMENTS = 32;
 
+  private static final int DEVICE_PAGE_BYTES = 4 << 10;
+  private static final int WIDEST_MERGE_FACTOR = 4;
+
   /**
    * Whether a segment has so much of a file that reading past the others' batches is no great
    * waste.
@@ -50,6 +53,21 @@ public record SortedFileSettings(
   public boolean looksWorthKeeping(int batchBytes, long gap) {
     return batchBytes >= largeBatchBytes
         || (batchBytes >= smallBatchBytes && gap <= 2 * DENSE_SEGMENTS);
+  }
+
+  /** The least that a device reads or writes, scaled down if blocks are tiny. */
+  int pageBytes() {
+    return Math.min(DEVICE_PAGE_BYTES, blockBytes / 2);
+  }
+
+  /** Whether reading a block by itself would waste part of a device's page. */
+  boolean isShort(IndexEntry block) {
+    return block.length() < pageBytes();
+  }
+
+  /** The most runs in one file, and so in one merge, which has a buffer for each. */
+  int widestMerge() {
+    return WIDEST_MERGE_FACTOR * compactionWidth;
   }
 
   /** How much the broker must take between two of a copy's appends for a read to skip the gap. */

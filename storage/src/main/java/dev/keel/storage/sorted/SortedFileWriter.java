@@ -15,12 +15,16 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one sorted file, from batches given in order of version and then of position. */
+/**
+ * Writes one run, in a new sorted file or at the end of one, from batches given in order of version
+ * and then of position.
+ */
 final class SortedFileWriter {
   private final Disk disk;
   private final SortedFileSettings settings;
   private final long number;
   private final DiskFile file;
+  private final long startOffset;
   private final ChunkWriter out;
   private final List<IndexEntry> page = new ArrayList<>();
   private final List<IndexEntry> root = new ArrayList<>();
@@ -32,15 +36,37 @@ final class SortedFileWriter {
 
   private long flushedOffset;
   private long bytes;
+  private long shortBlockBytes;
 
-  SortedFileWriter(Disk disk, SortedFileSettings settings, long number, ByteBuffer buffer) {
+  private SortedFileWriter(
+      Disk disk, SortedFileSettings settings, long number, long startOffset, ByteBuffer buffer) {
     this.disk = disk;
     this.settings = settings;
     this.number = number;
+    this.startOffset = startOffset;
+    this.flushedOffset = startOffset;
     this.file = disk.openUncached(FileKind.SORTED.fileName(number));
-    this.out = new ChunkWriter(file, 0, buffer);
+    this.out = new ChunkWriter(file, startOffset, buffer);
     this.block = ByteBuffer.allocate(2 * settings.blockBytes());
-    FileKind.SORTED.writeHeader(out, number);
+  }
+
+  static SortedFileWriter create(
+      Disk disk, SortedFileSettings settings, long number, ByteBuffer buffer) {
+    var writer = new SortedFileWriter(disk, settings, number, 0, buffer);
+    FileKind.SORTED.writeHeader(writer.out, number);
+    return writer;
+  }
+
+  /**
+   * Begins on a new page, so that nothing which readers or a checkpoint rely on is written again.
+   */
+  static SortedFileWriter appendTo(
+      Disk disk, SortedFileSettings settings, SortedFile sorted, ByteBuffer buffer) {
+    long offset = Math.ceilDiv(sorted.endOffset(), settings.pageBytes()) * settings.pageBytes();
+    var writer = new SortedFileWriter(disk, settings, sorted.number(), offset, buffer);
+    // A crash may have left runs that no checkpoint names.
+    writer.file.truncate(offset);
+    return writer;
   }
 
   /**
@@ -63,14 +89,19 @@ final class SortedFileWriter {
     }
   }
 
-  /** Indexes a batch that stays in the retained journal file. */
-  void addRetainedBatch(IndexEntry batch) {
-    moveTo(batch.versionId());
+  /**
+   * Indexes a block that stays where it is: earlier in this file, or in the retained journal file.
+   */
+  void addWritten(IndexEntry written) {
+    moveTo(written.versionId());
     endBlock();
-    index(batch);
+    index(written);
   }
 
-  /** Makes the file durable, or leaves none if nothing was added. */
+  /**
+   * Makes the run durable, and describes it as if it were the whole file. Empty if nothing was
+   * added.
+   */
   Optional<SortedFile> finish(
       int tier, AppendSpan span, Optional<RetainedJournalFile> retainedFile) {
     if (lastVersionId == null) {
@@ -82,14 +113,21 @@ final class SortedFileWriter {
     IndexEntry top = writeIndex(root);
     out.flush();
     file.close();
-    disk.flushDirectory();
+    if (startOffset == 0) {
+      disk.flushDirectory();
+    }
+    var run = new SortedRun(number, span, top.offset(), top.length(), retainedFile);
+    boolean mergedInPlace = startOffset > 0 && tier > 0;
     return Optional.of(
-        new SortedFile(number, tier, span, bytes, top.offset(), top.length(), false, retainedFile));
+        new SortedFile(tier, bytes, shortBlockBytes, mergedInPlace, false, List.of(run)));
   }
 
   void abort() {
+    file.truncate(startOffset);
     file.close();
-    disk.delete(FileKind.SORTED.fileName(number));
+    if (startOffset == 0) {
+      disk.delete(FileKind.SORTED.fileName(number));
+    }
   }
 
   private void moveTo(CopyVersionId versionId) {
@@ -102,6 +140,7 @@ final class SortedFileWriter {
   private void index(IndexEntry entry) {
     page.add(entry);
     bytes += entry.length();
+    shortBlockBytes += settings.isShort(entry) ? entry.length() : 0;
     if (page.size() == settings.blocksPerPage()) {
       endPage();
     }

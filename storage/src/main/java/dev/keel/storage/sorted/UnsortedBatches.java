@@ -18,18 +18,18 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The batches in the write buffer that will form the next sorted file. They are ordered by a
+ * The batches in the write buffer that will form the next sorted run. They are ordered by a
  * counting sort and copied without being parsed, so that one cache miss need not wait for the last.
  */
 public final class UnsortedBatches {
-  private static final class Run {
+  private static final class Bucket {
     final CopyVersionId versionId;
     final int index;
     int batches;
     long bytes;
     boolean live = true;
 
-    Run(CopyVersionId versionId, int index) {
+    Bucket(CopyVersionId versionId, int index) {
       this.versionId = versionId;
       this.index = index;
     }
@@ -37,11 +37,11 @@ public final class UnsortedBatches {
 
   private final WriteBuffer writeBuffer;
   private final SortedFileSettings settings;
-  private final IdentityHashMap<CopyVersion, Run> byVersion = new IdentityHashMap<>();
-  private final List<Run> runs = new ArrayList<>();
+  private final IdentityHashMap<CopyVersion, Bucket> byVersion = new IdentityHashMap<>();
+  private final List<Bucket> buckets = new ArrayList<>();
 
-  // Each batch's run, its address and its size, in the order of appending.
-  private int[] runOf = new int[1];
+  // Each batch's bucket, its address and its size, in the order of appending.
+  private int[] bucketOf = new int[1];
   private long[] addresses = new long[1];
   private int[] sizes = new int[1];
   private int count;
@@ -55,19 +55,19 @@ public final class UnsortedBatches {
   /** Takes the broker's next append, which is at {@code address}. */
   public void add(CopyVersion version, SegmentChange.Append append, long address) {
     if (count == addresses.length) {
-      runOf = Arrays.copyOf(runOf, 2 * count);
+      bucketOf = Arrays.copyOf(bucketOf, 2 * count);
       addresses = Arrays.copyOf(addresses, 2 * count);
       sizes = Arrays.copyOf(sizes, 2 * count);
     }
-    Run run = byVersion.get(version);
-    if (run == null) {
-      run = new Run(version.idIn(append.segment()), runs.size());
-      byVersion.put(version, run);
-      runs.add(run);
+    Bucket bucket = byVersion.get(version);
+    if (bucket == null) {
+      bucket = new Bucket(version.idIn(append.segment()), buckets.size());
+      byVersion.put(version, bucket);
+      buckets.add(bucket);
     }
-    run.batches++;
-    run.bytes += append.batch().batchBytes();
-    runOf[count] = run.index;
+    bucket.batches++;
+    bucket.bytes += append.batch().batchBytes();
+    bucketOf[count] = bucket.index;
     addresses[count] = address + SegmentChange.PREFIX_BYTES;
     sizes[count++] = append.batch().batchBytes();
     appendedBytes += append.sizeBytes();
@@ -79,7 +79,7 @@ public final class UnsortedBatches {
 
   public void clear() {
     byVersion.clear();
-    runs.clear();
+    buckets.clear();
     count = 0;
     appendedBytes = 0;
   }
@@ -89,16 +89,16 @@ public final class UnsortedBatches {
   }
 
   void dropDead(SegmentCatalog catalog) {
-    runs.forEach(run -> run.live = catalog.isLive(run.versionId));
+    buckets.forEach(bucket -> bucket.live = catalog.isLive(bucket.versionId));
   }
 
   long liveBytes() {
-    return runs.stream().filter(run -> run.live).mapToLong(run -> run.bytes).sum();
+    return buckets.stream().filter(bucket -> bucket.live).mapToLong(bucket -> bucket.bytes).sum();
   }
 
   long keepableBytesIn(JournalFileMap map) {
     return IntStream.range(0, count)
-        .filter(batch -> mayStayIn(map, batch) && runs.get(runOf[batch]).live)
+        .filter(batch -> mayStayIn(map, batch) && buckets.get(bucketOf[batch]).live)
         .mapToLong(batch -> sizes[batch])
         .sum();
   }
@@ -108,17 +108,17 @@ public final class UnsortedBatches {
    */
   void writeLive(SortedFileWriter writer, Optional<JournalFileMap> retained) {
     IntPredicate stays = batch -> retained.isPresent() && mayStayIn(retained.get(), batch);
-    List<Run> sorted = runs.stream().sorted(Comparator.comparing(run -> run.versionId)).toList();
+    List<Bucket> sorted =
+        buckets.stream().sorted(Comparator.comparing(bucket -> bucket.versionId)).toList();
     int[] order = orderFor(sorted);
     int from = 0;
-    for (Run run : sorted) {
-      int end = from + run.batches;
-      while (from < end && run.live) {
+    for (Bucket bucket : sorted) {
+      int end = from + bucket.batches;
+      while (from < end && bucket.live) {
         if (stays.test(order[from])) {
-          writer.addRetainedBatch(
-              indexEntryIn(retained.orElseThrow(), run.versionId, order[from++]));
+          writer.addWritten(indexEntryIn(retained.orElseThrow(), bucket.versionId, order[from++]));
         } else {
-          from = writeBlock(run.versionId, order, from, end, writer, stays);
+          from = writeBlock(bucket.versionId, order, from, end, writer, stays);
         }
       }
       from = end;
@@ -128,7 +128,7 @@ public final class UnsortedBatches {
   private boolean mayStayIn(JournalFileMap map, int batch) {
     boolean readsWell =
         sizes[batch] >= settings.largeBatchBytes()
-            || SortedFileSettings.isDense(runs.get(runOf[batch]).bytes, map.bytes());
+            || SortedFileSettings.isDense(buckets.get(bucketOf[batch]).bytes, map.bytes());
     return readsWell && map.holds(addresses[batch]);
   }
 
@@ -148,17 +148,17 @@ public final class UnsortedBatches {
     return BatchHeader.get(writeBuffer.view(addresses[batch], BatchHeader.BYTES));
   }
 
-  /** The batches' indexes, run by run. */
-  private int[] orderFor(List<Run> sorted) {
+  /** The batches' indexes, bucket by bucket. */
+  private int[] orderFor(List<Bucket> sorted) {
     int[] places = new int[sorted.size()];
     int place = 0;
-    for (Run run : sorted) {
-      places[run.index] = place;
-      place += run.batches;
+    for (Bucket bucket : sorted) {
+      places[bucket.index] = place;
+      place += bucket.batches;
     }
     int[] order = new int[count];
     for (int batch = 0; batch < count; batch++) {
-      order[places[runOf[batch]]++] = batch;
+      order[places[bucketOf[batch]]++] = batch;
     }
     return order;
   }

@@ -23,9 +23,9 @@ class SortedFileReaderTest {
   @Test
   void aRetainedJournalFileThatCannotBeOpenedLeavesNothingOpenAndIsNotTakenForDamage() {
     var writer =
-        new SortedFileWriter(
+        SortedFileWriter.create(
             machine.disk(), StorageSettings.TINY.sorted(), 1, ByteBuffer.allocate(100));
-    writer.addRetainedBatch(new IndexEntry(CopyVersionId.LOWEST, 1, 0, 0, 100, OptionalInt.of(0)));
+    writer.addWritten(new IndexEntry(CopyVersionId.LOWEST, 1, 0, 0, 100, OptionalInt.of(0)));
     RetainedJournalFile retainedFile = new RetainedJournalFile(0, 100);
     SortedFile sorted =
         writer.finish(0, new AppendSpan(0, 1), Optional.of(retainedFile)).orElseThrow();
@@ -39,8 +39,8 @@ class SortedFileReaderTest {
 
     assertThatThrownBy(
             () -> {
-              try (var file = new SortedFileReader(open, sorted, damage -> {})) {
-                file.blocks().batches();
+              try (var file = new SortedFileReader(open, sorted.number(), damage -> {})) {
+                file.blocks(sorted.runs().getFirst()).batches();
               }
             })
         .hasMessageContaining("Too many open files");

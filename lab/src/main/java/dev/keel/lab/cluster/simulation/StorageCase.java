@@ -14,6 +14,8 @@ enum StorageCase {
   MERGED_FILE,
   /** A merged file on a disk that has no young files, so that it was merged for its age. */
   FILE_MERGED_BY_AGE,
+  FILE_MERGED_IN_PLACE,
+  FILE_OF_SEVERAL_RUNS,
   CATALOG_FILE,
   /** A batch that the copies were compared on, which its producer had compressed. */
   COMPRESSED_BATCH,
@@ -27,6 +29,8 @@ enum StorageCase {
       StorageCensus census = StorageCensus.of(copy.disk());
       boolean allOld = hardware.storage().sorted().youngFiles() == 0;
       runLog.count("storage", allOld ? FILE_MERGED_BY_AGE : MERGED_FILE, census.mergedFiles());
+      runLog.count("storage", FILE_MERGED_IN_PLACE, census.mergedInPlaceFiles());
+      runLog.count("storage", FILE_OF_SEVERAL_RUNS, census.filesOfSeveralRuns());
       runLog.count("storage", CATALOG_FILE, census.catalogFiles());
     } catch (DamageException e) {
       runLog.count("storage", UNREADABLE_CHECKPOINT, 1);
