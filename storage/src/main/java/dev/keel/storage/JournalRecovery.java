@@ -7,6 +7,7 @@ import dev.keel.storage.format.ChunkReader;
 import dev.keel.storage.journal.ChangeEncoder;
 import dev.keel.storage.journal.ChangeFormat;
 import dev.keel.storage.journal.JournalEntry;
+import dev.keel.storage.journal.JournalPadding;
 import dev.keel.storage.journal.JournalReplay;
 import dev.keel.storage.journal.JournalUnit;
 import dev.keel.storage.journal.RaftLogKey;
@@ -47,7 +48,9 @@ final class JournalRecovery {
   void replay(JournalReplay.ReplayedUnit unit) {
     List<JournalEntry> entries = new ArrayList<>();
     for (ByteBuffer in = unit.entries(); in.hasRemaining(); ) {
-      if (RaftLogWrite.isNextIn(in)) {
+      if (JournalPadding.isNextIn(in)) {
+        entries.add(JournalPadding.get(in));
+      } else if (RaftLogWrite.isNextIn(in)) {
         entries.add(replay(RaftLogWrite.get(in)));
       } else {
         SegmentChange change = ChangeFormat.get(in);

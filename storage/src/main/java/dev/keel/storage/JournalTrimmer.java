@@ -6,6 +6,7 @@ import dev.keel.storage.journal.Journal;
 import dev.keel.storage.journal.JournalEntry;
 import dev.keel.storage.journal.JournalFileMap;
 import dev.keel.storage.journal.JournalFileStart;
+import dev.keel.storage.journal.JournalPadding;
 import dev.keel.storage.journal.JournalScrub;
 import dev.keel.storage.journal.JournalUnit;
 import dev.keel.storage.journal.RaftLogKey;
@@ -93,6 +94,7 @@ final class JournalTrimmer implements Journal.Observer {
       switch (entry) {
         case RaftLogWrite write -> trackRaftLogWrite(write);
         case ChangeBatch changes -> trackChanges(changes);
+        case JournalPadding padding -> trackPadding(padding);
       }
     }
   }
@@ -197,6 +199,11 @@ final class JournalTrimmer implements Journal.Observer {
     metadata.setRaftLogBytes(raftLogs.bytes(), raftLogs.largestBytes());
     writtenBytesSinceTrim += write.sizeBytes();
     unmeasuredBytes += write.sizeBytes();
+  }
+
+  private void trackPadding(JournalPadding padding) {
+    writtenBytesSinceTrim += padding.sizeBytes();
+    unmeasuredBytes += padding.sizeBytes();
   }
 
   private void trackChanges(ChangeBatch changes) {

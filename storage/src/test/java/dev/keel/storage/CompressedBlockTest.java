@@ -37,7 +37,11 @@ class CompressedBlockTest {
   @Test
   void blocksStayCompressedThroughMergesAndAreFreedWhenDeleted() {
     assertThat(StorageCensus.of(fixture.machine.disk()).mergedFiles()).isPositive();
-    assertThat(fixture.diskBytes()).isLessThan(BATCHES * RECORD_BYTES / 2);
+    assertThat(
+            fixture.files(FileKind.SORTED).stream()
+                .mapToLong(fixture.machine.drive()::sizeOf)
+                .sum())
+        .isLessThan(BATCHES * RECORD_BYTES * 2 / 5);
     assertThat(fixture.readOn(SEGMENT, 0)).isEqualTo(batches);
 
     fixture.segments().delete(SEGMENT);

@@ -8,13 +8,19 @@ import dev.keel.common.Bytes;
 import dev.keel.protocol.cluster.VnodeId;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.segment.SegmentId;
+import dev.keel.runtime.Disk;
 import dev.keel.runtime.DiskFile;
+import dev.keel.runtime.ForwardingDisk;
+import dev.keel.runtime.ForwardingFile;
 import dev.keel.storage.format.DamageException;
 import dev.keel.storage.format.FileKind;
 import dev.keel.storage.journal.FlushWatermarkFile;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class JournalTest {
@@ -34,6 +40,41 @@ class JournalTest {
     fixture.flush();
 
     assertThat(fixture.contents(journal)).isEqualTo(before);
+  }
+
+  @Test
+  void aGroupOfMoreThanAPageSharesNoPageWithTheNext() {
+    List<Long> offsets = new ArrayList<>();
+    StorageFixture usual =
+        new StorageFixture(1, StorageSettings.DEFAULT)
+            .through(disk -> notingJournalWrites(disk, offsets))
+            .start();
+    List<SegmentId> many = LongStream.range(0, 20).mapToObj(number -> segment(1, number)).toList();
+    List<Batch> batches = new ArrayList<>(usual.fill(many, 1, 300));
+    offsets.clear();
+
+    batches.addAll(usual.fill(many, 10, 300));
+
+    assertThat(offsets).hasSize(10).allMatch(offset -> offset % 4_096 == 0);
+    usual.cutPowerAndRestart();
+    assertThat(usual.readOn(many.getFirst(), 0)).isEqualTo(batches);
+  }
+
+  private static Disk notingJournalWrites(Disk disk, List<Long> offsets) {
+    return new ForwardingDisk(disk) {
+      @Override
+      public DiskFile openUncached(String name) {
+        return new ForwardingFile(super.openUncached(name)) {
+          @Override
+          public void write(long offset, ByteBuffer from) {
+            if (FileKind.JOURNAL.owns(name)) {
+              offsets.add(offset);
+            }
+            super.write(offset, from);
+          }
+        };
+      }
+    };
   }
 
   @Test

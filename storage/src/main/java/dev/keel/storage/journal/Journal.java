@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * damage from a torn tail. A file is written by one boot only, so a unit that a recovery has
  * dropped can never reappear.
  *
- * <p>On a full disk a group waits, and is written again at the same offset with the same bytes.
+ * <p>On a full disk a group waits, and is written again at the same offset, with any units that
+ * have come since.
  */
 public final class Journal {
 
@@ -141,9 +142,12 @@ public final class Journal {
 
   private List<JournalUnit> write(JournalFile file) {
     List<JournalUnit> group = new ArrayList<>(waiting.size());
+
     for (Submission submission : waiting) {
       group.add(new JournalUnit(start, flushedUnits + group.size(), submission.entries()));
     }
+    JournalPadding.after(group, file.usedBytes(), settings.pageBytes())
+        .ifPresent(padding -> group.add(group.removeLast().with(padding)));
     file.write(group, buffer);
     watermark.advanceTo(flushedUnits + group.size());
     return group;

@@ -62,11 +62,7 @@ final class JournalFile {
   }
 
   private void put(ChunkWriter out, JournalUnit unit, long flushedUnits) {
-    int bodyBytes = Long.BYTES + ChunkWriter.CHECKSUM_BYTES;
-    for (JournalEntry entry : unit.entries()) {
-      bodyBytes = Math.addExact(bodyBytes, entry.sizeBytes());
-    }
-    new JournalUnitHeader(unit.number(), flushedUnits, bodyBytes).put(out, salt);
+    new JournalUnitHeader(unit.number(), flushedUnits, unit.bodyBytes()).put(out, salt);
     out.putLong(salt);
     for (JournalEntry entry : unit.entries()) {
       entry.put(out);

@@ -8,4 +8,12 @@ package dev.keel.storage.journal;
  *     it, beyond twice the files that the Raft logs themselves fill
  * @param bufferBytes the most that is handed to the disk in one write; a power of two
  */
-public record JournalSettings(int fileBytes, int filesKept, int bufferBytes) {}
+public record JournalSettings(int fileBytes, int filesKept, int bufferBytes) {
+  static final int DEVICE_PAGE_BYTES = 4 << 10;
+  private static final int MIN_PAGES_PER_FILE = 256;
+
+  /** The least that a device writes, scaled down if files are tiny. */
+  int pageBytes() {
+    return Math.min(DEVICE_PAGE_BYTES, Math.ceilDiv(fileBytes, MIN_PAGES_PER_FILE));
+  }
+}

@@ -13,7 +13,7 @@ import java.util.List;
 /** A journal entry that appends records to a group's Raft log, or replaces the log. */
 public record RaftLogWrite(RaftLogKey key, boolean replaces, List<Bytes> records)
     implements JournalEntry {
-  /** Every other tag is a {@link SegmentChange}'s. */
+  /** Every higher tag is a {@link SegmentChange}'s. */
   private static final int TAG = 1;
 
   private static final int REPLACES = 1;
