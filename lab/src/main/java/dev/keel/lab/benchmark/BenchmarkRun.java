@@ -13,8 +13,10 @@ import dev.keel.lab.benchmark.machine.MachineLimits;
 import dev.keel.lab.benchmark.result.RunResult;
 import dev.keel.lab.benchmark.system.SystemOperator;
 import dev.keel.lab.benchmark.system.SystemUnderTest;
+import dev.keel.lab.benchmark.workload.Phase;
 import dev.keel.lab.benchmark.workload.Population;
 import dev.keel.lab.benchmark.workload.ScheduledFault;
+import dev.keel.lab.benchmark.workload.TimeSpan;
 import dev.keel.lab.benchmark.workload.Workload;
 import dev.keel.lab.fault.FaultKind;
 import java.io.IOException;
@@ -37,6 +39,9 @@ public final class BenchmarkRun {
   /** Long enough for every member to finish the poll that it is in. */
   private static final Duration NOTICE = Duration.ofSeconds(2);
 
+  /** Time to drop the files from the page cache before a cold phase. */
+  private static final long COLD_LEAD_NANOS = TimeSpan.nanos(1);
+
   private static final double LEAST_SHARE_OF_SPLITS = 0.95;
 
   /** What was seen while the run went on, as opposed to what the traces hold. */
@@ -44,6 +49,7 @@ public final class BenchmarkRun {
       double setupS,
       double clientCpuS,
       ServerFleet.@Nullable Usage servers,
+      @Nullable Long coldBytes,
       RunResult.Splits splits,
       List<RunResult.FaultResult> faults,
       List<Path> traces,
@@ -78,6 +84,10 @@ public final class BenchmarkRun {
     if (!deployment.brokers().isEmpty() && !workload.faults().isEmpty()) {
       throw new IllegalArgumentException(
           "Faults can be applied only to brokers that the run starts itself: use a workload without any.");
+    }
+    if (!deployment.brokers().isEmpty() && workload.phases().stream().anyMatch(Phase::cold)) {
+      throw new IllegalArgumentException(
+          "Only brokers that the run starts itself can have a cold phase.");
     }
     MachineLimits machine = MachineLimits.measure(deployment.data());
     RunOutcome performance = perform();
@@ -120,6 +130,7 @@ public final class BenchmarkRun {
           ForcedSplits splits = new ForcedSplits(population, operator, zero);
           GeneratorCounts before = progressMonitor.until(workload.scored().fromNanos());
           ServerFleet.Usage usedBefore = fleet == null ? null : fleet.usage();
+          Long coldBytes = fleet == null ? null : beginColdPhases(fleet, progressMonitor);
           GeneratorCounts after = progressMonitor.until(workload.scored().toNanos());
           ServerFleet.Usage used =
               fleet == null ? null : fleet.usage().since(requireNonNull(usedBefore));
@@ -138,6 +149,7 @@ public final class BenchmarkRun {
               (zero - began) / 1e9,
               (after.cpuNanos() - before.cpuNanos()) / 1e9,
               used,
+              coldBytes,
               splits.finish(),
               applied,
               generatorPool.collectTraces(deployment.scratch()),
@@ -145,6 +157,20 @@ public final class BenchmarkRun {
         }
       }
     }
+  }
+
+  /** Returns what the servers stored before the last cold phase, if there is one. */
+  private @Nullable Long beginColdPhases(ServerFleet fleet, ProgressMonitor progressMonitor)
+      throws IOException, InterruptedException {
+    Long storedBytes = null;
+    for (int phase = 1; phase < workload.phases().size(); phase++) {
+      if (workload.phases().get(phase).cold()) {
+        var unused =
+            progressMonitor.until(workload.spanOfPhase(phase).fromNanos() - COLD_LEAD_NANOS);
+        storedBytes = fleet.dropFromPageCache();
+      }
+    }
+    return storedBytes;
   }
 
   private void setUp(SystemOperator operator, GeneratorPool generatorPool, List<String> brokers)
@@ -186,6 +212,7 @@ public final class BenchmarkRun {
         progressMonitor.extraRequestsIn(fault.window()).sum(),
         progressMonitor.extraRequestsIn(fault.window()).max().orElse(0),
         applied.groupsMoved(),
+        applied.storedBytes(),
         needsRepair ? applied.repairSeconds().orElse(Double.POSITIVE_INFINITY) : null);
   }
 
@@ -209,7 +236,8 @@ public final class BenchmarkRun {
             servers == null ? null : scores.acknowledgedEvents() / servers.cpuSeconds(),
             scores.deliveries() / scoredS,
             seen.clientCpuS(),
-            servers);
+            servers,
+            seen.coldBytes());
     List<Double> phaseEnds =
         IntStream.range(0, workload.phases().size())
             .mapToObj(phase -> workload.spanOfPhase(phase).toNanos() / 1e9)

@@ -53,6 +53,8 @@ record ScoreCalculator(
         handovers(churn -> true),
         handovers(churn -> !windows.overlapsFault(churn.window())),
         catchUpMs == null ? null : catchUpMs / 1000,
+        accumulator.catchingUp.count(),
+        catchUpMs == null ? null : promptP99WhileCatchingUp(catchUpMs),
         accumulator.redelivered,
         accumulator.lags.percentileMs(99),
         accumulator.scheduled,
@@ -92,6 +94,15 @@ record ScoreCalculator(
       }
     }
     return timeline;
+  }
+
+  private @Nullable Double promptP99WhileCatchingUp(double catchUpMs) {
+    LatencyHistogram waits = new LatencyHistogram();
+    double endS = Math.min(windows.lateJoinNanos() / 1e9 + catchUpMs / 1000, windows.seconds());
+    for (int second = MeasurementWindows.second(windows.lateJoinNanos()); second < endS; second++) {
+      waits.merge(accumulator.promptPairsOfSecond.get(second));
+    }
+    return waits.percentileMs(99);
   }
 
   private @Nullable Double commitStall() {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param steadyP50Ms like the two that follow it, that of the phase in which it is worst
  * @param worstTopics up to ten, of those in which any steady pair waited over 100 ms
  * @param faultlessHandoverMaxMs of the churn windows that overlap no fault window
+ * @param catchUpPairs the events from before their joining that late groups had to read
+ * @param catchUpP99Ms of the prompt pairs of the seconds in which they did
  * @param scheduledEvents like the three that follow it, of the scored phases
  * @param deliveries pairs that were delivered, each counted once
  * @param timeline the seconds that have prompt pairs
@@ -38,6 +40,8 @@ public record Scores(
     Scores.Handovers handoverMaxMs,
     Scores.Handovers faultlessHandoverMaxMs,
     @Nullable Double catchUpS,
+    long catchUpPairs,
+    @Nullable Double catchUpP99Ms,
     long redelivered,
     @Nullable Double sendLagP99Ms,
     long scheduledEvents,

@@ -24,6 +24,7 @@ final class FaultExecution {
   private final CompletableFuture<List<Integer>> aimed = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile long startedNanos;
+  private volatile long storedBytes;
   private volatile boolean applied;
   private volatile String note = "It had not been undone when the run ended.";
 
@@ -66,6 +67,7 @@ final class FaultExecution {
         aimed.getNow(List.of()),
         startedNanos,
         recoveryObserver.groupsMoved(),
+        storedBytes,
         recoveryObserver.repairSeconds(),
         (note + uncounted).strip());
   }
@@ -89,6 +91,11 @@ final class FaultExecution {
 
   private void inject(List<Integer> targets) {
     RunTimeline timeline = context.timeline();
+    storedBytes =
+        targets.stream()
+            .map(context.fleet().machines()::get)
+            .mapToLong(FleetServer::storedBytes)
+            .sum();
     startedNanos = timeline.now();
     recoveryObserver.watch(faultTargets.coordinators());
     FaultInjector harm = new FaultInjector(context.fleet(), timeline, targets);

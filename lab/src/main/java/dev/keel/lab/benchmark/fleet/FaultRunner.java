@@ -18,6 +18,7 @@ public final class FaultRunner implements AutoCloseable {
    * @param applied whether it was seen to take hold on time, and to be undone when due
    * @param brokers the indexes of the servers that it was aimed at
    * @param startedNanos from the start of the first phase
+   * @param storedBytes what their disks held as it began
    * @param repairSeconds from {@code at_s}; empty if it needs no repair, or none was reached
    * @param note why it was not applied, or anything else unusual; otherwise empty
    */
@@ -27,6 +28,7 @@ public final class FaultRunner implements AutoCloseable {
       List<Integer> brokers,
       long startedNanos,
       int groupsMoved,
+      long storedBytes,
       OptionalDouble repairSeconds,
       String note) {}
 

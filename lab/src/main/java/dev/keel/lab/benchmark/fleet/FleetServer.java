@@ -55,6 +55,24 @@ public final class FleetServer {
     return site.directory();
   }
 
+  long storedBytes() {
+    return Folders.bytesIn(site.directory().toFile());
+  }
+
+  /**
+   * With these flags dd only calls posix_fadvise, which needs no privilege and spares other files.
+   */
+  void dropFromPageCache() {
+    // A file may be deleted between being found and being opened.
+    Shell.require(
+        """
+        find '%s' -type f 2>/dev/null | while read -r file; do
+          dd if="$file" iflag=nocache count=0 status=none || [[ ! -e $file ]]
+        done
+        """
+            .formatted(site.directory()));
+  }
+
   public Path log() {
     return log;
   }

@@ -85,6 +85,12 @@ public final class ServerFleet implements AutoCloseable {
         openConnections());
   }
 
+  /** Drops every server's files from the page cache, and returns their size. */
+  public long dropFromPageCache() {
+    Parallel.forEach(machines, FleetServer::dropFromPageCache);
+    return machines.stream().mapToLong(FleetServer::storedBytes).sum();
+  }
+
   /** A sentence, and the end of its log, for each server that died with no fault aimed at it. */
   public List<String> unexpectedExits() {
     return machines.stream().flatMap(FleetServer::unexpectedExits).toList();

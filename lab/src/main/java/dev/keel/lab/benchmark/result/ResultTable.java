@@ -78,6 +78,13 @@ public final class ResultTable {
         handovers.crash(),
         handovers.freeze());
     row("catch_up_s", "%s", scores.catchUpS());
+    if (scores.catchUpS() != null) {
+      row(
+          "catch_up_p99_ms",
+          "%s, while late groups read %d old events",
+          scores.catchUpP99Ms(),
+          scores.catchUpPairs());
+    }
     row("redelivered", "%d", scores.redelivered());
   }
 
@@ -97,6 +104,15 @@ public final class ResultTable {
         .forEach(edge -> row("settle_s", "%s after %s s", edge.seconds(), edge.atS()));
     Double repairS = result.repairS();
     row("repair_s", "%s", repairS != null && repairS.isInfinite() ? "not reached" : repairS);
+    result.faults().stream()
+        .filter(fault -> fault.repairS() != null)
+        .forEach(
+            fault ->
+                row(
+                    "",
+                    "%d MiB were lost at %s s",
+                    fault.storedBytes() >> 20,
+                    fault.fault().atS()));
     RunResult.Splits splits = result.splits();
     row(
         "splits",
@@ -108,6 +124,9 @@ public final class ResultTable {
 
   private void cost(RunResult result) {
     RunResult.Cost cost = result.cost();
+    if (cost.coldBytes() != null) {
+      row("cold_bytes", "%d MiB", cost.coldBytes() >> 20);
+    }
     row(
         "events_per_core_s",
         "%s (%s deliveries a second; clients took %s s of CPU)",

@@ -45,6 +45,7 @@ public record RunResult(
   /**
    * One fault, and the requests of its window.
    *
+   * @param storedBytes what the targets' disks held as it began
    * @param repairS for a wipe or a kill with no return: infinite if repair was not reached
    */
   public record FaultResult(
@@ -54,14 +55,20 @@ public record RunResult(
       long extraRequests,
       long peakExtraRequestsPerS,
       int groupsMoved,
+      long storedBytes,
       @Nullable Double repairS) {}
 
-  /** What the scored phases took. {@code servers} is null if the run did not start them itself. */
+  /**
+   * What the scored phases took. {@code servers} is null if the run did not start them itself.
+   *
+   * @param coldBytes what the servers stored as the last cold phase began
+   */
   public record Cost(
       @Nullable Double eventsPerCoreS,
       double deliveriesPerS,
       double clientCpuS,
-      ServerFleet.@Nullable Usage servers) {}
+      ServerFleet.@Nullable Usage servers,
+      @Nullable Long coldBytes) {}
 
   public boolean correct() {
     return errors.isEmpty();

@@ -62,7 +62,8 @@ public record Workload(
                         phase.seconds() * timeFactor,
                         phase.rate() * rateFactor,
                         phase.hotShare(),
-                        phase.splitsPerHour()))
+                        phase.splitsPerHour(),
+                        phase.cold()))
             .toList();
     List<ScheduledFault> moved =
         faults.stream()

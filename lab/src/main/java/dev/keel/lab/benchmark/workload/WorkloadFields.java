@@ -53,6 +53,12 @@ final class WorkloadFields {
     return requireNonNull(value).doubleValue();
   }
 
+  boolean flag(String name) {
+    JsonNode value = get(name);
+    require(value == null || value.isBoolean(), name, "true or false");
+    return value != null && value.booleanValue();
+  }
+
   double nonNegative(String name) {
     return number(name, 0.0, 0, Double.MAX_VALUE);
   }

@@ -37,6 +37,7 @@ public final class WorkloadFile {
     List<Phase> phases = file.objects("phases", WorkloadFile::phase);
     List<ScheduledFault> faults = file.objects("faults", fields -> fault(fields, brokers));
     file.require(phases.size() >= 2, "phases", "a list of two or more");
+    file.require(!phases.getFirst().cold(), "phases", "a list whose first is not cold");
     file.require(
         faults.equals(
             faults.stream().sorted(Comparator.comparingDouble(ScheduledFault::atS)).toList()),
@@ -83,7 +84,8 @@ public final class WorkloadFile {
         phase.number("seconds", null, 0.001, Double.MAX_VALUE),
         phase.number("rate", null, 0, Double.MAX_VALUE),
         phase.share("hot_share"),
-        phase.nonNegative("splits_per_hour"));
+        phase.nonNegative("splits_per_hour"),
+        phase.flag("cold"));
   }
 
   private static ScheduledFault fault(WorkloadFields fault, int brokers) {

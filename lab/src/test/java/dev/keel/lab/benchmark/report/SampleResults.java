@@ -26,9 +26,11 @@ public final class SampleResults {
 
   static RunResult atRate(double factor, String system, long seed, double p99Ms, String... errors) {
     var fault =
-        new RunResult.FaultResult(KILL, true, List.of(1), 900, 400, 10, Double.POSITIVE_INFINITY);
+        new RunResult.FaultResult(
+            KILL, true, List.of(1), 900, 400, 10, 1L << 30, Double.POSITIVE_INFINITY);
     var cost =
-        new RunResult.Cost(1e5 / p99Ms, 1500, 4, new ServerFleet.Usage(12, 1L << 30, 1L << 32, 90));
+        new RunResult.Cost(
+            1e5 / p99Ms, 1500, 4, new ServerFleet.Usage(12, 1L << 30, 1L << 32, 90), null);
     return new RunResult(
         system,
         "ferry",
@@ -59,6 +61,7 @@ public final class SampleResults {
             .toList();
     return new Scores(
         List.of(), 0, stallMs, stallMs, 1.0, 1.0, p99Ms, 2 * p99Ms, List.of(), p99Ms, 0, List.of(),
-        1.0, 1.0, List.of(), none, none, null, 0, 0.1, 25_000, 25_000, 75_000, 75_000, timeline);
+        1.0, 1.0, List.of(), none, none, null, 0, null, 0, 0.1, 25_000, 25_000, 75_000, 75_000,
+        timeline);
   }
 }

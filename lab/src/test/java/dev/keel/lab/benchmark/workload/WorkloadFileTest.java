@@ -58,7 +58,7 @@ class WorkloadFileTest {
                 0,
                 0,
                 0,
-                List.of(new Phase(1, 2, 0, 0), new Phase(3, 4, 0, 0)),
+                List.of(new Phase(1, 2, 0, 0, false), new Phase(3, 4, 0, 0, false)),
                 List.of(
                     new ScheduledFault(2, FaultKind.KILL, ScheduledFault.Target.RANDOM, 1, 0))));
   }
