@@ -38,6 +38,7 @@ final class ConnectionSubscriptions {
   private final TrafficMetrics traffic;
   private final Map<Long, Subscription> streams = new LinkedHashMap<>();
   private final SequencedSet<Subscription> lagging = new LinkedHashSet<>();
+  private final SequencedSet<Subscription> nearTail = new LinkedHashSet<>();
   private int steps;
   private long tailBytes;
   private long catchingUpBytes;
@@ -79,6 +80,7 @@ final class ConnectionSubscriptions {
     steps -= subscription.steps();
     budget.addStreams(-1, subscription.steps());
     lagging.remove(subscription);
+    nearTail.remove(subscription);
   }
 
   void close() {
@@ -88,6 +90,10 @@ final class ConnectionSubscriptions {
 
   void endAll(Failure failure) {
     List.copyOf(streams.values()).forEach(stream -> stream.end(failure));
+  }
+
+  HistoryThrottle throttle() {
+    return budget.throttle();
   }
 
   void deliver(Notice.Deliver delivery) {
@@ -120,16 +126,16 @@ final class ConnectionSubscriptions {
   }
 
   void queueCatchUpRead(Subscription subscription) {
+    nearTail.remove(subscription);
     lagging.add(subscription);
     requestBudget();
   }
 
-  /**
-   * Queues a stream's first read with priority, when that is likely to be the only one it needs.
-   */
+  /** Queues a read with priority, when that is likely to be the only one that the stream needs. */
   void queuePriorityRead(Subscription subscription) {
-    lagging.addFirst(subscription);
-    budget.enqueuePriority(this);
+    lagging.remove(subscription);
+    nearTail.add(subscription);
+    requestBudget();
   }
 
   /** Charges the bytes that a lagging stream has read to this turn's budget. */
@@ -142,14 +148,25 @@ final class ConnectionSubscriptions {
     loop.execute(subscription::proceed);
   }
 
-  /** Reads for the stream that has waited longest, if the connection is draining. */
+  /**
+   * Takes only half of the connection's share, or its streams at the tail would have to queue too.
+   */
   void serveNextRead() {
-    long availableBytes = budget.shareBytes() - catchingUpBytes - caller.backlogBytes();
-    if (availableBytes > 0 && !lagging.isEmpty() && !isOverQuota()) {
+    serveFirstOf(lagging, budget.shareBytes() / 2);
+  }
+
+  void serveNextPriorityRead() {
+    serveFirstOf(nearTail, budget.shareBytes());
+  }
+
+  /** Reads for the stream that has waited longest, if the connection is draining. */
+  private void serveFirstOf(SequencedSet<Subscription> queue, int shareBytes) {
+    long availableBytes = shareBytes - catchingUpBytes - caller.backlogBytes();
+    if (availableBytes > 0 && !queue.isEmpty() && !isOverQuota()) {
       backoffMillis = 0;
-      lagging.removeFirst().catchUpRead((int) Math.max(availableBytes, MIN_READ_BYTES));
+      queue.removeFirst().catchUpRead((int) Math.max(availableBytes, MIN_READ_BYTES));
       requestBudget();
-    } else if (catchingUpBytes == 0 && !lagging.isEmpty() && !backingOff) {
+    } else if (catchingUpBytes == 0 && !queue.isEmpty() && !backingOff) {
       backOff();
     }
   }
@@ -161,6 +178,9 @@ final class ConnectionSubscriptions {
   private void requestBudget() {
     if (!lagging.isEmpty() && !backingOff) {
       budget.enqueue(this);
+    }
+    if (!nearTail.isEmpty() && !backingOff) {
+      budget.enqueuePriority(this);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.keel.broker.delivery;
 
 import dev.keel.runtime.Loop;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -8,8 +9,9 @@ import java.util.SequencedSet;
  * Bounds the memory and loop time that all of a broker's streams share. Streams at the tail read
  * what is in memory anyway. Lagging streams are served round-robin by connection, so that however
  * many there are they hold little memory, keep the disk's queue short, and leave the loop time for
- * other work. Every second read goes to a stream just opened near its segment's end, as after a
- * split or a failover, which would otherwise wait behind every reader of history.
+ * other work. Every second read goes to a stream that is near its segment's end, as after a split,
+ * a failover or a burst, which would otherwise wait behind every reader of history. The others also
+ * wait for the {@link HistoryThrottle}.
  */
 final class DeliveryBudget {
   private static final long MAX_CATCHING_UP_BYTES = 32 << 20;
@@ -24,7 +26,10 @@ final class DeliveryBudget {
 
   private static final int STREAM_OVERHEAD_STEPS = 24;
 
+  private static final Duration THROTTLE_POLL = Duration.ofMillis(2);
+
   private final Loop loop;
+  private final HistoryThrottle throttle;
   private final SequencedSet<ConnectionSubscriptions> waiting = new LinkedHashSet<>();
   private final SequencedSet<ConnectionSubscriptions> priority = new LinkedHashSet<>();
   private boolean priorityWentLast;
@@ -33,9 +38,15 @@ final class DeliveryBudget {
   private long catchingUpBytes;
   private long turnBytes;
   private boolean readsScheduled;
+  private boolean throttled;
 
   DeliveryBudget(Loop loop) {
     this.loop = loop;
+    this.throttle = new HistoryThrottle(loop);
+  }
+
+  HistoryThrottle throttle() {
+    return throttle;
   }
 
   void addConnections(int change) {
@@ -77,7 +88,24 @@ final class DeliveryBudget {
   }
 
   private boolean canServe() {
-    return !(waiting.isEmpty() && priority.isEmpty()) && catchingUpBytes < MAX_CATCHING_UP_BYTES;
+    return (!priority.isEmpty() || canServeWaiting()) && catchingUpBytes < MAX_CATCHING_UP_BYTES;
+  }
+
+  private boolean canServeWaiting() {
+    if (waiting.isEmpty()) {
+      return false;
+    }
+    boolean allowed = throttle.allowsRead();
+    if (!allowed && !throttled) {
+      throttled = true;
+      loop.schedule(
+          THROTTLE_POLL,
+          () -> {
+            throttled = false;
+            scheduleReads();
+          });
+    }
+    return allowed;
   }
 
   private void scheduleReads() {
@@ -90,8 +118,12 @@ final class DeliveryBudget {
   private void serveReads() {
     turnBytes = 0;
     while (canServe() && turnBytes < TURN_BYTES) {
-      priorityWentLast = waiting.isEmpty() || (!priority.isEmpty() && !priorityWentLast);
-      (priorityWentLast ? priority : waiting).removeFirst().serveNextRead();
+      priorityWentLast = !priority.isEmpty() && (!priorityWentLast || !canServeWaiting());
+      if (priorityWentLast) {
+        priority.removeFirst().serveNextPriorityRead();
+      } else {
+        waiting.removeFirst().serveNextRead();
+      }
     }
     readsScheduled = false;
     scheduleReads();

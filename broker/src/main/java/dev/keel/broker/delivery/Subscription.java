@@ -8,6 +8,7 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.record.RecordRun;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.Batch;
 import dev.keel.protocol.wire.Notice;
 import dev.keel.storage.SegmentStore;
@@ -36,6 +37,8 @@ final class Subscription implements SegmentTail.Listener {
   private boolean busy;
   private boolean toldCaughtUp;
   private boolean keepingUp;
+  private boolean answered;
+  private boolean readsFromDisk;
   private boolean ended;
 
   /**
@@ -100,13 +103,17 @@ final class Subscription implements SegmentTail.Listener {
 
   /** Whether these batches are exactly what the next read would return. */
   private boolean matchesNextRead(List<Batch> batches) {
+    return !batches.isEmpty()
+        && batches.getFirst().position() == next
+        && packedBytes(batches) < Math.min(credit, MessageSizes.DELIVERY_READ_BYTES);
+  }
+
+  private static long packedBytes(List<Batch> batches) {
     long bytes = 0;
     for (Batch batch : batches) {
       bytes += batch.packedBytes();
     }
-    return !batches.isEmpty()
-        && batches.getFirst().position() == next
-        && bytes < Math.min(credit, MessageSizes.DELIVERY_READ_BYTES);
+    return bytes;
   }
 
   void proceed() {
@@ -117,7 +124,7 @@ final class Subscription implements SegmentTail.Listener {
       keepingUp = keepingUp && credit > 0 && connection.hasTailCapacity();
       if (keepingUp) {
         read(MessageSizes.DELIVERY_READ_BYTES);
-      } else if (credit > 0 && next == request.from().lowest() && limit() - next <= NEAR_RECORDS) {
+      } else if (credit > 0 && isNearTail()) {
         connection.queuePriorityRead(this);
       } else if (credit > 0) {
         connection.queueCatchUpRead(this);
@@ -141,6 +148,12 @@ final class Subscription implements SegmentTail.Listener {
     }
   }
 
+  /** A stream that has been at the tail counts as near it for as long as memory has its records. */
+  private boolean isNearTail() {
+    return (toldCaughtUp && !readsFromDisk)
+        || (next == request.from().lowest() && limit() - next <= NEAR_RECORDS);
+  }
+
   /** A stream is first called caught up only when it has all that has been acknowledged. */
   private long limit() {
     if (tail == null) {
@@ -157,24 +170,35 @@ final class Subscription implements SegmentTail.Listener {
     int maxBytes = (int) Math.min(credit, availableBytes);
     busy = true;
     connection.addInFlightBytes(maxBytes, keepingUp);
-    store.read(
-        request.segment(),
-        next,
-        limit(),
-        maxBytes,
-        result -> {
-          connection.addInFlightBytes(-maxBytes, keepingUp);
-          Callback.<List<Batch>>of(
-                  batches -> deliver(keyFilter.filter(batches), batches.getLast().end()), this::end)
-              .complete(result);
-        });
+    readsFromDisk = false;
+    answered = false;
+    store.read(request.segment(), next, limit(), maxBytes, result -> onRead(result, maxBytes));
+    // Memory answers at once.
+    if (!answered) {
+      readsFromDisk = true;
+      connection.throttle().charge(maxBytes);
+    }
+  }
+
+  private void onRead(Result<List<Batch>> result, int maxBytes) {
+    answered = true;
+    if (readsFromDisk) {
+      long bytes = result instanceof Result.Ok<List<Batch>>(var batches) ? packedBytes(batches) : 0;
+      connection.throttle().charge(Math.toIntExact(bytes - maxBytes));
+    }
+    connection.addInFlightBytes(-maxBytes, keepingUp);
+    Callback.<List<Batch>>of(
+            batches -> deliver(keyFilter.filter(batches), batches.getLast().end()), this::end)
+        .complete(result);
   }
 
   private void deliver(List<RecordRun> runs, long reached) {
     Notice.Deliver delivery =
         new Notice.Deliver(request.stream(), runs, reached, isGrowing() && reached >= limit());
     int weight = delivery.weight();
-    if (!keepingUp) {
+    if (keepingUp) {
+      connection.throttle().onLiveDelivery(weight);
+    } else {
       connection.chargeRead(weight);
     }
     KeyRange active = tail != null && isGrowing() ? tail.keys() : null;
