@@ -54,6 +54,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [One journal](one-journal.md): one WAL and one fsync for all segments and Raft groups.
 - [Sorted files](sorted-files.md): records move into files sorted by segment, which are compacted in tiers.
 - [Storage after a year](storage-after-a-year.md): files merge by age, finished copies go to catalog files, and a copy remembers its gaps.
+- [Sorted runs](sorted-runs.md): a file grows by a run at each sort, and only the runs' indexes are merged.
+- [History beside live readers](history-beside-live-readers.md): reads from disk are throttled while there are live deliveries.
 - [Compression](compression.md): producers compress large batches, and sorted files compress their blocks.
 - [Bytes written](bytes-written.md): what a broker writes, by cause, and why that was not halved.
 - [Write buffer](batches-as-bytes.md): batches are kept encoded and off the heap.

@@ -4,7 +4,28 @@
 
 `tidewater-one-machine` wrote 39 GB for 2.7 GB of records, where three copies need 8. The aim was half of that, with no longer path to an acknowledgment. **It was not reached.**
 
-## The measurement
+## With sorted runs
+
+One run of the whole workload wrote **24.9 GB, against 37.7 at e470320** ([raw](results/bytes-written-one-machine.txt), [script](bytes-written/by-cause.sh)). That is a third less.
+
+| Cause, on all twelve brokers | GB |
+|---|---|
+| Journal: records and their headers | 10.2 |
+| Journal: Raft entries and snapshots | 0.9 |
+| Journal: padding and widening 752,000 writes to pages, and units' headers | 1.7 |
+| [Sorted runs](sorted-runs.md) and their indexes | 9.9 |
+| Merges | 0.2 |
+| Filling new journal files with zeros | 1.5 |
+| Checkpoints and the reserve | 0.3 |
+| Not attributed | 0.3 |
+
+- Two writes of three copies are 20 GB by themselves, so halving needs one write, which [was set aside](sorted-runs.md).
+- The run is too short for most files to fill. A broker here has about 5,000 segments, so a longer run would probably copy full files for their short blocks, a third write.
+- **That p99 is no worse was not shown.** It was 158 ms against 17.6, and events for each core 4,892 against 5,987. The host withheld 449 s of CPU from that run and 10 s from the old commit's, so the pair must be run again.
+
+The rest of this entry is about the design before sorted runs.
+
+## The first measurement
 
 A quarter of that workload on three brokers, with no fault, so each broker has its usual load. It ran once, with [compression](compression.md), which gains nothing on the workload's random values.
 A throwaway patch counted each write by its caller ([raw](results/bytes-written.txt)). One broker, whose batches held 835 MB of records:

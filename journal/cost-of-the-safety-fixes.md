@@ -30,9 +30,21 @@ These are JFR samples of smaller loads on a busy machine ([counts](results/cost-
 - **The slice writes 15.4 GB where it wrote 11.5.** At 46b12add the smaller failover wrote no more than at e470320. The likely cause is 2493efc7, which merges the files
   that used to be left alone, [to bound their number](storage-after-a-year.md). The profiled load was too small to show it.
 
+## What was won back
+
+[Sorted runs](sorted-runs.md) removed the merges, and `forEachChange` no longer looks up a punctual member. The slice then ran in turn with e470320 ([raw](results/sorted-runs-slice.jsonl)).
+The host withheld up to 350 s of CPU in a run, which spoiled the p99 of seeds 3 and 4 for both commits.
+
+| Seeds 3, 4, 5 | p99, ms | Events for each core | GB written |
+|---|---|---|---|
+| e470320 | 62.9, 39.1, 15.1 | 17,248, 17,984, 17,108 | 11.3, 11.2, 11.4 |
+| With sorted runs | 75.5, 46.9, 15.3 | 17,543, 16,813, 16,077 | 10.8, 11.0, 11.0 |
+
+The extra bytes are gone. Events for each core are 2.5% lower by the medians, but 6% lower in seeds 4 and 5, and a usual second's p99 is still 1 to 2 ms higher. So "within 3%" is not shown.
+
 ## What was not done
 
-None of these costs was removed. The options for the first, all untried:
+The other costs remain. The options for the first, all untried:
 
 | Option | Its price |
 |---|---|

@@ -1,5 +1,7 @@
 # Storage after a year
 
+The merging of large files has since given way to [sorted runs](sorted-runs.md).
+
 ## The problem
 
 A Tidewater broker takes 250 GB a day, in about 5,800 segment copies, and deletes nothing by default. A test that made as many files as that, but tiny, showed four costs that grew with age:

@@ -11,6 +11,10 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `access-tokens.txt` | `SimCluster.withAccessTokens` with 400 brokers and 5,000 [tokens](../access-tokens.md#what-it-costs): the size of the saved list, and how long five revocations took to spread |
 | `age.jsonl` | [`keel-lab age`](../storage-after-a-year.md) at a0dc9cec, one line for each age, on an idle machine |
 | `compression.csv` | [`CompressionCosts.java`](../compression/CompressionCosts.java), on a busy machine |
+| `sorted-runs-slice.jsonl` | [`tidewater-slice` with halved phases](../cost-of-the-safety-fixes.md#what-was-won-back), in the order run. `runs` is this design with the history throttle. `vcpu_wait_s` is the CPU that the host withheld, for `runs` also during the next file's run |
+| `history-throttle.jsonl` | [`cold-history` with phases of 25, 17 and 15 s](../history-beside-live-readers.md), at three rates of the throttle |
+| `cold-history.jsonl` | [`cold-history`](../history-beside-live-readers.md), on an otherwise idle machine of 32 cores |
+| `bytes-written-one-machine.txt` | [`tidewater-one-machine`](../bytes-written.md), by cause, and at e470320 |
 | `bytes-written.txt` | [A quarter of `tidewater-one-machine`](../bytes-written.md), with a counter on each write |
 | `baseline.csv` | [The baseline](../the-baseline.md): one row of scores for each `bench` run of Keel at 4871260 and of Kafka |
 | `test-times.txt` | [`bin/test`](../test-time.md) on 32 cores, on 2, and twice on JDK 21 |

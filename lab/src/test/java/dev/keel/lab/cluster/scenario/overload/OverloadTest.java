@@ -41,11 +41,11 @@ class OverloadTest {
   /** How many records were stored when far too many were offered, and what was refused. */
   private record Outcome(long stored, Set<String> refusals) {}
 
-  /** The sorter flushes eight times for each sort, and so falls behind the journal. */
+  /** The sorter flushes four times for each sort, and so falls behind the journal. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain(long seed) {
-    StorageSettings settings = sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() / 8);
+    StorageSettings settings = sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() / 4);
     assertThat(overloadSlowDisks(seed, settings).refusals()).contains("OVERLOADED");
   }
 
