@@ -175,3 +175,4 @@
 | One late broker doubled the timeouts of its peers' whole pools, since gossip's connection and Raft's counted as two peers. | The only story made every broker late. | Late peers are counted by address. | `PoolSlownessTest` |
 | A record that was committed while an exclusion was awaited got no announcement timer. If the follower was then readmitted and never answered, the record was not delivered until the next produce. | The stories' followers stayed down, or came back healthy. | Every committed position that is not announced gets the timer. | `ExcludedFollowerTest` |
 | After slow commits, a quiet segment's delivery waited up to 2 s for a follower that was already known to be down. | The stories' commits were quick. | A writer advances when a follower goes down. | `ExcludedFollowerTest` |
+| If one copy of a catalog file held another catalog file's contents, its blocks could pass their checksums. The broker then read the wrong rows, and took stored copies for missing. | Review | Each read of a block checks the file's header. | `CatalogFileTest.aCopyThatHoldsAnotherFilesContentsIsNotRead` |

@@ -118,6 +118,23 @@ class CatalogFileTest {
     assertAllReadAfterARestart();
   }
 
+  /** Its blocks pass their checksums, and lie at the same offsets. */
+  @Test
+  void aCopyThatHoldsAnotherFilesContentsIsNotRead() {
+    List<String> files = fixture.files(FileKind.CATALOG);
+    fixture.machine.kill();
+    for (int i = 1; i < files.size(); i++) {
+      fixture.machine.disk().replace(files.get(i - 1), fixture.contents(files.get(i)));
+    }
+
+    fixture.start();
+
+    assertAllReadAfterARestart();
+    fixture.world.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.files(FileKind.CATALOG)).doesNotContain(files.getFirst());
+    assertAllReadAfterARestart();
+  }
+
   @Test
   void theDataLoopReadsNoCatalogFileForANewSegmentNorForALoadedOne() {
     List<String> readers = new ArrayList<>();

@@ -115,10 +115,15 @@ public final class CatalogFile {
     out.endChunk();
   }
 
-  private static ByteBuffer readFooter(DiskFile copy, String name, long number) {
+  /** Another catalog file's blocks would pass their checksums, often at the same offsets. */
+  private static void checkHeader(DiskFile copy, String name, long number) {
     if (FileKind.CATALOG.readHeader(copy, name) != number) {
       throw new DamageException(name, "holds the contents of another");
     }
+  }
+
+  private static ByteBuffer readFooter(DiskFile copy, String name, long number) {
+    checkHeader(copy, name, number);
     long end = copy.size() - TRAILER_BYTES;
     long offset = ChunkReader.read(copy, name, end, TRAILER_BYTES).getLong();
     return ChunkReader.read(copy, name, offset, Math.toIntExact(end - offset));
@@ -178,7 +183,11 @@ public final class CatalogFile {
   }
 
   private ByteBuffer readBlock(int block) {
-    return file.read((copy, name) -> readBlock(copy, name, block));
+    return file.read(
+        (copy, name) -> {
+          checkHeader(copy, name, number());
+          return readBlock(copy, name, block);
+        });
   }
 
   private ByteBuffer readBlock(DiskFile copy, String name, int block) {
