@@ -33,7 +33,25 @@ These were set aside without being built:
 
 `SortedRunTest`, and the counters `file_of_several_runs` and `file_merged_in_place` of `simulate`. Five tests had assumed the old design:
 
-- `OverloadTest.disksThatCannotKeepUp...` needs a sorter that falls behind, and this one keeps up, so it fails for want of a refusal. With twice the flushes, five seeds of six were refused and all six kept their pace.
-  With 2.5 to 4 times, every seed broke its bound on pace or on bytes sent in vain. It is unchanged, and needs a replacement.
+- `OverloadTest.disksThatCannotKeepUp...` was no longer refused with one of its seeds, and was replaced as described below.
 - Two of `DamageTest` needed a merge, and a file to themselves. They write more before the same faults and assertions.
 - `AgingTest` asks that ten sorts share a file, where it asked for a merge. `CompressedBlockTest` counts only sorted files, and no longer the journal's spare.
+
+## A sorter that falls behind
+
+That test offers far more than slow disks can take. It asks for an `OVERLOADED` refusal, for three quarters of the earlier rate, and for under 1.5 bytes sent for each byte stored.
+To tell a worse system from a lost premise, it was run on both designs with more fsyncs in each sort (a smaller step), and with a lower limit on unsorted records ([raw](results/sorted-runs-overload.csv)).
+Each cell gives the mean records stored in 10 s, the mean bytes sent for each byte stored, the seeds that were refused, and the seeds within the other bounds.
+
+| Step, KiB | Limit, MiB | Before sorted runs | With them |
+|---|---|---|---|
+| 512 | 8 (the old test) | 4,661; 1.37; 6 of 6; 6 | 5,845; 1.28; 3 of 6; 6 |
+| 256 | 8 | 3,844; 1.45; 6 of 6; 6 | 4,743; 1.35; 5 of 6; 6 |
+| 204 | 8 | 2,318; 1.72; 5 of 6; 0 | 2,574; 1.68; 2 of 6; 0 |
+| 128 | 8 | 2,217; 1.75; 5 of 6; 0 | 2,547; 1.63; 4 of 6; 0 |
+| 512 | 4 (the new test) | 3,770; 1.50; 6 of 6; 3 | 4,775; 1.38; 24 of 24; 24 |
+
+Sorted runs store more and resend less in every setting. A refusal needs a full admission queue or a wait of 1 s, and more fsyncs did not make one surer. A lower limit did.
+So the test keeps its load, seeds and bounds, halves the limit, and gains a least number of records stored. The old setting stays as a second test, which asks for all but the refusal.
+
+With a step of 204 KiB or less, both designs send over 1.5 bytes for each byte stored. The cause was not looked for.

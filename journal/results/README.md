@@ -12,6 +12,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `age.jsonl` | [`keel-lab age`](../storage-after-a-year.md) at a0dc9cec, one line for each age, on an idle machine |
 | `compression.csv` | [`CompressionCosts.java`](../compression/CompressionCosts.java), on a busy machine |
 | `sorted-runs-slice.jsonl` | [`tidewater-slice` with halved phases](../cost-of-the-safety-fixes.md#what-was-won-back), in the order run. `runs` is this design with the history throttle. `vcpu_wait_s` is the CPU that the host withheld, for `runs` also during the next file's run |
+| `sorted-runs-overload.csv` | [`OverloadTest`'s slow disks](../sorted-runs.md#a-sorter-that-falls-behind) with other settings and seeds, at 2c16fd07 and with sorted runs on top of it. The test's step is 512 KiB |
 | `history-throttle.jsonl` | [`cold-history` with phases of 25, 17 and 15 s](../history-beside-live-readers.md), at three rates of the throttle |
 | `cold-history.jsonl` | [`cold-history`](../history-beside-live-readers.md), on an otherwise idle machine of 32 cores |
 | `bytes-written-one-machine.txt` | [`tidewater-one-machine`](../bytes-written.md), by cause, and at e470320 |

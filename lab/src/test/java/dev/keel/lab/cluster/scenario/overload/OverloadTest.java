@@ -41,12 +41,26 @@ class OverloadTest {
   /** How many records were stored when far too many were offered, and what was refused. */
   private record Outcome(long stored, Set<String> refusals) {}
 
-  /** The sorter flushes four times for each sort, and so falls behind the journal. */
+  /**
+   * The sorter flushes four times for each sort, and so falls behind the journal. Two sorts' worth
+   * of unsorted records overload the store, so refusals do not depend on a lucky seed.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void disksThatCannotKeepUpKeepTheirPaceAndLittleIsSentInVain(long seed) {
     StorageSettings settings = sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() / 4);
-    assertThat(overloadSlowDisks(seed, settings).refusals()).contains("OVERLOADED");
+    Outcome outcome = overloadSlowDisks(seed, settings.withOverloadBytes(2 * settings.sortBytes()));
+
+    assertThat(outcome.refusals()).contains("OVERLOADED");
+    assertThat(outcome.stored()).isGreaterThan(4_000);
+  }
+
+  /** With the usual four sorts' worth, the producer often slows down before it is refused. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void soDoTheSameDisksWithMoreMemoryForUnsortedRecords(long seed) {
+    StorageSettings settings = sixteenth(NO_BATCH_IS_LARGE, USUAL.sorted().stepBytes() / 4);
+    assertThat(overloadSlowDisks(seed, settings).stored()).isGreaterThan(5_000);
   }
 
   /** Each sort is twice as large and is flushed in one step, so the sorter has time to spare. */
