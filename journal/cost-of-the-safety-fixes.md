@@ -41,6 +41,7 @@ The host withheld up to 350 s of CPU in a run, which spoiled the p99 of seeds 3 
 | With sorted runs | 75.5, 46.9, 15.3 | 17,543, 16,813, 16,077 | 10.8, 11.0, 11.0 |
 
 The extra bytes are gone. Events for each core are 2.5% lower by the medians, but 6% lower in seeds 4 and 5, and a usual second's p99 is still 1 to 2 ms higher. So "within 3%" is not shown.
+The longest stall was also higher with each seed: 411, 199 and 128 ms against 226, 119 and 93. The host withheld more CPU from each of those runs than from its pair.
 
 ## What was not done
 
