@@ -86,6 +86,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Client, HTTP and command line
 
+- [TLS](tls.md): mutual TLS between brokers, handshakes on loops of their own, and their cost.
 - [Access tokens](access-tokens.md): a list that only grows, spread in gossip's replies, and signed segment locations.
 - [Deliveries without futures](following-without-futures.md): `follow` runs a handler on the client's loop.
 - [Subscriptions](subscriptions.md): a handler for each record, with commits that follow what is done.

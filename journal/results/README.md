@@ -76,6 +76,9 @@ The host's own count of the seconds that the virtual CPUs waited, in the same or
 `client-throughput.txt` has six runs of `bin/client-throughput`, in the order run and with none discarded, on an otherwise idle virtual machine of 32 AMD EPYC cores, with JDK 25,
 Node.js 20.20 and Python 3.11. Its two commits have the same brokers and clients. `kafka-listener/without-linger.txt` says how it was made.
 | `age-before.txt` | [`keel-lab age`](../storage-after-a-year.md#a-whole-broker) before catalog rows moved to disk, and before expiry was paced; and one run after both. All on a busy machine |
+| `tls-cost.jsonl` | [`bench` with and without TLS](../../docs/performance.md#with-tls), in turn: `keel` at 9ac23f98, and `keel-tls` at 2c16fd07, which adds only tests |
+| `tls-handshakes.csv` | [`HandshakeBenchmark`](../tls.md#the-cost-of-a-handshake) at 2c16fd07 |
+| `tls-chaos.jsonl` | [`chaos --tls`](../tls.md#tests) at 2c16fd07 and at 31f41289, on a busy machine |
 | `quiet-year.csv` | [`QuietYearBenchmark`](../sealed-segment-pages.md#a-year-of-quiet-topics), with the changes of dbb25673 to e7da4e35, and at 20eda643 |
 | `rolling-upgrade.txt` | [`RollingUpgradeIT`](../feature-level.md#on-real-processes), every run, on a busy machine |
 | `age-broker-flags.jsonl` | [`keel-lab age --days 365`](../storage-after-a-year.md#numbers) at 12c87010, with a broker's flags for the collector |
