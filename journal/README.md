@@ -88,6 +88,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [TLS](tls.md): mutual TLS between brokers, handshakes on loops of their own, and their cost.
 - [Access tokens](access-tokens.md): a list that only grows, spread in gossip's replies, and signed segment locations.
+- [Hostile clients](hostile-clients.md): the address with the most connections gives one up, and what fuzzing and floods found.
 - [Deliveries without futures](following-without-futures.md): `follow` runs a handler on the client's loop.
 - [Subscriptions](subscriptions.md): a handler for each record, with commits that follow what is done.
 - [The Kafka listener](kafka-listener.md): one partition, led by node 0, so that resends stay in order.

@@ -176,3 +176,5 @@
 | A record that was committed while an exclusion was awaited got no announcement timer. If the follower was then readmitted and never answered, the record was not delivered until the next produce. | The stories' followers stayed down, or came back healthy. | Every committed position that is not announced gets the timer. | `ExcludedFollowerTest` |
 | After slow commits, a quiet segment's delivery waited up to 2 s for a follower that was already known to be down. | The stories' commits were quick. | A writer advances when a follower goes down. | `ExcludedFollowerTest` |
 | If one copy of a catalog file held another catalog file's contents, its blocks could pass their checksums. The broker then read the wrong rows, and took stored copies for missing. | Review | Each read of a block checks the file's header. | `CatalogFileTest.aCopyThatHoldsAnotherFilesContentsIsNotRead` |
+| One address could take every HTTP connection or gRPC call, and clients together every file descriptor. A frame of 16 MiB could decode to millions of objects that no budget counted. | The limits had been made for overload by well-behaved clients. | [Limits on connections and elements](hostile-clients.md). | `ConnectionLimiterTest`, `FrameLimitTest` |
+| A wrong length or offset behind a correct checksum stopped a broker with a bare exception, or allocated whatever it claimed. | Damage in tests never had a correct checksum. | [Extents are checked, and the file is named](hostile-clients.md#what-the-fuzzers-found). | `CorpusTest` |
