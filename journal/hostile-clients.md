@@ -22,6 +22,7 @@ A hostile client that completes its handshakes behind the same address as well-b
 - **Behind a correct checksum, storage believed every length, count and offset.** It stopped with a bare exception, or allocated whatever was claimed. Such a file now stops the broker with its name.
   It does not count as damage: a decoder's bug would then make every broker quarantine its disk at once.
 - **A compressed block's length** allocated up to 32 MiB at each read, before zstd refused it. It is now compared with the zstd frame's own.
+- **An index entry that pointed at four zeros** passed as an empty block with its checksum, and stopped the broker. That is now damage.
 - **Nothing in the decoders of the network, nor in the brokers' handling of requests.** The first `requests` fuzzer also found nothing in ten minutes, but its coverage showed that no commit had ever succeeded.
   It now alters the requests of a live member, and reaches 33 of `CommitProposer`'s 35 lines where it had reached 9.
 

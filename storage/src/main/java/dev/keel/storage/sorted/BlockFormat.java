@@ -34,6 +34,10 @@ final class BlockFormat {
 
   /** The batches of a verified chunk of the file {@code name}. */
   static ByteBuffer get(ByteBuffer chunk, String name) {
+    if (!chunk.hasRemaining()) {
+      // Four zeros pass as an empty chunk and its checksum.
+      throw new DamageException(name, "has an empty block");
+    }
     byte flags = chunk.get();
     return switch (flags) {
       case PLAIN -> chunk.slice();
