@@ -29,6 +29,10 @@ class Brokers:
         self.metadata = metadata
         self._channels = [_open(address, tls_ca) for address in addresses]
         random.shuffle(self._channels)
+        # Calls on a failed channel end at once, so with no subscriber nothing would poll its
+        # socket, and a new TLS handshake would never finish.
+        for channel in self._channels:
+            channel.subscribe(_ignore_state)
         self._current = 0
         self._timeout = timeout
         self._closed = False
@@ -54,6 +58,7 @@ class Brokers:
     def close(self):
         self._closed = True
         for channel in self._channels:
+            channel.unsubscribe(_ignore_state)
             channel.close()
 
     def retry(self, attempt):
@@ -110,6 +115,10 @@ class ConsumeStream:
         except BaseException:
             self.close()
             raise
+
+
+def _ignore_state(state):
+    pass
 
 
 def _open(address, tls_ca):
