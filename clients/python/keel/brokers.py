@@ -12,6 +12,9 @@ from .errors import KeelError, from_rpc
 # A broker answers within this many seconds.
 _ANSWER_TIMEOUT = 10
 
+# Once retries have backed off this far, each waits as long for its connection.
+_CONNECT_WAIT = 0.3
+
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
     ("grpc.max_reconnect_backoff_ms", 1000),
@@ -29,10 +32,6 @@ class Brokers:
         self.metadata = metadata
         self._channels = [_open(address, tls_ca) for address in addresses]
         random.shuffle(self._channels)
-        # Calls on a failed channel end at once, so with no subscriber nothing would poll its
-        # socket, and a new TLS handshake would never finish.
-        for channel in self._channels:
-            channel.subscribe(_ignore_state)
         self._current = 0
         self._timeout = timeout
         self._closed = False
@@ -58,7 +57,6 @@ class Brokers:
     def close(self):
         self._closed = True
         for channel in self._channels:
-            channel.unsubscribe(_ignore_state)
             channel.close()
 
     def retry(self, attempt):
@@ -81,6 +79,8 @@ class Brokers:
             if self._current == index:
                 self._current = (index + 1) % len(self._channels)
             time.sleep(random.uniform(0, pause))
+            if pause > _CONNECT_WAIT:
+                _await_connection(self._channels[self._current])
             pause = min(2 * pause, 0.5)
         raise KeelError("CLOSED", outcome, "The client is closed.")
 
@@ -117,8 +117,13 @@ class ConsumeStream:
             raise
 
 
-def _ignore_state(state):
-    pass
+def _await_connection(channel):
+    """Other calls on a failed channel end at once, so only this one advances a TLS handshake."""
+    try:
+        check = channel.unary_unary("/grpc.health.v1.Health/Check")
+        check(b"", timeout=_CONNECT_WAIT, wait_for_ready=True)
+    except (grpc.RpcError, ValueError):  # The second means that the client has been closed.
+        pass
 
 
 def _open(address, tls_ca):
