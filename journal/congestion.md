@@ -53,7 +53,7 @@ One run for each cell, with the [raw results](results/README.md#scale). "Settled
 ## One broker, 171 elections
 
 In the full run on six cores, the longest stall came 5 s after a lost broker had joined again. With one vnode for each broker, the only broker with a leadership to spare was half of the ring away,
-and `LeaderBalancer` shifted a leadership along the whole path at once. A path now has at most eight steps (c831057c), so a distant broker may keep two leaderships while another has none.
+and `LeaderBalancer` shifted a leadership along the whole path at once. A path now has at most eight steps (c831057c), so a distant broker may keep two leaderships while another has none. In the next run the return's longest wait was 982 ms.
 
 ## The price
 
@@ -62,5 +62,5 @@ After a late answer, a peer that really fails is given up within 4 s, in place o
 ## Wrong guesses
 
 - That confirming every batch was the whole cause. Without it the same loss collapsed, on hosts that were busier than before.
-- That more cores would lower the steady p99. The hosts withheld over a core from a dozen of the larger machines, and p99 follows those.
+- That more cores would lower the steady p99. They did not. The hosts withheld over a core from more than a dozen of the larger machines, which may be why.
 - That `MinorityDetectorTest` failed after these changes because of a bad sample. It had passed only narrowly: a minority pinged its missing brokers in the roster's order. It now shuffles them.

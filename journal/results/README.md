@@ -39,6 +39,7 @@ A figure in `README.md` or `docs/` must have its raw result here. The output of 
 | `400-third-faults` | 71 a machine paused; 96 100 brokers killed, and 121 started again |
 | `400-six-cores-faults` | 61 a machine paused; 86 100 brokers killed, and 109 started again; 153 25 machines cut off for 10 s |
 | `400-six-cores-full` | 200 one broker killed, and 300 started again |
+| `400-four-cores-full` | 208 one broker killed, and 308 started again; 372 a machine paused, 4 s before the load ended. One run before it was stopped by mistake during its audit, and has no result |
 
 `scale/400-collapse.csv` is the progress of a run that [collapsed](../congestion.md), and was never scored.
 
@@ -82,5 +83,6 @@ Node.js 20.20 and Python 3.11. Its two commits have the same brokers and clients
 | `quiet-year.csv` | [`QuietYearBenchmark`](../sealed-segment-pages.md#a-year-of-quiet-topics), with the changes of dbb25673 to e7da4e35, and at 20eda643 |
 | `rolling-upgrade.txt` | [`RollingUpgradeIT`](../feature-level.md#on-real-processes), every run, on a busy machine |
 | `age-broker-flags.jsonl` | [`keel-lab age --days 365`](../storage-after-a-year.md#numbers) at 12c87010, with a broker's flags for the collector |
+| `second-independent-check.json` | The totals of [independent clients and their checker](../../docs/guarantees.md#the-last-runs), at d44540e2 |
 | `fuzz.txt` | [`bin/fuzz`](../../docs/fuzzing.md#fuzzing), ten minutes of each fuzzer, on a busy machine |
 | `flood.txt` | [`keel-lab flood`](../../docs/fuzzing.md#floods), every run on an otherwise idle virtual machine of 32 AMD EPYC cores |
