@@ -23,7 +23,7 @@ The 32-core machine had a load average of 42 to 69 from other work, and the run 
 | Removing six at once | 7 s |
 
 That run was by hand, and split no vnode. `keel-lab resize workloads/resize.json` now does it all, with 64 vnodes, no zones, 600 topics, 1,800 groups and 6,000 events a second. It also restarts one broker.
-These are all its runs, in order, at drafts of 2618eae8 ([raw](results/grow-and-drain/resize.txt)). Other work had overloaded the 32-core machine, and the first two were limited by their generators.
+These are its first runs, in order, at drafts of 2618eae8 ([raw](results/grow-and-drain/resize.txt)). Other work had overloaded the 32-core machine, and the first two were limited by their generators.
 
 | | Goal | First | Second | Third |
 |---|---|---|---|---|
@@ -36,6 +36,8 @@ These are all its runs, in order, at drafts of 2618eae8 ([raw](results/grow-and-
 | It has two thirds of the mean traffic, after its start | the same | **over 35 s** | **20 s** | **25 s** |
 | Doubling the vnodes | | 8.7 s | 5.2 s | 5.2 s |
 | Removing six at once | | 14 s | 10 s | 11 s |
+
+One later run on the idle machine, at 7a4049fc, was correct with a longest stall of 351 ms ([raw](results/grow-and-drain/resize-idle.txt)). The busiest broker had 1.09 times the mean traffic and 1.17 times the groups.
 
 In the second run, every wait of over 2 s came within half a minute of starting six JVMs. A lack of CPU time is the likely cause, but no run on an idle machine has shown that.
 
