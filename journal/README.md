@@ -8,6 +8,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Milestones](milestones.md): the first commit to do each thing.
 - [Bugs](bugs.md): each bug, how it was found, and its test.
 - [Raw results](results/README.md): the output behind quoted figures, where it was kept.
+- [Runs of the independent checks](results/outside-checks.md): each run's commit, seed, faults and breaches.
 - [Names and tags](names-and-tags.md): classes have the field's names, and explicit tags keep names out of the formats.
 - [Feature level](feature-level.md): one level for the cluster, which an operator raises; an unknown request fails alone.
 

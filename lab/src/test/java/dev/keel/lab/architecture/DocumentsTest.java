@@ -17,6 +17,7 @@ class DocumentsTest {
   void everyRelativeLinkResolves() throws IOException {
     List<Path> documents =
         new ArrayList<>(List.of(HOME.resolve("README.md"), HOME.resolve("CONTRIBUTING.md")));
+    documents.addAll(MarkdownLink.documentsUnder(HOME.resolve("checks")));
     documents.addAll(MarkdownLink.documentsUnder(HOME.resolve("docs")));
     documents.addAll(MarkdownLink.documentsUnder(HOME.resolve("journal")));
 
