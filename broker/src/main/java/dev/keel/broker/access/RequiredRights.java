@@ -133,6 +133,7 @@ final class RequiredRights {
                   .toList());
       case GroupRequest.ReportLag report ->
           Requirement.of(memberOf(group), on(report.topic(), CONSUME));
+      case GroupRequest.GetGeneration beforeJoin -> Requirement.of(memberOf(group));
       case GroupRequest.Sync sync -> Requirement.of(memberOf(group));
       case GroupRequest.Commit commit -> Requirement.of(memberOf(group));
       case GroupRequest.Leave leave -> Requirement.of(memberOf(group));

@@ -32,6 +32,7 @@ import dev.keel.protocol.wire.GroupRequest.CheckCoverage;
 import dev.keel.protocol.wire.GroupRequest.Commit;
 import dev.keel.protocol.wire.GroupRequest.DeleteGroup;
 import dev.keel.protocol.wire.GroupRequest.DescribeGroup;
+import dev.keel.protocol.wire.GroupRequest.GetGeneration;
 import dev.keel.protocol.wire.GroupRequest.Join;
 import dev.keel.protocol.wire.GroupRequest.Leave;
 import dev.keel.protocol.wire.GroupRequest.ReportLag;
@@ -196,6 +197,8 @@ public final class Coordinator {
               reply,
               join.replyTo(done),
               allowed -> joinQuota.admit(join, allowed, admitted -> join(join, reply, admitted)));
+      case GetGeneration get ->
+          get.replyTo(done).ok(new GetGeneration.Answer(groups.generationOf(get.group())));
       case Sync sync -> sync(sync, reply, sync.replyTo(done));
       case Commit commit -> commitProposer.proposeAfterReadIndex(commit, commit.replyTo(done));
       case Leave leave -> leave(leave, leave.replyTo(done));
@@ -300,7 +303,10 @@ public final class Coordinator {
         request,
         done.delegateFailure(
             topics ->
-                admit(request.group(), GroupChange.Admit.of(request.nonce(), topics), admitted)));
+                admit(
+                    request.group(),
+                    GroupChange.Admit.of(request.nonce(), topics, request.seen()),
+                    admitted)));
   }
 
   private void admit(GroupName name, GroupChange.Admit admit, Callback<Done> done) {

@@ -37,7 +37,9 @@ class SessionTimeoutsTest {
         new TopicLayout(new TopicName("arrivals"), new TopicId(1), 1, KeyRange.cut(1));
     var join =
         GroupChange.Admit.of(
-            7, List.of(new GroupChange.Admit.Subscription(layout, StepFunction.ZERO)));
+            7,
+            List.of(new GroupChange.Admit.Subscription(layout, StepFunction.ZERO)),
+            Generation.NONE);
     GroupStateMachine groups = new GroupStateMachine();
     groups.apply(new GroupCommand.Rebalance(MEMBER.group(), List.of(join)), new Term(1));
     groups.apply(

@@ -1,5 +1,7 @@
 package dev.keel.protocol.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.KeelException;
@@ -28,19 +30,40 @@ public sealed interface GroupRequest<R> extends VnodeRequest<R> {
 
   /**
    * Joins, creating the group if need be. {@code start} counts only for topics new to the group.
+   *
+   * @param seen the answer to a {@link GetGeneration} before the join's first copy was sent. The
+   *     join fails with {@code STALE_GENERATION} once a member that joined later has gone, since
+   *     that may have been its own. So a late copy brings back neither a member nor a deleted group
    */
   @Tag(301)
-  record Join(GroupName group, long nonce, List<TopicName> topics, StartPosition start)
+  record Join(
+      GroupName group, long nonce, List<TopicName> topics, StartPosition start, Generation seen)
       implements GroupRequest<Assignment> {
     public static final int MAX_TOPICS = 1000;
 
     public Join {
+      requireNonNull(seen);
       topics = topics.stream().distinct().toList();
       if (topics.isEmpty() || topics.size() > MAX_TOPICS) {
         throw KeelException.refused(
             ErrorCode.BAD_REQUEST, "A member must name from 1 to " + MAX_TOPICS + " topics.");
       }
     }
+
+    /** A join that has seen no generation yet. */
+    public Join(GroupName group, long nonce, List<TopicName> topics, StartPosition start) {
+      this(group, nonce, topics, start, Generation.NONE);
+    }
+
+    public Join having(Generation current) {
+      return new Join(group, nonce, topics, start, current);
+    }
+  }
+
+  /** Asks for the group's generation, or for the one at which it would begin. A join quotes it. */
+  @Tag(320)
+  record GetGeneration(GroupName group) implements GroupRequest<GetGeneration.Answer> {
+    public record Answer(Generation generation) {}
   }
 
   /**

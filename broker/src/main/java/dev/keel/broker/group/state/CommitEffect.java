@@ -1,6 +1,5 @@
 package dev.keel.broker.group.state;
 
-import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Coverage;
 import dev.keel.protocol.group.Generation;
@@ -17,9 +16,6 @@ import java.util.Map;
 /** What one commit does to a group, worked out in full before anything is changed. */
 record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
   record Advance(SubscribedTopic subscribedTopic, StepFunction to) {}
-
-  private static final String NOT_READ =
-      "The cursor is for a topic that the member does not read, or that has been deleted";
 
   /** For a commit whose token is the current one. */
   static Result<CommitEffect> plan(Group group, GroupCommand.CommitCursor commit) {
@@ -54,11 +50,9 @@ record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
       SubscribedTopic subscribedTopic = group.subscribedTopic(topic.getKey());
       OwnedKeys owned =
           subscribedTopic == null ? null : member.ownedKeysIn(subscribedTopic.topic());
-      if (subscribedTopic == null || owned == null) {
-        return Result.failed(
-            group.coverageOf(positions, issued).toFailure(ErrorCode.INVALID_CURSOR, NOT_READ));
-      }
-      StepFunction lost = owned.lostPositions(topic.getValue(), issued);
+      // All the keys of a topic that has been made again are lost.
+      StepFunction lost =
+          owned == null ? topic.getValue() : owned.lostPositions(topic.getValue(), issued);
       Coverage coverage =
           lost.isEmpty()
               ? Coverage.COMMITTED
@@ -66,6 +60,9 @@ record CommitEffect(MemberId member, List<Advance> advances, boolean releases) {
       if (coverage != Coverage.COMMITTED) {
         // The keys that it still holds may show that no copy of this commit took effect.
         return Result.failed(group.coverageOf(positions, issued).notOwner());
+      }
+      if (subscribedTopic == null || owned == null) {
+        continue;
       }
       StepFunction before = subscribedTopic.committed();
       StepFunction after = before.max(owned.heldSince(issued).select(topic.getValue()));

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param members in the order in which they joined
  * @param released the members that have released their revoked keys, which are reassigned in the
  *     next generation
+ * @param newestDeparted no member that has gone, from this group or a deleted namesake, joined in a
+ *     later generation
  */
 public record Group(
     GroupName name,
@@ -46,7 +48,8 @@ public record Group(
     List<Member> members,
     List<MemberId> released,
     List<SubscribedTopic> subscribedTopics,
-    HandoverHistory handovers) {
+    HandoverHistory handovers,
+    Generation newestDeparted) {
   private static final int MAX_MEMBERS = 2048;
 
   /**
@@ -57,7 +60,13 @@ public record Group(
 
   static Group empty(GroupName name, Generation generation) {
     return new Group(
-        name, generation, List.of(), List.of(), List.of(), HandoverHistory.none(generation));
+        name,
+        generation,
+        List.of(),
+        List.of(),
+        List.of(),
+        HandoverHistory.none(generation),
+        generation);
   }
 
   public Result<Member> member(MemberId id) {
@@ -156,6 +165,10 @@ public record Group(
 
   /** Refuses a new member that the group cannot take. */
   public Result<Done> canAdmit(GroupChange.Admit admit) {
+    if (newestDeparted.isAfter(admit.seen())) {
+      return Result.refused(
+          ErrorCode.STALE_GENERATION, "A member has come and gone since this join was sent.");
+    }
     if (members.size() >= MAX_MEMBERS) {
       return Result.refused(
           ErrorCode.CONFLICT, "A group may have at most " + MAX_MEMBERS + " members.");
@@ -231,7 +244,16 @@ public record Group(
   }
 
   private Group remove(MemberId id) {
-    return with(members.stream().filter(member -> !member.id().equals(id)).toList());
+    List<Member> rest = members.stream().filter(member -> !member.id().equals(id)).toList();
+    boolean isNewest = rest.size() < members.size() && id.joined().isAfter(newestDeparted);
+    return new Group(
+        name,
+        generation,
+        rest,
+        released,
+        subscribedTopics,
+        handovers,
+        isNewest ? id.joined() : newestDeparted);
   }
 
   /** A topic recreated under its name is read from its beginning, and nobody owns its keys yet. */
@@ -260,7 +282,7 @@ public record Group(
 
   private Group release(MemberId id) {
     List<MemberId> more = Stream.concat(released.stream(), Stream.of(id)).distinct().toList();
-    return new Group(name, generation, members, more, subscribedTopics, handovers);
+    return new Group(name, generation, members, more, subscribedTopics, handovers, newestDeparted);
   }
 
   private Group withoutKeys(BiFunction<Member, OwnedKeys, KeySet> which) {
@@ -284,11 +306,13 @@ public record Group(
         assigned,
         List.of(),
         subscribedTopics,
-        handovers.after(before, assigned));
+        handovers.after(before, assigned),
+        newestDeparted);
   }
 
   private Group with(List<Member> others) {
-    return new Group(name, generation, others, released, subscribedTopics, handovers);
+    return new Group(
+        name, generation, others, released, subscribedTopics, handovers, newestDeparted);
   }
 
   private Group with(SubscribedTopic subscribedTopic) {
@@ -303,6 +327,7 @@ public record Group(
     } else {
       updated.set(index, subscribedTopic);
     }
-    return new Group(name, generation, members, released, List.copyOf(updated), handovers);
+    return new Group(
+        name, generation, members, released, List.copyOf(updated), handovers, newestDeparted);
   }
 }

@@ -1,6 +1,7 @@
 package dev.keel.broker.group.state;
 
 import dev.keel.protocol.Tag;
+import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.topic.TopicLayout;
@@ -10,12 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A change to a group's members or topics. Many share one {@link GroupCommand.Rebalance}. */
 public sealed interface GroupChange {
-  /** {@code subscriptions} may leave out those that an earlier join of the rebalance carries. */
+  /**
+   * For a member that joins.
+   *
+   * @param subscriptions may leave out those that an earlier join of the rebalance carries
+   * @param seen the generation that the join quoted
+   */
   @Tag(1)
-  record Admit(long nonce, List<TopicName> topics, List<Subscription> subscriptions)
+  record Admit(
+      long nonce, List<TopicName> topics, List<Subscription> subscriptions, Generation seen)
       implements GroupChange {
-    public static Admit of(long nonce, List<Subscription> all) {
-      return new Admit(nonce, all.stream().map(each -> each.layout().topic()).toList(), all);
+    public static Admit of(long nonce, List<Subscription> all, Generation seen) {
+      return new Admit(nonce, all.stream().map(each -> each.layout().topic()).toList(), all, seen);
     }
 
     /** {@code start} is left out if the leader found the group to be reading the topic already. */

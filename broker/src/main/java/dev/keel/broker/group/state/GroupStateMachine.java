@@ -54,6 +54,11 @@ public final class GroupStateMachine {
     return group != null ? Result.ok(group) : Result.failed(Group.unknownMember(name));
   }
 
+  /** For a missing group, the generation at which it would begin. */
+  public Generation generationOf(GroupName name) {
+    return findOrEmpty(name).generation();
+  }
+
   /** Just after the rebalance that had this join in it: why it was left out, if it was. */
   public Result<Done> outcomeOf(GroupName name, GroupChange.Admit admit) {
     Group group = findOrEmpty(name);

@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kept oldest first
  * @param completeFrom the first generation of which no handover has been forgotten
+ * @param created the generation at which the group began. Earlier ones were a deleted namesake's
  */
-public record HandoverHistory(List<HandoverHistory.Handover> kept, Generation completeFrom) {
+public record HandoverHistory(
+    List<HandoverHistory.Handover> kept, Generation completeFrom, Generation created) {
   private static final int MAX_KEPT = 16;
 
   /** Keeps a group with very many topics and ranges from holding as many copies of its cursor. */
@@ -40,8 +42,8 @@ public record HandoverHistory(List<HandoverHistory.Handover> kept, Generation co
     }
   }
 
-  static HandoverHistory none(Generation completeFrom) {
-    return new HandoverHistory(List.of(), completeFrom);
+  static HandoverHistory none(Generation created) {
+    return new HandoverHistory(List.of(), created, created);
   }
 
   /** Notes the keys that were held in {@code before}, and are not held unbroken by {@code now}. */
@@ -71,6 +73,9 @@ public record HandoverHistory(List<HandoverHistory.Handover> kept, Generation co
       StepFunction positions,
       Generation issued,
       @Nullable SubscribedTopic subscribedTopic) {
+    if (created.isAfter(issued)) {
+      return Coverage.UNCERTAIN;
+    }
     StepFunction handedOver = StepFunction.NONE;
     for (Handover each : kept) {
       if (!issued.isAfter(each.lastHeld())) {
@@ -95,7 +100,7 @@ public record HandoverHistory(List<HandoverHistory.Handover> kept, Generation co
         || (all.size() > 1 && all.stream().mapToInt(Handover::steps).sum() > MAX_STEPS)) {
       from = all.removeFirst().lastHeld().next();
     }
-    return new HandoverHistory(List.copyOf(all), from);
+    return new HandoverHistory(List.copyOf(all), from, created);
   }
 
   private static Map<TopicName, KeySet> heldSince(Generation generation, List<Member> members) {

@@ -9,7 +9,6 @@ import dev.keel.protocol.group.FencingToken;
 import dev.keel.protocol.group.Generation;
 import dev.keel.protocol.group.GroupName;
 import dev.keel.protocol.group.Member;
-import dev.keel.protocol.group.MemberId;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
@@ -85,14 +84,23 @@ class GroupStateMachineTest {
 
   @Test
   void aLateCopyOfAJoinDoesNotBringBackAMemberThatLeft() {
-    join();
-    MemberId gone = group().members().getFirst().id();
-    rebalance(new GroupChange.Remove(gone));
+    GroupChange join = newcomer();
+    rebalance(join);
+    rebalance(new GroupChange.Remove(group().members().getFirst().id()));
 
-    nonces--;
-    join();
+    rebalance(join);
 
-    assertThat(group().member(gone)).isInstanceOf(Result.Failed.class);
+    assertThat(group().members()).isEmpty();
+  }
+
+  @Test
+  void aJoinIsNotHeldUpByTheLeaveOfAnEarlierMember() {
+    join();
+    GroupChange join = newcomer();
+
+    rebalance(new GroupChange.Remove(group().members().getFirst().id()), join);
+
+    assertThat(group().members()).hasSize(1);
   }
 
   @Test
@@ -100,7 +108,7 @@ class GroupStateMachineTest {
     join();
 
     var later = new GroupChange.Admit.Subscription(layout, KeySet.ALL.at(9));
-    rebalance(GroupChange.Admit.of(nonces++, List.of(later)));
+    rebalance(GroupChange.Admit.of(nonces++, List.of(later), groups.generationOf(BILLING)));
 
     assertThat(group().members()).hasSize(2);
     assertThat(group().subscribedTopics().getFirst().committed()).isEqualTo(StepFunction.ZERO);
@@ -204,7 +212,9 @@ class GroupStateMachineTest {
 
   private GroupChange newcomer() {
     return GroupChange.Admit.of(
-        nonces++, List.of(new GroupChange.Admit.Subscription(layout, StepFunction.ZERO)));
+        nonces++,
+        List.of(new GroupChange.Admit.Subscription(layout, StepFunction.ZERO)),
+        groups.generationOf(BILLING));
   }
 
   private void rebalance(GroupChange... changes) {

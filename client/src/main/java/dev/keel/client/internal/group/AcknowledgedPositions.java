@@ -2,12 +2,14 @@ package dev.keel.client.internal.group;
 
 import dev.keel.client.internal.session.ClientSession;
 import dev.keel.common.Done;
+import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
 import dev.keel.protocol.cursor.DecodedCursor;
 import dev.keel.protocol.group.Assignment;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Gather;
+import dev.keel.protocol.result.Result;
 import dev.keel.protocol.segment.TopicId;
 import dev.keel.protocol.wire.TopicRequest.CheckAcknowledged;
 import java.util.HashMap;
@@ -78,7 +80,12 @@ final class AcknowledgedPositions {
               add(share.topic(), unverified);
               done.ok(checked);
             },
-            failure -> done.fail(failure.withOutcome(Outcome.REFUSED))));
+            // A deleted topic has no record left to skip, even if another has taken its name.
+            failure ->
+                done.complete(
+                    failure.code() == ErrorCode.NO_SUCH_TOPIC
+                        ? Result.ok(Done.DONE)
+                        : Result.failed(failure.withOutcome(Outcome.REFUSED)))));
   }
 
   private StepFunction of(TopicId topic) {

@@ -65,7 +65,8 @@ final class ConsumerMembership implements ClientSession.Resource, PollDispatcher
 
   void join(Callback<Done> done) {
     joiningOrLeaving = true;
-    session.call(
+    JoinOperation.run(
+        session,
         join,
         result -> {
           joiningOrLeaving = false;

@@ -48,7 +48,8 @@ public final class GroupCalls {
     requireNonNull(group);
     StartPosition position = StartPositions.of(start);
     List<String> names = List.copyOf(topics);
-    return session.submit(done -> session.call(joinRequest(session, group, names, position), done));
+    return session.submit(
+        done -> JoinOperation.run(session, joinRequest(session, group, names, position), done));
   }
 
   /** Extends the member's session by ten seconds, and gives its current token. */

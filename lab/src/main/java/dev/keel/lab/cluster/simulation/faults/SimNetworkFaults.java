@@ -181,8 +181,9 @@ final class SimNetworkFaults {
   }
 
   /**
-   * Every request must be safe to send again. Of clients' requests, only produces and commits that
-   * were ok are repeated: the history would have no word for what any other then did.
+   * Every request must be safe to send again. Of clients' requests, only produces, commits, joins
+   * and leaves that were ok are repeated: the history would have no word for what any other then
+   * did.
    */
   void repeatRequests(Machine victim) {
     Runnable stop =
@@ -193,7 +194,9 @@ final class SimNetworkFaults {
               boolean fit =
                   seen.concerns(BetweenBrokers.class)
                       || seen.concerns(DataRequest.Produce.class)
-                      || seen.concerns(GroupRequest.Commit.class);
+                      || seen.concerns(GroupRequest.Commit.class)
+                      || seen.concerns(GroupRequest.Join.class)
+                      || seen.concerns(GroupRequest.Leave.class);
               if (call != null && fit && random.oneIn(3)) {
                 world.after(random.millis(1, 5_000), call::repeat);
               }

@@ -200,6 +200,7 @@ class KeelProtocolAccessTest {
             member,
             topic(CONSUME)),
         row(new GroupRequest.ReportLag(GROUP, TOPIC), member, topic(CONSUME)),
+        row(new GroupRequest.GetGeneration(GROUP), member),
         row(new GroupRequest.Sync(GROUP, MEMBER, false), member),
         row(new GroupRequest.Commit(GROUP, MEMBER, FENCING, cursor, false), member),
         row(new GroupRequest.Leave(GROUP, MEMBER), member),

@@ -45,8 +45,6 @@ class RunawayMemberTest {
     cluster.await(cluster.client().join("billing", List.of("arrivals"), Start.EARLIEST));
 
     cluster.runFor(Member.SESSION_TIMEOUT.multipliedBy(2));
-    cluster.await(
-        runaway.send(
-            coordinator, new Join(new GroupName("g0"), -1, topics, StartPosition.EARLIEST)));
+    runaway.join(coordinator, new Join(new GroupName("g0"), -1, topics, StartPosition.EARLIEST));
   }
 }

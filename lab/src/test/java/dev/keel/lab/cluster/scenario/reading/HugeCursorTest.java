@@ -71,7 +71,7 @@ class HugeCursorTest {
     SimBroker successor = cluster.coordinatorOf(GROUP.value());
     Join another = new Join(GROUP, 2, List.of(topics.getFirst().name()), StartPosition.EARLIEST);
     cluster.runFor(Member.SESSION_TIMEOUT.plusSeconds(1));
-    assertThat(cluster.await(new RawClient(cluster).send(successor, another)).topics())
+    assertThat(new RawClient(cluster).join(successor, another).topics())
         .extracting(Assignment.TopicAssignment::committed)
         .containsExactly(positions.max(StepFunction.ZERO));
   }
