@@ -26,6 +26,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Hosting MicroRaft](hosting-microraft.md): all Raft groups share one loop and one journal, and messages wait for the fsync.
 - [Sealed segments in pages](sealed-segment-pages.md): packed, immutable pages on the heap, which snapshots share.
 - [Moving replicas](moving-replicas.md): the root plans, and each Raft group reconfigures one replica at a time.
+- [Joint configurations](joint-configurations.md): why a change of voters is safe, and outlives the loss of a zone.
 - [Splitting vnodes](splitting-vnodes.md): the map comes first, and the child's first snapshot stays in the parent's state until the child has a leader.
 - [Gossip and initialization](gossip-and-initialization.md): SWIM, and how racing `init` requests make only one cluster.
 

@@ -12,7 +12,7 @@ The design is in 49419f2. The other options were dropped on paper, and none of t
 | The root names a wanted set, and changes it at will | Of four brokers, one is lost, its stand-in dies, and the first returns. The wanted set must name it again, and the root cannot know whether it has been removed yet. |
 | **The root orders one move, the group logs it, and the group says how it ended** | Built. The root may call a move off, but whether that came in time is the group's to say. |
 
-**Promote, then remove.** Removing a dead replica first would let the newcomer die at any step. But "dead" may be a pause, and a
+**Promote, then remove** (since replaced by [joint configurations](joint-configurations.md)). Removing a dead replica first would let the newcomer die at any step. But "dead" may be a pause, and a
 disk lost while there are two voters would end the group. With four voters, no single lost disk does. The price: if the old
 replica is gone for good, and the newcomer goes for good in the one commit between the two steps, the group has two of four.
 
@@ -52,6 +52,4 @@ wins a tie anyway, and an unfit replica with the longer log has to win. It is go
 
 - A move waits for as long as its newcomer is fit by gossip but out of the leader's reach.
 - A new leader of the root counts each absence from the start.
-- The deadlock in `raft-library.md`, of a dropped promotion and a learner with the longest log, lasts for good if the leader that
-  it waits for has lost its disk. No run has reached it.
 - A client asks its seeds for the map. If the first is in a minority, it may not learn of a broker that joined the other side.

@@ -49,6 +49,7 @@ milliseconds, elections on suspicion, a quick search for a follower's place, and
   3,000 seeds. `Survivors` now excuses a seed only if nobody could win an election, and for one of those two reasons: 270 seeds
   for two voters, and just 1190 and 2650 for the learner. All of 30,000 seeds pass. The figures above are from before
   this; the released jar now fails 321 seeds, 118 of them for want of progress.
+- Raft need not wait for that learner after all: [patch 24](joint-configurations.md) removes the deadlock, and the excuse is gone.
 
 **Left as it is.** At most two learners. The fuzzer crashes nodes only between
 tasks. It does not call `suspect`, which the released jar lacks; the host's random test does.

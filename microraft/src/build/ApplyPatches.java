@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 /** Applies a folder of patches, in the order of their names, so that a build needs only a JDK. */
 final class ApplyPatches {
   private static final String TARGET = "+++ b/";
+  private static final String NO_SOURCE = "\n--- /dev/null\n";
 
   private ApplyPatches() {}
 
@@ -28,7 +29,10 @@ final class ApplyPatches {
       Path file = sources.resolve(diff.get(0).substring(TARGET.length()));
       try {
         Files.write(
-            file, UnifiedDiffUtils.parseUnifiedDiff(diff).applyTo(Files.readAllLines(file)));
+            file,
+            section.contains(NO_SOURCE)
+                ? diff.stream().skip(2).map(added -> added.substring(1)).toList()
+                : UnifiedDiffUtils.parseUnifiedDiff(diff).applyTo(Files.readAllLines(file)));
       } catch (PatchFailedException e) {
         throw new IOException(patch.getFileName() + " does not fit " + file, e);
       }

@@ -23,6 +23,11 @@ class RaftFuzzTest {
   }
 
   @Test
+  void itKeepsThemThroughJointConfigurationsAndALostZone() {
+    assertThat(findings("patched, with moves", Fuzzer::withMoves)).isEmpty();
+  }
+
+  @Test
   void theReleasedJarDoesNot() throws IOException, ReflectiveOperationException {
     try (var released = new ReleasedLibrary()) {
       assertThat(findings("released", released.fuzzer()))

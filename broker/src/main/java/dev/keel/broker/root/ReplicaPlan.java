@@ -18,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The next map's replica sets while they are being planned, and each broker's resulting load. */
 final class ReplicaPlan {
@@ -84,14 +83,14 @@ final class ReplicaPlan {
   }
 
   /** Whether a disk is new to a group, and its zone has room once {@code out} has left. */
-  boolean admits(VnodeId group, DiskId in, @Nullable DiskId out) {
+  boolean admits(VnodeId group, DiskId in, DiskId out) {
     return replicaSet(group).incarnationOf(in).isEmpty() && hasRoomInZone(group, in, out);
   }
 
-  boolean hasRoomInZone(VnodeId group, DiskId in, @Nullable DiskId out) {
+  boolean hasRoomInZone(VnodeId group, DiskId in, DiskId out) {
     List<DiskId> staying =
         replicaSet(group).disks().stream().filter(disk -> !disk.equals(out)).toList();
-    return zoneRule().admits(staying, in, properSize(group));
+    return zoneRule().admits(staying, in, replicaSet(group).replicas().size());
   }
 
   /** A degraded disk is better for a group than a missing replica. One that is stopping is not. */
@@ -111,7 +110,10 @@ final class ReplicaPlan {
 
   /** Whether enough of a group is up for it to make a move. */
   boolean hasMajority(VnodeId group) {
-    List<DiskId> disks = replicaSet(group).disks();
+    return hasMajority(replicaSet(group).disks());
+  }
+
+  boolean hasMajority(List<DiskId> disks) {
     return 2 * disks.stream().filter(view::isUp).count() > disks.size();
   }
 
@@ -138,20 +140,22 @@ final class ReplicaPlan {
   }
 
   /** With how many brokers {@code in} would share a vnode for the first time. */
-  long newPartners(VnodeId group, DiskId in, @Nullable DiskId out) {
+  long newPartners(VnodeId group, DiskId in, DiskId out) {
     return replicaSet(group).disks().stream()
         .filter(other -> !other.equals(out))
         .filter(other -> Collections.disjoint(vnodesOf(in), vnodesOf(other)))
         .count();
   }
 
-  void move(VnodeId group, @Nullable DiskId in, @Nullable DiskId out) {
+  void move(VnodeId group, DiskId in, DiskId out) {
+    move(group, List.of(in), List.of(out));
+  }
+
+  void move(VnodeId group, List<DiskId> in, List<DiskId> out) {
     check(replicaSet(group).move() == null, "a group makes one move at a time");
     replicaSets.put(
         group, replicaSet(group).with(new ReplicaMove(map.epoch() + 1, in, out, false)));
-    if (out != null && isServing(out)) {
-      requireNonNull(shares.get(out)).remove(group);
-    }
+    out.stream().filter(this::isServing).forEach(disk -> vnodesOf(disk).remove(group));
     count(group);
   }
 
@@ -181,15 +185,18 @@ final class ReplicaPlan {
    */
   private ReplicaSet withoutStalledMove(VnodeId group, ReplicaSet replicaSet) {
     ReplicaMove move = replicaSet.move();
-    DiskId in = move == null ? null : move.in();
-    if (move == null || in == null || isFit(in)) {
+    if (move == null || move.in().stream().allMatch(this::isFit)) {
       return replicaSet;
     }
-    boolean hasAlternative =
-        serving().stream().anyMatch(disk -> isFit(disk) && admits(group, disk, move.out()));
-    return isServing(in) && view.isUp(in) && !hasAlternative
-        ? replicaSet
-        : replicaSet.with(move.cancel());
+    return isOnlyChoice(group, move) ? replicaSet : replicaSet.with(move.cancel());
+  }
+
+  /** A root that was to grow can always stay as it is. */
+  private boolean isOnlyChoice(VnodeId group, ReplicaMove move) {
+    return !move.out().isEmpty()
+        && move.in().stream().allMatch(in -> isServing(in) && view.isUp(in))
+        && serving().stream()
+            .noneMatch(disk -> isFit(disk) && admits(group, disk, move.out().getFirst()));
   }
 
   /** A move that is stuck without a majority does not count against its target's limit. */
@@ -197,9 +204,8 @@ final class ReplicaPlan {
     ReplicaSet replicaSet = replicaSet(group);
     ReplicaMove move = replicaSet.move();
     boolean moving = move != null && !move.cancelled();
-    DiskId in = move == null ? null : move.in();
-    if (moving && in != null && hasMajority(group)) {
-      incomingMoves.merge(in, 1, Integer::sum);
+    if (move != null && moving && hasMajority(group)) {
+      move.in().forEach(in -> incomingMoves.merge(in, 1, Integer::sum));
     }
     if (!group.equals(VnodeId.ROOT)) {
       (moving ? replicaSet.moved() : replicaSet)

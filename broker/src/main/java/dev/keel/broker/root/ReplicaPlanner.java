@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where replicas and leaders should be. It is pure, and plans only the next few moves.
@@ -63,7 +62,7 @@ final class ReplicaPlanner {
       repairing |= planner.repair(group);
     }
     if (!repairing) {
-      planner.resizeRoot();
+      new RootResizer(plan).resize();
       plan.groups().forEach(planner::spreadOverZones);
       planner.balanceReplicas();
       if (plan.groups().stream().allMatch(group -> plan.replicaSet(group).move() == null)) {
@@ -88,8 +87,7 @@ final class ReplicaPlanner {
       return true;
     }
     if (replicaSet.replicas().size() > plan.properSize(group)) {
-      plan.move(group, null, gone);
-      return true;
+      return new RootResizer(plan).shrink();
     }
     Optional<DiskId> best =
         bestNewcomer(group, gone, plan::isFit)
@@ -101,18 +99,6 @@ final class ReplicaPlanner {
               plan.move(group, in, gone);
             });
     return best.isPresent();
-  }
-
-  private void resizeRoot() {
-    if (plan.isStable(VnodeId.ROOT)) {
-      List<DiskId> root = plan.replicaSet(VnodeId.ROOT).disks();
-      if (root.size() > plan.properSize(VnodeId.ROOT)) {
-        plan.move(VnodeId.ROOT, null, mostCrowded(root));
-      } else if (root.size() < plan.properSize(VnodeId.ROOT)) {
-        bestNewcomer(VnodeId.ROOT, null, plan::isFit)
-            .ifPresent(in -> plan.move(VnodeId.ROOT, in, null));
-      }
-    }
   }
 
   /** A group breaks the zone rule only after a zone was added, or a broker was given another. */
@@ -131,8 +117,7 @@ final class ReplicaPlanner {
         disks.reversed(), Comparator.comparingInt(disk -> plan.zoneRule().inZoneOf(disk, disks)));
   }
 
-  private Optional<DiskId> bestNewcomer(
-      VnodeId group, @Nullable DiskId out, Predicate<DiskId> eligible) {
+  private Optional<DiskId> bestNewcomer(VnodeId group, DiskId out, Predicate<DiskId> eligible) {
     return plan.serving().stream()
         .filter(disk -> eligible.test(disk) && plan.admits(group, disk, out))
         .min(

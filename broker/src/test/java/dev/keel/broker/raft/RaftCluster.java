@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Nodes that at first all replicate the same groups. Group {@code n} prefers node {@code n}, in
@@ -93,10 +92,17 @@ final class RaftCluster {
   }
 
   /** Orders a move, as the root would. No node knows of it yet. */
-  void plan(VnodeId group, @Nullable RaftMachine in, @Nullable RaftMachine out) {
+  void plan(VnodeId group, RaftMachine in, RaftMachine out) {
+    plan(group, List.of(in), List.of(out));
+  }
+
+  void plan(VnodeId group, List<RaftMachine> in, List<RaftMachine> out) {
     ReplicaMove move =
         new ReplicaMove(
-            ++epoch, in == null ? null : in.disk(), out == null ? null : out.disk(), false);
+            ++epoch,
+            in.stream().map(RaftMachine::disk).toList(),
+            out.stream().map(RaftMachine::disk).toList(),
+            false);
     replicaSets.put(group, replicaSet(group).with(move));
   }
 

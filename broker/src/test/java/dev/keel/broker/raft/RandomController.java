@@ -5,6 +5,7 @@ import dev.keel.protocol.cluster.VnodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Does at random all that the root may: it orders moves and calls them off, repeats old orders, and
@@ -34,7 +35,7 @@ final class RandomController {
       give(pick(given));
     } else if (move == null) {
       plan(group);
-    } else if (dice < 14 && move.in() != null) {
+    } else if (dice < 14 && !move.in().isEmpty()) {
       cluster.callOff(group);
     } else if (dice < 60) {
       given.add(new Order(group, move));
@@ -52,10 +53,16 @@ final class RandomController {
         cluster.replicaSet(group).disks().stream().map(cluster::withDisk).toList();
     List<RaftMachine> out = cluster.nodes.stream().filter(node -> !in.contains(node)).toList();
     if (out.isEmpty() || (in.size() > 3 && random.nextBoolean())) {
-      cluster.plan(group, null, pick(in));
+      cluster.plan(group, List.of(), oneOrTwo(in, in.size() - 3));
+    } else if (random.nextInt(5) == 0) {
+      cluster.plan(group, oneOrTwo(out, out.size()), List.of());
     } else {
-      cluster.plan(group, pick(out), random.nextInt(5) == 0 ? null : pick(in));
+      cluster.plan(group, pick(out), pick(in));
     }
+  }
+
+  private List<RaftMachine> oneOrTwo(List<RaftMachine> choices, int most) {
+    return Stream.generate(() -> pick(choices)).limit(Math.clamp(most, 1, 2)).distinct().toList();
   }
 
   private void give(Order order) {

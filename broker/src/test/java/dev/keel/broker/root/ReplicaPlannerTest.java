@@ -40,7 +40,7 @@ class ReplicaPlannerTest {
     fixture.lose(wiped);
     fixture.add();
 
-    assertThat(fixture.settle()).hasSize(held).allMatch(move -> wiped.equals(move.out()));
+    assertThat(fixture.settle()).hasSize(held).allMatch(move -> move.out().equals(List.of(wiped)));
     assertEven(fixture);
   }
 
@@ -113,7 +113,7 @@ class ReplicaPlannerTest {
 
     assertThat(moves)
         .hasSizeBetween(1, 2 * ReplicaPlanner.MAX_CONCURRENT_REPAIRS)
-        .allMatch(move -> lost.equals(move.out()));
+        .allMatch(move -> move.out().equals(List.of(lost)));
     assertThat(fixture.plan()).isEqualTo(moves);
   }
 
@@ -197,6 +197,46 @@ class ReplicaPlannerTest {
     fixture.add();
     fixture.settle();
     assertThat(fixture.map.root().disks()).hasSize(5);
+  }
+
+  @Test
+  void theRootGrowsByTwoAtOnceOrNotAtAll() {
+    PlannerFixture fixture = new PlannerFixture("abc", 4);
+    fixture.add(new Zone("a"));
+    DiskId late = fixture.add(new Zone("b"));
+    fixture.degraded.add(late);
+
+    fixture.settle();
+    assertThat(fixture.map.root().disks()).hasSize(3);
+
+    fixture.degraded.remove(late);
+    fixture.plan();
+    assertThat(fixture.map.root().moved().disks()).hasSize(5);
+  }
+
+  @Test
+  void aRootThatShrinksKeepsAReplicaInEachZone() {
+    PlannerFixture fixture = new PlannerFixture("abcab", 4);
+
+    fixture.lose(fixture.disk(0));
+    fixture.plan();
+
+    assertSpread(fixture, fixture.map.root().moved().disks());
+  }
+
+  @Test
+  void aRootOfThreeThatIsYetToGrowIsRepairedInTheRightZone() {
+    PlannerFixture fixture = new PlannerFixture("abc", 4);
+    Stream.of("a", "b", "c").forEach(zone -> fixture.add(new Zone(zone)));
+
+    fixture.lose(fixture.disk(2));
+    fixture.plan();
+
+    assertSpread(fixture, fixture.map.root().moved().disks());
+  }
+
+  private static void assertSpread(PlannerFixture fixture, List<DiskId> replicas) {
+    assertThat(replicas).hasSize(3).map(fixture.map.zoneRule()::zoneOf).doesNotHaveDuplicates();
   }
 
   private static List<DiskId> preferredLeaders(PlannerFixture fixture) {

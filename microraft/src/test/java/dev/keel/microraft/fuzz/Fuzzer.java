@@ -8,6 +8,11 @@ import java.util.function.LongFunction;
 public final class Fuzzer implements LongFunction<Optional<Finding>> {
   @Override
   public Optional<Finding> apply(long seed) {
-    return new Trial(seed).run();
+    return new Trial(seed, false).run();
+  }
+
+  /** Needs the patches, since the released jar has no joint configurations. */
+  public static Optional<Finding> withMoves(long seed) {
+    return new Trial(seed, true).run();
   }
 }

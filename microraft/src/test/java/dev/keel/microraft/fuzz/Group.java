@@ -20,7 +20,7 @@ final class Group {
   private final List<RaftEndpoint> founders = new ArrayList<>();
   private final List<Member> members = new ArrayList<>();
 
-  Group(long seed) {
+  Group(long seed, boolean oddFounders) {
     random = new Random(new SplittableRandom(seed).nextLong());
     referee = new Referee(seed);
     links = new Links(agenda, random);
@@ -35,7 +35,8 @@ final class Group {
             .setTransferSnapshotsFromFollowersEnabled(random.nextBoolean())
             .setRaftNodeReportPublishPeriodSecs(3_600)
             .build();
-    IntStream.range(0, 3 + random.nextInt(3)).forEach(number -> founders.add(new Name(number)));
+    int count = 3 + (oddFounders ? 2 * random.nextInt(2) : random.nextInt(3));
+    IntStream.range(0, count).forEach(number -> founders.add(new Name(number)));
     founders.forEach(founder -> recruit());
   }
 

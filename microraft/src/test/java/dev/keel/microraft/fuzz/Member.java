@@ -19,6 +19,7 @@ final class Member implements Transport {
   private final RaftConfig config;
   private final LossyStore store = new LossyStore();
   private @Nullable Running running;
+  private boolean destroyed;
 
   Member(Group group, Name name, RaftConfig config) {
     this.group = group;
@@ -36,11 +37,12 @@ final class Member implements Transport {
   }
 
   boolean isRetired() {
-    return running != null && running.node().getStatus() == RaftNodeStatus.TERMINATED;
+    return destroyed
+        || (running != null && running.node().getStatus() == RaftNodeStatus.TERMINATED);
   }
 
   void start() {
-    if (running != null) {
+    if (running != null || destroyed) {
       return;
     }
     Life life = new Life(group.agenda, group.random, group.referee);
@@ -78,6 +80,11 @@ final class Member implements Transport {
       running = null;
       store.crash(group.random);
     }
+  }
+
+  void destroy() {
+    crash();
+    destroyed = true;
   }
 
   void stall(long millis) {

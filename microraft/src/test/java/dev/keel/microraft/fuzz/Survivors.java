@@ -24,10 +24,10 @@ final class Survivors {
     nodes = group.members().stream().flatMap(member -> member.node().stream()).toList();
   }
 
-  /** Only if nobody could be elected, and then only for one of two known reasons. */
+  /** Only if nobody could be elected, and then only because a group of two needs both. */
   boolean mustWait() {
     return nodes.stream().noneMatch(this::couldWin)
-        && nodes.stream().anyMatch(node -> needsEveryVoter(node) || isBlockedByALearner(node));
+        && nodes.stream().anyMatch(this::needsEveryVoter);
   }
 
   private boolean couldWin(RaftNode node) {
@@ -37,15 +37,6 @@ final class Survivors {
 
   private boolean needsEveryVoter(RaftNode node) {
     return votersOf(node).size() == 2 && runningVotersOf(node).count() < 2;
-  }
-
-  /**
-   * The node holds a promotion that a later leader dropped, and the learner has that leader's
-   * entries. So the learner must refuse its vote, and cannot stand itself.
-   */
-  private boolean isBlockedByALearner(RaftNode node) {
-    return runningVotersOf(node)
-        .anyMatch(promoted -> isLearner(promoted) && BY_LOG.compare(promoted, node) > 0);
   }
 
   private Stream<RaftNode> runningVotersOf(RaftNode node) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: a long spell of faults under load, then healing, after which the group must work. */
 final class Trial {
@@ -17,10 +18,13 @@ final class Trial {
 
   private final Group group;
   private final Operator operator;
+  private final @Nullable Mover mover;
   private final Random random;
 
-  Trial(long seed) {
-    group = new Group(seed);
+  /** With {@code moves}, a {@link Mover} changes the members, and a zone is lost at the end. */
+  Trial(long seed, boolean moves) {
+    group = new Group(seed, moves);
+    mover = moves ? new Mover(group) : null;
     operator = new Operator(group);
     random = group.random;
   }
@@ -36,7 +40,11 @@ final class Trial {
     }
     group.links.heal();
     group.links.setTrouble(0);
-    recoverWithoutOne();
+    if (mover == null) {
+      recoverWithoutOne();
+    } else {
+      recoverWithoutAZone();
+    }
     group.members().forEach(Member::start);
     demandProgress();
     return group.referee.finding();
@@ -44,10 +52,18 @@ final class Trial {
 
   private void meddle(RaftNode leader) {
     switch (random.nextInt(20)) {
-      case 0, 1, 2 -> operator.changeMembership(leader);
+      case 0, 1, 2 -> changeMembers(leader);
       case 3 -> operator.transferLeadership(leader);
       case 4, 5, 6, 7, 8 -> operator.read(leader);
       default -> operator.write(leader);
+    }
+  }
+
+  private void changeMembers(RaftNode leader) {
+    if (mover == null) {
+      operator.changeMembership(leader);
+    } else {
+      mover.takeStep(leader);
     }
   }
 
@@ -99,6 +115,14 @@ final class Trial {
     if (!new Survivors(group).mustWait()) {
       demandProgress();
     }
+  }
+
+  /** Whatever step a move has reached, the other two zones must do. Nothing excuses them. */
+  private void recoverWithoutAZone() {
+    int lost = group.pick(group.members()).name().zone();
+    group.members().forEach(Member::start);
+    group.members().stream().filter(member -> member.name().zone() == lost).forEach(Member::crash);
+    demandProgress();
   }
 
   private void demandProgress() {

@@ -1,18 +1,18 @@
 package dev.keel.protocol.cluster;
 
 import dev.keel.protocol.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One change of a Raft group's replicas: a disk comes in, a disk goes out, or the one replaces the
- * other. The root orders it, and the group says how it ended.
+ * One change of a Raft group's replicas, made as a whole or not at all: a disk replaces another, or
+ * the root gains or gives up two. The root orders it, and the group says how it ended.
  *
  * @param epoch of the map that ordered it
- * @param cancelled the root no longer wants the added replica, though the move may have been made
+ * @param cancelled the root no longer wants the added replicas, though the move may have been made
  *     already
  */
-public record ReplicaMove(
-    long epoch, @Nullable DiskId in, @Nullable DiskId out, boolean cancelled) {
+public record ReplicaMove(long epoch, List<DiskId> in, List<DiskId> out, boolean cancelled) {
   /** Once a move is not under way, it stays as it is. */
   public enum Stage {
     @Tag(0)
@@ -25,8 +25,8 @@ public record ReplicaMove(
 
   public record Report(Stage stage) {}
 
-  public @Nullable ReplicaIncarnation addedReplica() {
-    return in == null ? null : new ReplicaIncarnation(in, epoch);
+  public List<ReplicaIncarnation> addedReplicas() {
+    return in.stream().map(disk -> new ReplicaIncarnation(disk, epoch)).toList();
   }
 
   public ReplicaMove cancel() {

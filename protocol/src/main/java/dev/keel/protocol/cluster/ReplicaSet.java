@@ -30,12 +30,13 @@ public record ReplicaSet(
 
   /** The replicas and any replica being added, which ranks just above the one that it replaces. */
   public List<ReplicaIncarnation> hosts() {
-    ReplicaIncarnation added = move == null ? null : move.addedReplica();
-    if (move == null || added == null) {
+    if (move == null || move.in().isEmpty()) {
       return replicas;
     }
     List<ReplicaIncarnation> hosts = new ArrayList<>(replicas);
-    hosts.add(move.out() == null ? hosts.size() : disks().indexOf(move.out()), added);
+    hosts.addAll(
+        move.out().isEmpty() ? hosts.size() : disks().indexOf(move.out().getFirst()),
+        move.addedReplicas());
     return hosts;
   }
 
@@ -57,9 +58,9 @@ public record ReplicaSet(
 
   /** The replica set once any move has been made. */
   public ReplicaSet moved() {
-    DiskId out = move == null ? null : move.out();
+    List<DiskId> out = move == null ? List.of() : move.out();
     List<ReplicaIncarnation> staying =
-        hosts().stream().filter(host -> !host.disk().equals(out)).toList();
+        hosts().stream().filter(host -> !out.contains(host.disk())).toList();
     return new ReplicaSet(staying, null, epoch, initialVoters);
   }
 

@@ -12,10 +12,12 @@ class ReplicaSetTest {
   @Test
   void anIncarnationThatHasEndedStaysEndedWhenItsDiskJoinsAgain() {
     ReplicaSet founded = ReplicaSet.initial(List.of(new DiskId(1), new DiskId(2), RESIDENT));
-    ReplicaSet joined = founded.with(new ReplicaMove(1, VISITOR, RESIDENT, false)).moved();
-    ReplicaSet left = joined.with(new ReplicaMove(2, RESIDENT, VISITOR, false)).moved();
+    ReplicaSet joined =
+        founded.with(new ReplicaMove(1, List.of(VISITOR), List.of(RESIDENT), false)).moved();
+    ReplicaSet left =
+        joined.with(new ReplicaMove(2, List.of(RESIDENT), List.of(VISITOR), false)).moved();
 
-    ReplicaSet again = left.with(new ReplicaMove(3, VISITOR, RESIDENT, false));
+    ReplicaSet again = left.with(new ReplicaMove(3, List.of(VISITOR), List.of(RESIDENT), false));
 
     assertThat(again.hasEnded(founded.incarnationOf(RESIDENT).orElseThrow())).isTrue();
     assertThat(again.hasEnded(joined.incarnationOf(VISITOR).orElseThrow())).isTrue();

@@ -117,7 +117,7 @@ public final class LeaderState<C, R> implements Leadership<C, R> {
   /** Hands MicroRaft what this turn has gathered. */
   public void advance() {
     if (isCurrent()) {
-      transfer.advance(reconfiguration.mustTransferLeadership());
+      transfer.advance(reconfiguration.nextToLeave());
       if (!transfer.holdsProposals()) {
         reconfiguration.advance();
         proposals.appendToLog();

@@ -8,6 +8,7 @@ import dev.keel.broker.raft.node.MicroRaftNode;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -92,12 +93,14 @@ final class LeadershipTransfer {
     }
   }
 
-  void advance(boolean leaving) {
+  /** A leader that is among the {@code leavers} transfers to a voter that is not. */
+  void advance(List<ReplicaIncarnation> leavers) {
+    boolean leaving = leavers.contains(replicaSetView.self());
     if (transfer != null && transfer.isDone()) {
       abort();
     }
     if (!holdsProposals() && (leaving || !replicaSetView.isFit(replicaSetView.self()))) {
-      beginUrgently(leaving);
+      beginUrgently(leaving, leavers);
     }
     if (target == null) {
       return;
@@ -115,9 +118,10 @@ final class LeadershipTransfer {
   }
 
   /** A target that has just failed to take over is tried last. */
-  private void beginUrgently(boolean evenToTheUnfit) {
+  private void beginUrgently(boolean evenToTheUnfit, List<ReplicaIncarnation> leavers) {
     if (clock.millis() >= backoffUntilMillis) {
       candidates()
+          .filter(voter -> !evenToTheUnfit || !leavers.contains(voter))
           .filter(
               voter ->
                   (evenToTheUnfit || replicaSetView.isFit(voter)) && followers.isCaughtUp(voter))

@@ -1,29 +1,34 @@
 package dev.keel.broker.raft.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.keel.broker.raft.log.RaftConfiguration;
 import dev.keel.broker.raft.node.FollowerProgressTracker;
 import dev.keel.broker.raft.node.MicroRaftNode;
+import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.cluster.ReplicaIncarnation;
 import dev.keel.protocol.cluster.ReplicaMove;
 import io.microraft.MembershipChangeMode;
+import io.microraft.impl.task.VoterChangeTask.Step;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out a {@link ReplicaMove} as single-server membership changes, one committed entry at a
- * time.
+ * Carries out a {@link ReplicaMove}, one committed entry at a time.
  *
  * <ol>
  *   <li>The move itself is logged. Leaders act on that entry and never on their own maps, so one
  *       with an old map cannot bring back a replica that has deleted its Raft log.
- *   <li>The newcomer joins as a learner, and catches up.
- *   <li>It becomes a voter.
- *   <li>The old replica is removed. If that is the leader, it transfers leadership, and the next
- *       leader does this.
+ *   <li>The newcomers join as learners, and catch up.
+ *   <li>The group enters the joint configuration of its old and new voters. It outlives any failure
+ *       that the old and the new would each outlive.
+ *   <li>It leaves that for the new voters. A leader that is not among them transfers leadership,
+ *       and the next leader does this.
  * </ol>
  *
- * <p>A move that is called off before its last step is undone, by removing the newcomer.
+ * <p>A move that is called off before its last step is undone, by removing the newcomers.
+ *
+ * <p>A configuration counts as soon as it is logged, and one without a quorum can never be taken
+ * back. So the voters change only if a quorum of the joint configuration has just answered.
  */
 final class RaftReconfiguration {
   private final MicroRaftNode node;
@@ -54,10 +59,13 @@ final class RaftReconfiguration {
         : ReplicaMove.Stage.UNDER_WAY;
   }
 
-  /** Whether the next step is to remove this replica, which it cannot do itself. */
-  boolean mustTransferLeadership() {
+  /** The voters that the next step removes. A leader among them must transfer leadership first. */
+  List<ReplicaIncarnation> nextToLeave() {
     ReplicaMove move = moveInProgress();
-    return move != null && self.equals(nextToLeave(move, node.configuration()));
+    if (move == null) {
+      return List.of();
+    }
+    return move.cancelled() ? node.configuration().joining() : node.configuration().leaving();
   }
 
   void advance() {
@@ -70,22 +78,45 @@ final class RaftReconfiguration {
       return;
     }
     RaftConfiguration configuration = node.configuration();
-    ReplicaIncarnation leaver = nextToLeave(move, configuration);
-    if (leaver == null) {
-      addOrPromote(requireNonNull(move.addedReplica()), configuration);
-    } else if (!leaver.equals(self)) {
-      node.changeMembership(leaver, MembershipChangeMode.REMOVE_MEMBER);
+    if (configuration.isJoint()) {
+      leaveJoint(move, configuration);
+    } else if (move.cancelled()) {
+      node.changeMembership(
+          membersOn(move.in(), configuration).getFirst(), MembershipChangeMode.REMOVE_MEMBER);
+    } else {
+      move.addedReplicas().stream()
+          .filter(newcomer -> !configuration.learners().contains(newcomer))
+          .findFirst()
+          .ifPresentOrElse(this::addLearner, () -> enterJoint(move, configuration));
     }
   }
 
-  private void addOrPromote(ReplicaIncarnation newcomer, RaftConfiguration configuration) {
-    if (!configuration.learners().contains(newcomer)) {
-      // Or the newcomer would apply every commit since the last one, which takes far longer.
-      node.takeSnapshot();
-      node.changeMembership(newcomer, MembershipChangeMode.ADD_LEARNER);
-    } else if (hasCaughtUp(newcomer, configuration.index())) {
-      node.changeMembership(newcomer, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+  private void addLearner(ReplicaIncarnation newcomer) {
+    // Or the newcomer would apply every commit since the last one, which takes far longer.
+    node.takeSnapshot();
+    node.changeMembership(newcomer, MembershipChangeMode.ADD_LEARNER);
+  }
+
+  private void enterJoint(ReplicaMove move, RaftConfiguration configuration) {
+    RaftConfiguration joint =
+        configuration.joint(move.addedReplicas(), membersOn(move.out(), configuration));
+    if (joint.joining().stream().allMatch(newcomer -> hasCaughtUp(newcomer, configuration.index()))
+        && joint.isQuorum(this::hasJustAnswered)) {
+      node.changeVoters(joint, Step.BEGIN);
     }
+  }
+
+  /** No voter is given up for a newcomer that has gone silent. The root will call that move off. */
+  private void leaveJoint(ReplicaMove move, RaftConfiguration joint) {
+    if (!nextToLeave().contains(self)
+        && joint.isQuorum(this::hasJustAnswered)
+        && (move.cancelled() || joint.joining().stream().allMatch(this::hasJustAnswered))) {
+      node.changeVoters(joint, move.cancelled() ? Step.UNDO : Step.FINISH);
+    }
+  }
+
+  private boolean hasJustAnswered(ReplicaIncarnation voter) {
+    return voter.equals(self) || followers.hasJustAnswered(voter);
   }
 
   /** A slow disk never quite keeps up with a busy group, but is better than no third replica. */
@@ -108,24 +139,20 @@ final class RaftReconfiguration {
   }
 
   private static ReplicaMove.Stage stageOf(ReplicaMove move, RaftConfiguration configuration) {
-    if (hasJoined(move, configuration) && configuration.on(move.out()).isEmpty()) {
+    if (configuration.isJoint()) {
+      return ReplicaMove.Stage.UNDER_WAY;
+    }
+    if (configuration.voters().containsAll(move.addedReplicas())
+        && membersOn(move.out(), configuration).isEmpty()) {
       return ReplicaMove.Stage.MADE;
     }
-    return move.cancelled() && configuration.on(move.in()).isEmpty()
+    return move.cancelled() && membersOn(move.in(), configuration).isEmpty()
         ? ReplicaMove.Stage.UNDONE
         : ReplicaMove.Stage.UNDER_WAY;
   }
 
-  private static @Nullable ReplicaIncarnation nextToLeave(
-      ReplicaMove move, RaftConfiguration configuration) {
-    if (move.cancelled()) {
-      return move.addedReplica();
-    }
-    return hasJoined(move, configuration) ? configuration.on(move.out()).orElseThrow() : null;
-  }
-
-  private static boolean hasJoined(ReplicaMove move, RaftConfiguration configuration) {
-    ReplicaIncarnation newcomer = move.addedReplica();
-    return newcomer == null || configuration.voters().contains(newcomer);
+  private static List<ReplicaIncarnation> membersOn(
+      List<DiskId> disks, RaftConfiguration configuration) {
+    return disks.stream().map(configuration::on).flatMap(Optional::stream).toList();
   }
 }

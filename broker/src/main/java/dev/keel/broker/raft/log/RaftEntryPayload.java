@@ -17,7 +17,11 @@ public sealed interface RaftEntryPayload {
   static RaftEntryPayload of(LogEntry entry) {
     return entry.getOperation() instanceof UpdateRaftGroupMembersOp change
         ? new MembershipChange(
-            RaftConfiguration.of(entry.getIndex(), change.getMembers(), change.getVotingMembers()),
+            RaftConfiguration.of(
+                entry.getIndex(),
+                change.getMembers(),
+                change.getVotingMembers(),
+                change.getVoterChange()),
             ReplicaEndpoint.incarnationOf(change.getEndpoint()))
         : (RaftEntryPayload) entry.getOperation();
   }
@@ -61,7 +65,11 @@ public sealed interface RaftEntryPayload {
     }
   }
 
-  /** Adds, promotes or removes one replica. MicroRaft applies it itself. */
+  /**
+   * Changes the configuration. MicroRaft applies it itself.
+   *
+   * @param subject a replica that it adds, promotes or removes
+   */
   @Tag(3)
   record MembershipChange(RaftConfiguration after, ReplicaIncarnation subject)
       implements RaftEntryPayload {
@@ -72,6 +80,7 @@ public sealed interface RaftEntryPayload {
           .createUpdateRaftGroupMembersOpBuilder()
           .setMembers(view.getMembers())
           .setVotingMembers(view.getVotingMembers())
+          .setVoterChange(view.getVoterChange())
           .setEndpoint(new ReplicaEndpoint(subject))
           .setMode(mode())
           .build();

@@ -53,6 +53,11 @@ public final class FollowerProgressTracker {
         && wasHeardWithin(follower, TICK_MILLIS);
   }
 
+  /** Whether a follower has accepted a request of this term, and has answered in the last tick. */
+  public boolean hasJustAnswered(ReplicaIncarnation follower) {
+    return hasReplicated(follower, 1) && wasHeardWithin(follower, TICK_MILLIS);
+  }
+
   public boolean hasReplicated(ReplicaIncarnation follower, long index) {
     FollowerState state = node.follower(follower);
     return state != null && state.matchIndex() >= index;

@@ -31,6 +31,7 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.statemachine.NoOp;
+import io.microraft.impl.task.VoterChangeTask;
 import io.microraft.model.log.BaseLogEntry;
 import java.util.List;
 import java.util.Optional;
@@ -133,6 +134,11 @@ public final class MicroRaftNode {
 
   public void changeMembership(ReplicaIncarnation subject, MembershipChangeMode mode) {
     begin(raft.changeMembership(new ReplicaEndpoint(subject), mode, configuration().index()));
+  }
+
+  /** Enters a joint configuration, or leaves it. */
+  public void changeVoters(RaftConfiguration joint, VoterChangeTask.Step step) {
+    begin(raft.changeVoters(joint.voterChange(), step));
   }
 
   public CompletableFuture<?> beginReadIndexRound() {

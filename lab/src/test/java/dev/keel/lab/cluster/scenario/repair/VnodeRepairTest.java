@@ -197,7 +197,7 @@ class VnodeRepairTest {
                     .view()
                     .thenApply(view -> requireNonNull(view.map().replicaSets().get(vnode))),
             replicaSet -> replicaSet.move() != null);
-    DiskId second = requireNonNull(requireNonNull(moving.move()).in());
+    DiskId second = requireNonNull(moving.move()).in().getFirst();
     cluster.withDisk(second).machine().cutPower();
     awaitRepair(cluster);
 
