@@ -45,6 +45,8 @@ that a failed broker followed, until it returned or was replaced.
 
 ## Excluding a follower
 
+**This was built, and then taken out again**, since its price was [a bug](bugs/45-offline-range-stops-groups.md).
+
 At 400 brokers with a zone down, confirming every batch [trebled the connections](failure-detector.md#what-was-still-slow). So a writer now has the vnode record that its permits do without a follower that is down or full (`FollowerExcluder`), as Kafka shrinks an ISR.
 
 - The vnode refuses the change once a seal has begun, so it knows for good whose fence counts.

@@ -8,10 +8,10 @@ import java.util.Map;
  * The permits of this broker's streams. A permit lets a stream at a segment's tail skip the {@link
  * Gate} once one batch has been confirmed.
  *
- * <p>A permit covers only records that every in-sync follower flushed while it was not fenced. That
- * is safe because a coordinator reveals no new token until this broker has dropped the group's
- * permits, or one of the segment's in-sync replicas is fenced. Covering what a majority flushed
- * would need a majority of fences, which a range with two lost replicas can never give.
+ * <p>A permit covers only records that every follower flushed while it was not fenced. That is safe
+ * because a coordinator reveals no new token until this broker has dropped the group's permits, or
+ * one of the segment's replicas is fenced. Covering what a majority flushed would need a majority
+ * of fences, which a range with two lost replicas can never give.
  */
 final class Permits {
   /** What the streams of one group share. */

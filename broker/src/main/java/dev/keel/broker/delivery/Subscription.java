@@ -216,9 +216,9 @@ final class Subscription implements SegmentTail.Listener {
         });
   }
 
-  /** A permit ends with its writer, and a fence at any in-sync follower ends what it covers. */
+  /** A permit ends with its writer, and a fence at any one follower ends what it covers. */
   private boolean isCoveredByPermit(long position) {
-    return tail != null && isGrowing() && position <= tail.onInSyncFollowers();
+    return tail != null && isGrowing() && position <= tail.onAllFollowers();
   }
 
   private void send(Notice.Deliver delivery, int weight) {

@@ -15,13 +15,7 @@ public final class GateTimings {
   /** How often one batch is asked about while its group is being rebalanced. */
   public static final int MAX_ATTEMPTS = 40;
 
-  /** How long deliveries wait for a down follower to be excluded, before they use the gate. */
-  public static final Duration EXCLUSION_WAIT = Duration.ofMillis(1500);
-
   static {
-    check(
-        EXCLUSION_WAIT.compareTo(REQUEST_TIMEOUT) >= 0,
-        "an exclusion outlasts an election, as a request of the gate does");
     check(
         REQUEST_TIMEOUT.toMillis() >= 2 * RaftTimings.LEADER_TIMEOUT_MILLIS,
         "a request outlasts the detection of a failed coordinator and the election that follows");

@@ -1,7 +1,6 @@
 package dev.keel.broker.segment;
 
 import dev.keel.protocol.cluster.DiskId;
-import org.jspecify.annotations.Nullable;
 
 /** A writer's record of how far one follower has replicated, like Raft's next and match indexes. */
 final class FollowerProgress {
@@ -24,7 +23,7 @@ final class FollowerProgress {
     this.flushed = sent;
   }
 
-  boolean isOn(@Nullable DiskId disk) {
+  boolean isOn(DiskId disk) {
     return replicator.disk().equals(disk);
   }
 }

@@ -6,7 +6,6 @@ import dev.keel.protocol.segment.Placement;
 import dev.keel.runtime.rpc.ConnectionPool;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The followers of one segment's writer, and the position that a majority of the replicas has
@@ -76,45 +75,26 @@ final class FollowerQuorum {
 
   /** Whether no follower is missing, and each has flushed up to {@code position}. */
   boolean allHave(long position) {
-    return followers.size() == size && flushedOnAllBut(null) >= position;
+    return followers.size() == size && flushedOnAll() >= position;
   }
 
-  /**
-   * How far the other followers have all flushed, or 0 while a dropped one awaits its replacement.
-   */
-  long flushedOnAllBut(@Nullable DiskId excluded) {
+  /** How far every follower has flushed, or 0 while a dropped follower awaits its replacement. */
+  long flushedOnAll() {
     long lowest = followers.size() == size ? Long.MAX_VALUE : 0;
     for (FollowerProgress follower : followers) {
-      if (!follower.isOn(excluded)) {
-        lowest = Math.min(lowest, follower.flushed);
-      }
+      lowest = Math.min(lowest, follower.flushed);
     }
     return lowest;
   }
 
-  /** Whether no other follower is missing, down or full. */
-  boolean allAcceptAppendsBut(@Nullable DiskId excluded) {
+  /** Whether no follower is missing, down or full. */
+  boolean allAcceptAppends() {
     for (FollowerProgress follower : followers) {
-      if (!follower.isOn(excluded) && !follower.replicator.acceptsAppends()) {
+      if (!follower.replicator.acceptsAppends()) {
         return false;
       }
     }
     return followers.size() == size;
-  }
-
-  /**
-   * A follower that is down or full; or else {@code excluded}, until it has been sent every batch.
-   */
-  @Nullable DiskId outOfSync(@Nullable DiskId excluded) {
-    DiskId catchingUp = null;
-    for (FollowerProgress follower : followers) {
-      if (!follower.replicator.acceptsAppends()) {
-        return follower.replicator.disk();
-      } else if (follower.isOn(excluded) && follower.sent < writer.end()) {
-        catchingUp = excluded;
-      }
-    }
-    return catchingUp;
   }
 
   /** Whether too few replicas are reachable to commit anything more. */

@@ -30,11 +30,8 @@ public interface SegmentTail {
    */
   long announced();
 
-  /**
-   * The position after the last record that every follower flushed while it was not fenced, save
-   * one that the vnode has recorded as excluded.
-   */
-  long onInSyncFollowers();
+  /** The position after the last record that every follower flushed while it was not fenced. */
+  long onAllFollowers();
 
   /** Whether {@link #committed} will never rise again. */
   boolean isClosed();

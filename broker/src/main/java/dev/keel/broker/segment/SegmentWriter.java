@@ -53,7 +53,6 @@ final class SegmentWriter implements SegmentTail {
   private final ProducerDeduplicator deduplicator;
   private final LoadMeter meter = new LoadMeter();
   private final FollowerQuorum quorum;
-  private final FollowerExcluder excluder;
   private final Deque<PendingAck> pendingAcks = new ArrayDeque<>(2);
   private final Deque<Batch> unannounced = new ArrayDeque<>(2);
   private final TailListeners tailListeners = new TailListeners();
@@ -63,9 +62,6 @@ final class SegmentWriter implements SegmentTail {
   private long flushedLocally;
   private long committed;
   private long announced;
-
-  /** The highest position that the {@link AnnouncementTimer} has been given. */
-  private long timedUpTo;
 
   /** Since when the commit position has been behind the end without moving. */
   private long awaitingCommitNanos;
@@ -94,7 +90,6 @@ final class SegmentWriter implements SegmentTail {
     this.announced = end;
     this.lastTimestampMillis = open.notBeforeMillis();
     this.quorum = new FollowerQuorum(this, owner, context.peers(), segment.placement());
-    this.excluder = new FollowerExcluder(context.router(), this);
   }
 
   Segment segment() {
@@ -200,7 +195,7 @@ final class SegmentWriter implements SegmentTail {
   }
 
   boolean hasUnavailableFollower() {
-    return !quorum.allAcceptAppendsBut(null);
+    return !quorum.allAcceptAppends();
   }
 
   boolean isMajorityUnreachable() {
@@ -235,28 +230,17 @@ final class SegmentWriter implements SegmentTail {
     if (stopping && pendingAcks.isEmpty()) {
       close();
     }
+    // A permit covers only what every follower has, and waiting for the slower follower is quicker
+    // than asking the gate.
     if (committed > before) {
       long now = context.loop().nanoTime();
       owner.announcementTimer().noteCommitTime(now - awaitingCommitNanos);
       awaitingCommitNanos = now;
     }
-    if (closed || (tailListeners.isEmpty() && excluder.requested() == null)) {
-      announce(committed);
-    } else {
-      announceUnderPermits();
-    }
-  }
-
-  /** Waiting for the slower follower, or for a down one's exclusion, is cheaper than the gate. */
-  private void announceUnderPermits() {
-    excluder.exclude(quorum.outOfSync(excluder.requested()));
-    if (!excluder.isAwaited()) {
-      boolean awaitsAll = quorum.allAcceptAppendsBut(excluder.excluded());
-      announce(awaitsAll ? Math.min(committed, onInSyncFollowers()) : committed);
-      if (committed > Math.max(announced, timedUpTo)) {
-        timedUpTo = committed;
-        owner.announcementTimer().add(this, committed);
-      }
+    boolean awaitsAll = !closed && !tailListeners.isEmpty() && quorum.allAcceptAppends();
+    announce(awaitsAll ? Math.min(committed, quorum.flushedOnAll()) : committed);
+    if (committed > Math.max(before, announced)) {
+      owner.announcementTimer().add(this, committed);
     }
   }
 
@@ -410,8 +394,8 @@ final class SegmentWriter implements SegmentTail {
   }
 
   @Override
-  public long onInSyncFollowers() {
-    return quorum.flushedOnAllBut(excluder.excluded());
+  public long onAllFollowers() {
+    return quorum.flushedOnAll();
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.keel.protocol.cluster.Ring;
 import dev.keel.protocol.cursor.StartPosition;
 import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.StepFunction;
-import dev.keel.protocol.segment.FollowerExclusion;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -93,13 +92,6 @@ public sealed interface TopicRequest<R> extends VnodeRequest<R> {
   @Tag(209)
   record ReplaceFollower(TopicName topic, SegmentId segment, DiskId dropped)
       implements TopicRequest<Placement>, BetweenBrokers {}
-
-  /**
-   * A writer changes which follower its permits do without. It is refused once a seal has begun.
-   */
-  @Tag(218)
-  record ExcludeFollower(TopicName topic, SegmentId segment, FollowerExclusion exclusion)
-      implements TopicRequest<Done>, BetweenBrokers {}
 
   /**
    * Asks which segments come next for the keys and positions of {@code from}.

@@ -23,9 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Revokes groups' permits at the writers of a topic. Each writer confirms that it has dropped the
- * permits, or its segment is sealed. Where a seal cannot finish, one fenced replica is enough,
- * unless it is the excluded follower: a permit covers only records that every other follower
- * accepted before its fence.
+ * permits, or its segment is sealed. Where a seal cannot finish, one fenced replica is enough: a
+ * permit covers only records that every follower accepted before its fence.
  */
 final class PermitRevoker {
   /** How long a finished revocation waits for the rest of its request, to share one reply. */
@@ -114,7 +113,7 @@ final class PermitRevoker {
   }
 
   private boolean isSealedOrFenced(Topic topic, ActiveRange range) {
-    return !context.topics().isActive(topic, range) || sealer.hasFencedPermitsOf(range);
+    return !context.topics().isActive(topic, range) || sealer.hasFencedAReplicaOf(range);
   }
 
   /** Sent once: soon after the first revocation finishes, or when all have finished or failed. */

@@ -58,7 +58,6 @@ import dev.keel.protocol.wire.TopicRequest.CreateTopic;
 import dev.keel.protocol.wire.TopicRequest.DeleteTopic;
 import dev.keel.protocol.wire.TopicRequest.DescribeTopic;
 import dev.keel.protocol.wire.TopicRequest.DiscardOrphans;
-import dev.keel.protocol.wire.TopicRequest.ExcludeFollower;
 import dev.keel.protocol.wire.TopicRequest.GetLayout;
 import dev.keel.protocol.wire.TopicRequest.Locate;
 import dev.keel.protocol.wire.TopicRequest.MeasureLag;
@@ -274,12 +273,6 @@ public final class TopicLeader {
       case TopicRequest.MoveWriter move -> moveWriter(move, move.replyTo(done));
       case ReplaceFollower replaceFollower ->
           followerReplacement.chooseReplacement(replaceFollower, replaceFollower.replyTo(done));
-      case ExcludeFollower exclude ->
-          context
-              .leadership()
-              .propose(
-                  new TopicCommand.ExcludeFollower(exclude.segment(), exclude.exclusion()),
-                  exclude.replyTo(done));
       case ReadOrphans read -> orphans.read(read, read.replyTo(done));
       case DiscardOrphans discard -> orphans.drop(List.of(discard.tail()), discard.replyTo(done));
       case Locate locate -> locator.locate(locate, locate.replyTo(done));

@@ -69,12 +69,7 @@ public final class OfflineRangeRevival {
     } else {
       List<SegmentId> givenUp =
           named.stream()
-              .filter(
-                  known ->
-                      topic
-                          .rangeOf(known.segment())
-                          .filter(range -> range.canRevokePermitsAt(known.survivors()))
-                          .isEmpty())
+              .filter(range -> range.survivors().isEmpty())
               .map(OfflineRange::segment)
               .toList();
       endAll(topic, active, givenUp, done.delegateFailure(ended -> done.ok(keptOf(named))));
@@ -83,20 +78,17 @@ public final class OfflineRangeRevival {
 
   /**
    * Ends the offline ranges of a topic that is being deleted, whose records are given up anyway. A
-   * range with no in-sync replica to fence needs the explicit command, since its permits cannot be
-   * revoked.
+   * range with no replica to fence needs the explicit command, since its permits cannot be revoked.
    */
   public void reviveForDeletion(Topic topic, Callback<Done> done) {
     List<ActiveRange> offline = topic.ranges().stream().filter(this::isOffline).toList();
     if (offline.stream()
-        .anyMatch(
-            range ->
-                !range.reviving() && !range.canRevokePermitsAt(range.survivors(context.map())))) {
+        .anyMatch(range -> !range.reviving() && range.survivors(context.map()).isEmpty())) {
       done.refuse(
           ErrorCode.CONFLICT,
           "A range of topic '"
               + topic.name()
-              + "' has lost all its in-sync replicas: revive the topic first.");
+              + "' has lost all its replicas: revive the topic first.");
     } else {
       endAll(topic, offline, List.of(), done);
     }
@@ -104,7 +96,7 @@ public final class OfflineRangeRevival {
 
   /**
    * Each range waits for a survivor's fence, which revokes its permits, unless it is among the
-   * {@code givenUp}: the ranges that the operator knew to have no in-sync survivor.
+   * {@code givenUp}: the ranges that the operator knew to have no survivor.
    */
   private void endAll(
       Topic topic, List<ActiveRange> ranges, List<SegmentId> givenUp, Callback<Done> done) {
@@ -122,7 +114,7 @@ public final class OfflineRangeRevival {
       done.ok(Done.DONE);
     } else if (range.sealing() != null
         && !range.reviving()
-        && (givenUp || sealer.hasFencedPermitsOf(range))) {
+        && (givenUp || sealer.hasFencedAReplicaOf(range))) {
       context.leadership().propose(new TopicCommand.AllowRevival(topic.name(), range.id()), again);
     } else {
       sealer.roll(topic, range, SealReason.REVIVAL, again);

@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFencing {
   private final ConnectionPool replicas;
   private final Segment segment;
-  private final Consumer<DiskId> onFence;
+  private final Runnable onFence;
   private final Callback<CopySummary> done;
   private final Map<DiskId, CopySummary> replies = new LinkedHashMap<>();
   private Map.@Nullable Entry<DiskId, CopySummary> longest;
@@ -36,10 +35,7 @@ final class SegmentFencing {
 
   /** {@code onFence} runs for each replica that has flushed its fence. */
   SegmentFencing(
-      ConnectionPool replicas,
-      Segment segment,
-      Consumer<DiskId> onFence,
-      Callback<CopySummary> done) {
+      ConnectionPool replicas, Segment segment, Runnable onFence, Callback<CopySummary> done) {
     this.replicas = replicas;
     this.segment = segment;
     this.onFence = onFence;
@@ -56,7 +52,7 @@ final class SegmentFencing {
   }
 
   private void onFenced(DiskId replica, CopySummary summary) {
-    onFence.accept(replica);
+    onFence.run();
     replies.put(replica, summary);
     if (longest != null) {
       fillToEnd(

@@ -11,7 +11,6 @@ import dev.keel.broker.topic.state.TopicCommand;
 import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.common.Outcome;
-import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.result.Callback;
 import dev.keel.protocol.result.Failure;
 import dev.keel.protocol.result.Gather;
@@ -60,7 +59,7 @@ public final class SegmentSealer {
   /** The successors that have been proposed, and are not yet in their topics. */
   private final Map<SealJob, List<Placement>> finishing = new LinkedHashMap<>();
 
-  /** The segments being sealed whose permits a flushed fence has revoked. */
+  /** The segments being sealed of which at least one replica has flushed a fence. */
   private final Set<SegmentId> fenced = new HashSet<>();
 
   private boolean resigned;
@@ -122,7 +121,7 @@ public final class SegmentSealer {
     return range.sealing() != null || beginning.contains(range.id());
   }
 
-  public boolean hasFencedPermitsOf(ActiveRange range) {
+  public boolean hasFencedAReplicaOf(ActiveRange range) {
     return fenced.contains(range.id());
   }
 
@@ -200,10 +199,7 @@ public final class SegmentSealer {
     Runnable fence =
         () ->
             new SegmentFencing(
-                    context.replicas(),
-                    segment,
-                    replica -> noteFence(topic, range, replica),
-                    orFromSurvivors)
+                    context.replicas(), segment, () -> noteFence(topic, range), orFromSurvivors)
                 .start();
     if (context.replicas().isDown(range.writer())) {
       fence.run();
@@ -214,8 +210,8 @@ public final class SegmentSealer {
     }
   }
 
-  private void noteFence(Topic topic, ActiveRange range, DiskId replica) {
-    if (context.topics().isActive(topic, range) && !range.exclusion().excludes(replica)) {
+  private void noteFence(Topic topic, ActiveRange range) {
+    if (context.topics().isActive(topic, range)) {
       fenced.add(range.id());
     }
   }

@@ -3,7 +3,6 @@ package dev.keel.broker.topic.state;
 import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.KeyRange;
-import dev.keel.protocol.segment.FollowerExclusion;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  *     fall. A writer ignores one that is far in the future
  * @param formerFollowers dropped followers, which may hold part of the segment and never follow it
  *     again
- * @param exclusion the follower that permits do without; it is final once the seal has begun
  * @param sealing set once a leader has begun the seal; every later leader must finish it
  * @param reviving set once an operator has allowed the seal to end without a majority
  */
@@ -31,7 +29,6 @@ public record ActiveRange(
     ProducerTable producers,
     long notBeforeMillis,
     List<DiskId> formerFollowers,
-    FollowerExclusion exclusion,
     @Nullable SealPlan sealing,
     boolean reviving)
     implements ReplicatedSegment {
@@ -62,11 +59,6 @@ public record ActiveRange(
     return placement().replicas().stream().filter(map::isServing).toList();
   }
 
-  /** Whether a fence at one of these replicas would revoke the segment's permits. */
-  public boolean canRevokePermitsAt(List<DiskId> replicas) {
-    return !replicas.stream().allMatch(exclusion::excludes);
-  }
-
   /** Whether too few of its replicas are left to commit a record or to seal the segment. */
   public boolean isOffline(ClusterMap map) {
     return survivors(map).size() < placement().majority();
@@ -74,38 +66,12 @@ public record ActiveRange(
 
   ActiveRange sealedBy(SealPlan plan) {
     return new ActiveRange(
-        segment,
-        layoutVersion,
-        producers,
-        notBeforeMillis,
-        formerFollowers,
-        exclusion,
-        plan,
-        reviving);
+        segment, layoutVersion, producers, notBeforeMillis, formerFollowers, plan, reviving);
   }
 
   ActiveRange revived() {
     return new ActiveRange(
-        segment,
-        layoutVersion,
-        producers,
-        notBeforeMillis,
-        formerFollowers,
-        exclusion,
-        sealing,
-        true);
-  }
-
-  ActiveRange with(FollowerExclusion changed) {
-    return new ActiveRange(
-        segment,
-        layoutVersion,
-        producers,
-        notBeforeMillis,
-        formerFollowers,
-        changed,
-        sealing,
-        reviving);
+        segment, layoutVersion, producers, notBeforeMillis, formerFollowers, sealing, true);
   }
 
   ActiveRange replacing(DiskId out, DiskId in) {
@@ -115,7 +81,6 @@ public record ActiveRange(
         producers,
         notBeforeMillis,
         Stream.concat(formerFollowers.stream(), Stream.of(out)).toList(),
-        exclusion,
         null,
         false);
   }

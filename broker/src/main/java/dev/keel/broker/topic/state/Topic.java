@@ -11,7 +11,6 @@ import dev.keel.protocol.keys.KeyRange;
 import dev.keel.protocol.keys.KeySet;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.result.Result;
-import dev.keel.protocol.segment.FollowerExclusion;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.ProducerTable;
 import dev.keel.protocol.segment.Segment;
@@ -222,7 +221,6 @@ public final class Topic {
               producers.inheritedBy(keys),
               notBeforeMillis,
               List.of(),
-              FollowerExclusion.NONE,
               null,
               false));
     }

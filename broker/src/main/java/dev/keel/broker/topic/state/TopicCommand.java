@@ -5,7 +5,6 @@ import dev.keel.protocol.Tag;
 import dev.keel.protocol.cluster.DiskId;
 import dev.keel.protocol.keys.StepFunction;
 import dev.keel.protocol.segment.CopySummary;
-import dev.keel.protocol.segment.FollowerExclusion;
 import dev.keel.protocol.segment.Placement;
 import dev.keel.protocol.segment.SegmentId;
 import dev.keel.protocol.segment.TopicId;
@@ -58,10 +57,6 @@ public sealed interface TopicCommand {
   /** Replaces a follower that an active segment's writer has dropped. */
   @Tag(5)
   record ReplaceFollower(SegmentId segment, DiskId out, DiskId in) implements TopicCommand {}
-
-  /** Records which follower an active segment's permits do without, unless its seal has begun. */
-  @Tag(15)
-  record ExcludeFollower(SegmentId segment, FollowerExclusion exclusion) implements TopicCommand {}
 
   /** Records that these segments were sealed by a time that a majority of the clocks agree on. */
   @Tag(6)

@@ -140,7 +140,6 @@ public final class TopicStateMachine {
       case TopicCommand.CancelMerge cancel ->
           find(cancel.topic()).then(topic -> cancelMerge(topic, cancel));
       case TopicCommand.ReplaceFollower replaceFollower -> replaceFollower(replaceFollower);
-      case TopicCommand.ExcludeFollower exclude -> excludeFollower(exclude);
       case TopicCommand.DateSegments date -> editor.date(date);
       case TopicCommand.Expire expire -> expire(expire);
       case TopicCommand.AddReplicas add -> editor.addReplicas(add);
@@ -307,19 +306,6 @@ public final class TopicStateMachine {
       return STALE_COMMAND;
     }
     topic.put(range.replacing(change.out(), change.in()));
-    return APPLIED;
-  }
-
-  private Result<Done> excludeFollower(TopicCommand.ExcludeFollower change) {
-    Topic topic = find(change.segment().topic());
-    ActiveRange range = topic == null ? null : topic.rangeOf(change.segment()).orElse(null);
-    if (topic == null
-        || range == null
-        || range.sealing() != null
-        || range.exclusion().version() > change.exclusion().version()) {
-      return Result.refused(ErrorCode.CONFLICT, "The segment has changed meanwhile.");
-    }
-    topic.put(range.with(change.exclusion()));
     return APPLIED;
   }
 

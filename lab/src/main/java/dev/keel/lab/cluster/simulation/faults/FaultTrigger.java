@@ -26,7 +26,6 @@ public enum FaultTrigger {
       seen ->
           seen.concerns(DataRequest.DropFollower.class)
               || seen.concerns(TopicRequest.ReplaceFollower.class)),
-  EXCLUDING(seen -> seen.concerns(TopicRequest.ExcludeFollower.class)),
   SETTLING(seen -> seen.concerns(DataRequest.ReplicaTask.class)),
   DELIVERING(seen -> seen.subject() instanceof Notice.Deliver sent && !sent.runs().isEmpty()),
   CONFIRMING(seen -> seen.concerns(VnodeRequest.ConfirmFetches.class)),

@@ -264,24 +264,6 @@ class OfflineRangeTest {
     assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a2");
   }
 
-  @Test
-  void withOnlyAnExcludedFollowerToFenceOnlyTheCommandEndsTheSegment() {
-    cluster.publish(topic, "a1");
-    GroupConsumer member = join(topic);
-    poll(member);
-    survivor.machine().kill();
-    cluster.publish(topic, "a2");
-    assertThat(valuesOf(poll(member).records())).containsExactly("a2");
-    doomed.forEach(broker -> broker.machine().cutPower());
-    survivor.start();
-    awaitOffline();
-
-    assertThat(cluster.awaitFailure(admin.deleteTopic(topic)).code()).isEqualTo(ErrorCode.CONFLICT);
-    cluster.await(admin.reviveTopic(topic));
-    cluster.publish(topic, "a3");
-    assertThat(cluster.readValues(topic, Start.EARLIEST)).containsExactly("a1", "a3");
-  }
-
   /** All three replicas have a1, and only the doomed have a2 and a3. */
   private void publishWithoutTheSurvivor() {
     cluster.publish(topic, "a1");
