@@ -1,6 +1,8 @@
 package dev.keel.broker.delivery;
 
 import dev.keel.protocol.group.GroupName;
+import dev.keel.runtime.Loop;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,7 +36,7 @@ final class Permits {
     }
 
     boolean isValid() {
-      return grantedAt == groupPermits.revocations;
+      return grantedAt == groupPermits.revocations && !hasStalled();
     }
 
     void request() {
@@ -53,7 +55,25 @@ final class Permits {
     }
   }
 
+  private static final Duration TICK = Duration.ofSeconds(1);
+  private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Map<GroupName, GroupPermits> byGroup = new HashMap<>();
+  private final Loop loop;
+  private long lastTickNanos;
+
+  Permits(Loop loop) {
+    this.loop = loop;
+    this.lastTickNanos = loop.nanoTime();
+    loop.every(
+        TICK,
+        () -> {
+          if (hasStalled()) {
+            byGroup.keySet().forEach(this::drop);
+          }
+          lastTickNanos = loop.nanoTime();
+        });
+  }
 
   Permit open(GroupName group) {
     return new Permit(group);
@@ -68,5 +88,13 @@ final class Permits {
     if (groupPermits != null) {
       groupPermits.revocations++;
     }
+  }
+
+  /**
+   * A range whose replicas were all frozen may have been revived with no fence, by an operator who
+   * took them for lost. Only the stall itself can tell this broker of that.
+   */
+  private boolean hasStalled() {
+    return loop.nanoTime() - lastTickNanos >= STALL_NANOS;
   }
 }

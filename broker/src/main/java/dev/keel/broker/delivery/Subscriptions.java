@@ -28,13 +28,14 @@ public final class Subscriptions {
   private final DataContext context;
   private final SegmentWriters writers;
   private final Gate gate;
-  private final Permits permits = new Permits();
+  private final Permits permits;
   private final DeliveryBudget budget;
   private final Map<ServerConnection, ConnectionSubscriptions> byConnection = new HashMap<>();
 
   public Subscriptions(DataContext context, SegmentWriters writers) {
     this.context = context;
     this.writers = writers;
+    this.permits = new Permits(context.loop());
     this.budget = new DeliveryBudget(context.loop());
     this.gate = new Gate(context.loop(), context.router());
   }
