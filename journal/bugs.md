@@ -173,7 +173,7 @@
 | In Python and Node, a commit that failed as unknown with its keys lost returned true when it was retried, though another member might bill those records. | No scenario retried a commit, and a real cluster rarely gives that answer. | The failure is repeated until the next poll. | `test_client.py`, `client.test.js` |
 | A request for an orphaned tail was served under any topic's name and up to any end, and a look-up could report any topic's writer. | Review, for access tokens. | The tail must equal the stored one, and a report counts only for the topic named. | `OrphanedTailTest.theyCannotBeReadUnderTheNameOfAnotherTopic`, `AccessRightsTest` |
 | One late broker doubled the timeouts of its peers' whole pools, since gossip's connection and Raft's counted as two peers. | The only story made every broker late. | Late peers are counted by address. | `PoolSlownessTest` |
-| A record that was committed while an exclusion was awaited got no announcement timer. If the follower was then readmitted and never answered, the record was not delivered until the next produce. | The stories' followers stayed down, or came back healthy. | Every committed position that is not announced gets the timer. | `DownFollowerTest` |
+| A record that was committed while an exclusion was awaited got no announcement timer. If the follower was then readmitted and never answered, the record was not delivered until the next produce. | The stories' followers stayed down, or came back healthy. | Every committed position that is not announced gets the timer. | None: [exclusions are gone](bugs/45-offline-range-stops-groups.md) |
 | After slow commits, a quiet segment's delivery waited up to 2 s for a follower that was already known to be down. | The stories' commits were quick. | A writer advances when a follower goes down. | `DownFollowerTest` |
 | If one copy of a catalog file held another catalog file's contents, its blocks could pass their checksums. The broker then read the wrong rows, and took stored copies for missing. | Review | Each read of a block checks the file's header. | `CatalogFileTest.aCopyThatHoldsAnotherFilesContentsIsNotRead` |
 | One address could take every HTTP connection or gRPC call, and clients together every file descriptor. A frame of 16 MiB could decode to millions of objects that no budget counted. | The limits had been made for overload by well-behaved clients. | [Limits on connections and elements](hostile-clients.md). | `ConnectionLimiterTest`, `FrameLimitTest` |

@@ -98,8 +98,9 @@ public final class Coordinator {
         new ReplicatedSessionTimeouts(groups.missedHeartbeats(), sessionTimeouts, proposer);
     this.rebalances = new RebalanceBatcher(loop, groups, proposer);
     this.layoutTracker = new TopicLayoutTracker(router, groups, rebalances);
-    this.revocations =
-        new PermitRevocations(leadership, new RevocationBatcher(loop, router), groups);
+    RevocationBatcher revocationBatcher = new RevocationBatcher(loop, router);
+    this.revocations = new PermitRevocations(leadership, revocationBatcher, groups);
+    var unreadTopics = new UnreadTopicRevoker(groups, revocationBatcher, rebalances);
     this.commitProposer = new CommitProposer(loop, term, groups, proposer, revocations, rebalances);
     this.joinQuota = new JoinQuota(groups, isFullForMetadata);
     this.memberLimits = new MemberLimits(groups, sessionTimeouts);
@@ -119,7 +120,8 @@ public final class Coordinator {
                     rebalances.resume();
                   }
                 }),
-            loop.every(LoadReportTimings.GROUP_SIZE_PERIOD, layoutTracker::reportUse));
+            loop.every(LoadReportTimings.GROUP_SIZE_PERIOD, layoutTracker::reportUse),
+            loop.every(UnreadTopicRevoker.PERIOD, unreadTopics::runRound));
   }
 
   /** Shortens the grace period: the previous leader handed over, and has redirected the members. */

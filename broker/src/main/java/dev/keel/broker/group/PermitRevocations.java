@@ -82,7 +82,7 @@ final class PermitRevocations {
    */
   void revokeStale(GroupName name, Callback<Done> done) {
     if (groups.find(name) instanceof Result.Ok<Group>(var group) && !hasNoStalePermits(group)) {
-      begin(group).add(done.delegateFailure(revoked -> confirmAndRevokeStale(name, done)));
+      revoke(group, List.of(done.delegateFailure(revoked -> confirmAndRevokeStale(name, done))));
     } else {
       done.ok(Done.DONE);
     }
@@ -96,24 +96,22 @@ final class PermitRevocations {
     }
   }
 
-  /**
-   * Starts revoking a group's stale permits, and returns the list of callbacks that wait for it.
-   */
-  List<Callback<Done>> begin(Group group) {
-    revokeEarlierTerms();
-    List<Callback<Done>> waiting = inProgress.get(group.name());
-    if (waiting == null) {
-      waiting = new ArrayList<>();
-      inProgress.put(group.name(), waiting);
-      revoke(group);
-    }
-    return waiting;
+  /** Starts revoking a group's stale permits, unless that is under way. */
+  void begin(Group group) {
+    revoke(group, List.of());
   }
 
-  private void revoke(Group group) {
+  /** It ends at once if all the group's topics are dormant. */
+  private void revoke(Group group, List<Callback<Done>> waiters) {
+    revokeEarlierTerms();
     GroupName name = group.name();
+    boolean underWay = isInProgress(name);
+    inProgress.computeIfAbsent(name, unused -> new ArrayList<>()).addAll(waiters);
+    if (underWay) {
+      return;
+    }
     Gather.<SubscribedTopic, Done>all(
-        group.subscribedTopics(),
+        group.topicsWithPermits(),
         (subscribedTopic, revoked) -> revocationBatcher.revoke(name, subscribedTopic, revoked),
         Callback.of(
             all -> {

@@ -54,7 +54,7 @@ final class RebalanceBatcher {
           weight += layout.ranges().size();
           changes.add(change);
         }
-        case GroupChange.Remove remove -> {
+        default -> {
           weight++;
           changes.add(change);
         }

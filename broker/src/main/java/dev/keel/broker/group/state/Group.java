@@ -109,6 +109,11 @@ public record Group(
     return members.stream().mapToInt(member -> member.ownedKeys().size()).sum();
   }
 
+  /** The topics in which a stream may still have a permit. */
+  public List<SubscribedTopic> topicsWithPermits() {
+    return subscribedTopics.stream().filter(topic -> !topic.dormant()).toList();
+  }
+
   public int subscribersOf(TopicName topic) {
     return (int) members.stream().filter(member -> member.ownedKeysIn(topic) != null).count();
   }
@@ -202,6 +207,7 @@ public record Group(
             case GroupChange.Admit admit -> next.admit(admit);
             case GroupChange.Remove(var member) -> next.remove(member);
             case GroupChange.Relayout(var layout) -> next.relayout(layout);
+            case GroupChange.MarkDormant(var topic, var seen) -> next.markDormant(topic, seen);
           };
     }
     return next.reassignedSince(this);
@@ -234,6 +240,7 @@ public record Group(
               ? next.relayout(layout)
               : next.with(SubscribedTopic.from(layout, requireNonNull(subscription.start())));
     }
+    next = next.withDormant(Set.copyOf(admit.topics()), false);
     List<OwnedKeys> holdings =
         admit.topics().stream()
             .map(topic -> new OwnedKeys(topic, StepFunction.NONE, KeySet.NONE))
@@ -256,6 +263,13 @@ public record Group(
         isNewest ? id.joined() : newestDeparted);
   }
 
+  /** A member that has joined since may have earned a permit, even if it has left again. */
+  private Group markDormant(TopicName topic, Generation seen) {
+    return generation.equals(seen) && subscribersOf(topic) == 0
+        ? withDormant(Set.of(topic), true)
+        : this;
+  }
+
   /** A topic recreated under its name is read from its beginning, and nobody owns its keys yet. */
   private Group relayout(TopicLayout layout) {
     SubscribedTopic known = subscribedTopic(layout.topic()).orElse(null);
@@ -263,7 +277,7 @@ public record Group(
       return this;
     }
     if (known.layout().id().equals(layout.id())) {
-      return with(new SubscribedTopic(layout, known.cursor()));
+      return with(new SubscribedTopic(layout, known.cursor(), known.dormant()));
     }
     return with(SubscribedTopic.from(layout, StepFunction.ZERO))
         .withoutKeys(
@@ -308,6 +322,14 @@ public record Group(
         subscribedTopics,
         handovers.after(before, assigned),
         newestDeparted);
+  }
+
+  private Group withDormant(Set<TopicName> topics, boolean dormant) {
+    List<SubscribedTopic> updated =
+        subscribedTopics.stream()
+            .map(each -> topics.contains(each.topic()) ? each.withDormant(dormant) : each)
+            .toList();
+    return new Group(name, generation, members, released, updated, handovers, newestDeparted);
   }
 
   private Group with(List<Member> others) {

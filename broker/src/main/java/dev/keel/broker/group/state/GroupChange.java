@@ -35,4 +35,8 @@ public sealed interface GroupChange {
 
   @Tag(3)
   record Relayout(TopicLayout layout) implements GroupChange {}
+
+  /** No member read the topic in that generation, and its permits have been revoked since. */
+  @Tag(4)
+  record MarkDormant(TopicName topic, Generation generation) implements GroupChange {}
 }

@@ -6,10 +6,16 @@ import dev.keel.protocol.topic.TopicName;
 
 /**
  * A topic that a group reads: its layout as last heard, and the committed position of every key.
+ *
+ * @param dormant no member reads it, and all permits in it have been revoked
  */
-public record SubscribedTopic(TopicLayout layout, CommittedPositions cursor) {
+public record SubscribedTopic(TopicLayout layout, CommittedPositions cursor, boolean dormant) {
   static SubscribedTopic from(TopicLayout layout, StepFunction start) {
-    return new SubscribedTopic(layout, CommittedPositions.of(start));
+    return new SubscribedTopic(layout, CommittedPositions.of(start), false);
+  }
+
+  SubscribedTopic withDormant(boolean now) {
+    return new SubscribedTopic(layout, cursor, now);
   }
 
   public TopicName topic() {
