@@ -1,6 +1,7 @@
 package dev.keel.lab.cluster.simulation.faults;
 
 import dev.keel.client.internal.admin.AccessTokenAdmin;
+import dev.keel.common.Done;
 import dev.keel.common.ErrorCode;
 import dev.keel.lab.cluster.harness.SimClient;
 import dev.keel.lab.cluster.harness.SimCluster;
@@ -145,6 +146,17 @@ public final class RandomAccessTokens {
     Issued token = random.any(valid);
     runLog.note("revoke " + token.name());
     fates.put(token, Fate.MAYBE_REVOKED);
+    if (random.oneIn(10)) {
+      revokeAndCrash(token);
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
     return admin.revoke(token.name()).thenRun(() -> fates.put(token, Fate.REVOKED));
+  }
+
+  /** Faults alone seldom outlast a revocation's retries, and so leave its outcome unknown. */
+  private void revokeAndCrash(Issued token) {
+    SimClient operator = cluster.newClient();
+    var unused = operator.keel().accessTokens(cluster.world().random()).revoke(token.name());
+    cluster.world().after(random.micros(100, 30_000), operator.machine()::kill);
   }
 }
