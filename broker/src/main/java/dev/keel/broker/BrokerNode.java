@@ -14,6 +14,7 @@ import dev.keel.broker.liveness.health.HealthMonitor;
 import dev.keel.broker.monitoring.BrokerMetrics;
 import dev.keel.common.ErrorCode;
 import dev.keel.protocol.cluster.BrokerCondition;
+import dev.keel.protocol.cluster.ClusterMap;
 import dev.keel.protocol.cluster.ClusterView;
 import dev.keel.protocol.result.Failure;
 import dev.keel.runtime.Disk;
@@ -66,7 +67,7 @@ public final class BrokerNode {
   private final LoopLocal<ControlPlane> control;
   private final LoopLocal<DataPlane> data;
   private final HealthMonitor healthMonitor;
-  private volatile boolean hasView;
+  private volatile @Nullable ClusterMap map;
   private volatile boolean inMinority;
   private volatile boolean stopping;
 
@@ -193,6 +194,11 @@ public final class BrokerNode {
     controlLoop.execute(() -> control.get().sampleMetrics(done));
   }
 
+  /** The cluster map that this broker has now, if any. Any thread may call this. */
+  public Optional<ClusterMap> map() {
+    return Optional.ofNullable(map);
+  }
+
   private void announceCondition(BrokerCondition condition) {
     controlLoop.execute(() -> control.get().announceCondition(condition));
   }
@@ -214,7 +220,7 @@ public final class BrokerNode {
     if (stopping) {
       return Optional.of(STOPPING);
     }
-    if (!hasView) {
+    if (map == null) {
       return Optional.of(NO_VIEW);
     }
     return inMinority ? Optional.of(Failure.MINORITY) : Optional.empty();
@@ -246,7 +252,7 @@ public final class BrokerNode {
 
   private void publishViewToDataPlane(ClusterView view) {
     inMinority = view.inMinority();
-    hasView = true;
+    map = view.map();
     dataLoop.execute(() -> data.get().update(view));
   }
 }

@@ -186,6 +186,13 @@ public final class SimBroker {
     return DiskInspector.rosterOf(other).contains(id());
   }
 
+  /** Whether this broker is running, with a roster that names the other. */
+  public boolean countsOn(SimBroker other) {
+    return machine.isRunning()
+        && node != null
+        && node.map().flatMap(map -> map.brokerNamed(other.id())).isPresent();
+  }
+
   /** How often it has quarantined its files, on the disk that it has now. */
   public long timesQuarantined() {
     return machine.disk().list().stream().filter(file -> file.endsWith(".disowned")).count();

@@ -20,6 +20,7 @@ final class DiskDamageLimit {
 
   private final FaultContext context;
   private final List<SimBroker> victims = new ArrayList<>();
+  private final List<SimBroker> goneOffTheRoster = new ArrayList<>();
   private FaultLog.@Nullable Entry unrepaired;
 
   DiskDamageLimit(FaultContext context) {
@@ -27,13 +28,28 @@ final class DiskDamageLimit {
   }
 
   boolean isRepaired() {
-    return unrepaired == null;
+    return unrepaired == null && goneOffTheRoster.stream().noneMatch(this::isOnSomeRoster);
   }
 
   void begin(SimBroker victim) {
     check(isRepaired(), "one disk is damaged at a time");
     victims.add(victim);
     unrepaired = context.log().begin(FaultEffect.DISK, List.of(victim.toString()));
+  }
+
+  /**
+   * A registration can take effect after its broker is destroyed, and after a status without that
+   * broker has shown no damage. Segments may then be placed on it until it is dropped again.
+   */
+  void noteDestroyed(SimBroker victim) {
+    if (context.brokers().stream()
+        .anyMatch(other -> other.machine().isRunning() && !other.countsOn(victim))) {
+      goneOffTheRoster.add(victim);
+    }
+  }
+
+  private boolean isOnSomeRoster(SimBroker gone) {
+    return context.brokers().stream().anyMatch(other -> other.countsOn(gone));
   }
 
   /** Damage is in no status until it has come to light, so the wait for its repair begins then. */

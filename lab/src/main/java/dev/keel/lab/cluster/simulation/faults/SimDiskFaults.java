@@ -86,6 +86,7 @@ final class SimDiskFaults {
   void destroy(SimBroker victim) {
     diskDamageLimit.begin(victim);
     simCrashFaults.destroy(victim);
+    diskDamageLimit.noteDestroyed(victim);
     addSuccessorIfNeeded(victim);
     diskDamageLimit.awaitRepair();
   }
@@ -112,6 +113,7 @@ final class SimDiskFaults {
           if (diskDamageLimit.isRepaired()) {
             diskDamageLimit.begin(removed);
             simCrashFaults.destroy(removed);
+            diskDamageLimit.noteDestroyed(removed);
             diskDamageLimit.awaitRepair();
           }
           done.run();
