@@ -55,8 +55,8 @@ groups:
           summary: 'Records that may have been acknowledged are hidden from readers.'
           description: >-
             A disk was restored from an old copy, or a range was revived, and another replica holds records beyond a
-            sealed end. `keel cluster status` lists them. Look at them with `keel orphans export`, publish those that
-            are missing, and then run `keel orphans discard`.
+            sealed end. `keel cluster status` lists them. Look at them with `keel orphans export --json`, publish them
+            with `keel orphans republish`, and then run `keel orphans discard`.
 
       - alert: KeelBrokerDown
         expr: up{job=~"keel.*"} == 0

@@ -4,13 +4,23 @@ import dev.keel.cli.terminal.CommandException;
 import dev.keel.cli.terminal.ResultPrinter;
 import dev.keel.cli.terminal.ServerOption;
 import dev.keel.cli.terminal.SignalHandler;
+import dev.keel.client.Producer;
+import dev.keel.client.ProducerOptions;
 import dev.keel.client.ReadRecord;
+import dev.keel.client.Receipt;
 import dev.keel.client.internal.InternalClient;
 import dev.keel.client.internal.admin.ClusterAdmin;
 import dev.keel.client.internal.admin.ClusterStatus;
+import dev.keel.common.Bytes;
+import dev.keel.common.NewRecord;
 import dev.keel.protocol.topic.OrphanedTail;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -18,7 +28,7 @@ import picocli.CommandLine.Parameters;
 /** {@code keel orphans}. */
 @Command(
     name = "orphans",
-    description = "Export and discard the orphaned records that cluster status lists.",
+    description = "Export, republish and discard the orphaned records that cluster status lists.",
     footer = "  keel orphans export arrivals/7/5d1c0a9be3f24c61")
 public final class OrphanCommands {
   private static final String TAILS = "Orphaned tails, as cluster status names them.";
@@ -28,22 +38,38 @@ public final class OrphanCommands {
 
   @Command(
       description = "Print orphaned records, as consume would.",
-      footer = "  keel orphans export arrivals/7/5d1c0a9be3f24c61 | keel produce arrivals")
+      footer = "  keel orphans export arrivals/7/5d1c0a9be3f24c61 --json")
   void export(
       @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
     RecordPrinter printer = new RecordPrinter(output.isJson(), SignalHandler.watch());
     try (InternalClient client = server.connect()) {
       for (OrphanedTail tail : find(client.clusterAdmin(), names)) {
-        for (long from = tail.from(); from < tail.to(); ) {
-          List<ReadRecord> records = client.clusterAdmin().readOrphans(tail, from).join();
-          if (!printer.print(records)) {
-            throw new CommandException(
-                "Not all the orphaned records were written: export them again.");
-          }
-          from += records.size();
-        }
+        read(client.clusterAdmin(), tail, records -> print(printer, records));
       }
     }
+  }
+
+  @Command(
+      description = {
+        "Publish orphaned records to their topic again, with their keys, values and headers.",
+        "For a day, each is stored only once: you may repeat it, or name every tail of a segment."
+      },
+      footer = "  keel orphans republish arrivals/7/5d1c0a9be3f24c61")
+  void republish(
+      @Parameters(paramLabel = "TAIL", arity = "1..*", description = TAILS) List<String> names) {
+    Map<String, Long> recordsByProducer = new HashMap<>();
+    try (InternalClient client = server.connect()) {
+      for (OrphanedTail tail : find(client.clusterAdmin(), names)) {
+        // The tails of one segment are prefixes of one sequence, so they share a producer.
+        String name = "orphans-" + tail.segment().number() + "-" + tail.from();
+        try (Producer producer = client.producer(ProducerOptions.DEFAULT.named(name, 0))) {
+          read(client.clusterAdmin(), tail, records -> publish(producer, records));
+        }
+        recordsByProducer.merge(tail.topic() + "/" + name, tail.records(), Math::max);
+      }
+    }
+    long count = recordsByProducer.values().stream().mapToLong(Long::longValue).sum();
+    output.print(Map.of("count", count), "Stored " + ResultPrinter.count(count, "record") + ".");
   }
 
   @Command(
@@ -60,6 +86,49 @@ public final class OrphanCommands {
     }
     output.print(
         Map.of("discarded", records), "Discarded " + ResultPrinter.count(records, "record") + ".");
+  }
+
+  private static void read(ClusterAdmin admin, OrphanedTail tail, Consumer<List<ReadRecord>> each) {
+    for (long from = tail.from(); from < tail.to(); ) {
+      List<ReadRecord> records = admin.readOrphans(tail, from).join();
+      each.accept(records);
+      from += records.size();
+    }
+  }
+
+  private void print(RecordPrinter printer, List<ReadRecord> records) {
+    if (!output.isJson() && !records.stream().allMatch(OrphanCommands::fitsALine)) {
+      throw new CommandException(
+          "A record has a header, a line break or a tab that a line cannot hold: use --json, or keel orphans republish.");
+    }
+    if (!printer.print(records)) {
+      throw new CommandException("Not all the orphaned records were written: export them again.");
+    }
+  }
+
+  private static boolean fitsALine(ReadRecord record) {
+    return record.headers().isEmpty()
+        && !holds(record.key(), '\t')
+        && !holds(record.key(), '\n')
+        && !holds(record.value(), '\n');
+  }
+
+  private static boolean holds(Bytes bytes, char wanted) {
+    return IntStream.range(0, bytes.length())
+        .anyMatch(i -> bytes.array()[bytes.offset() + i] == wanted);
+  }
+
+  private static void publish(Producer producer, List<ReadRecord> records) {
+    List<CompletableFuture<Receipt>> sent = new ArrayList<>();
+    for (ReadRecord record : records) {
+      if (!producer.hasRoom()) {
+        producer.room().join();
+      }
+      sent.add(
+          producer.send(
+              record.topic(), new NewRecord(record.key(), record.value(), record.headers())));
+    }
+    sent.forEach(CompletableFuture::join);
   }
 
   private static List<OrphanedTail> find(ClusterAdmin admin, List<String> names) {

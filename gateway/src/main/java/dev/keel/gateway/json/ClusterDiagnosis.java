@@ -57,7 +57,7 @@ final class ClusterDiagnosis {
     if (!status.orphanedTails().isEmpty()) {
       add(
           "Records that may have been acknowledged are in orphaned tails, which no reader gets.",
-          "Export them, and then discard them: see keel orphans --help.");
+          "Republish them, and then discard them: see keel orphans --help.");
     }
   }
 

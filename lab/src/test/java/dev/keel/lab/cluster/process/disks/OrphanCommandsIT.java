@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.keel.cli.terminal.Deadline;
+import dev.keel.client.KeelClient;
+import dev.keel.client.Producer;
+import dev.keel.client.Reader;
+import dev.keel.client.Start;
+import dev.keel.common.Bytes;
+import dev.keel.common.NewRecord;
 import dev.keel.lab.benchmark.fleet.Folders;
 import dev.keel.lab.cluster.process.fixture.CommandResult;
 import dev.keel.lab.cluster.process.fixture.DevClusterFixture;
@@ -13,6 +19,9 @@ import dev.keel.lab.cluster.process.fixture.TestProcess;
 import dev.keel.lab.cluster.process.fixture.Unchecked;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -20,6 +29,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A restored disk is caught only after it has helped to seal out acknowledged records. */
 class OrphanCommandsIT {
+  private static final List<NewRecord> ORPHANS =
+      List.of(
+          new NewRecord(Bytes.utf8("a"), Bytes.wrap(new byte[] {'\n', -1, '\t', 0}), Map.of()),
+          new NewRecord(Bytes.utf8("a\tb"), Bytes.utf8("a3"), Map.of("currency", "EUR")));
+
   @AutoClose private final DevClusterFixture cluster = DevClusterFixture.start();
 
   @Test
@@ -34,8 +48,8 @@ class OrphanCommandsIT {
     Folders.copy(restored, backup);
     cluster.resume(0);
     // The second write brings broker 1 the mark of the first, whichever of the two is the writer.
-    produce("a\ta2\n");
-    produce("a\ta3\n");
+    publish(ORPHANS.get(0));
+    publish(ORPHANS.get(1));
     cluster.pause(1);
     cluster.kill(0);
     Folders.delete(restored);
@@ -53,14 +67,18 @@ class OrphanCommandsIT {
     assertThat(status.get("orphanedRecords").asInt()).isEqualTo(2);
     String tail = status.get("orphanedTails").get(0).get("name").asText();
     assertThat(cluster.keel("cluster", "status").stdout()).contains(tail);
-    CommandResult exported = cluster.keel("orphans", "export", tail);
-    assertThat(exported.lines()).containsExactly("a\ta2", "a\ta3");
-    produce(exported.stdout());
+    assertThat(cluster.keel("orphans", "export", tail).sentence(1)).contains("--json");
+    assertThat(cluster.keel("orphans", "export", tail, "--json").lines()).hasSize(2);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(cluster.keel("orphans", "republish", tail).lines())
+          .containsExactly("Stored 2 records.");
+    }
     assertThat(cluster.keel("orphans", "discard", tail).lines())
         .containsExactly("Discarded 2 records.");
     assertThat(cluster.keel("orphans", "export", tail).sentence(1)).contains(tail);
-    assertThat(cluster.keel("consume", "arrivals", "--max", "4").lines())
-        .containsExactly("a\ta1", "a\ta4", "a\ta2", "a\ta3");
+    produce("a\tend\n");
+    assertThat(readAll())
+        .containsExactly(plain("a1"), plain("a4"), ORPHANS.get(0), ORPHANS.get(1), plain("end"));
   }
 
   private JsonNode statusOverHttp() {
@@ -71,6 +89,37 @@ class OrphanCommandsIT {
             return new ObjectMapper().readTree(body);
           }
         });
+  }
+
+  private void publish(NewRecord record) {
+    try (KeelClient client = connect();
+        Producer producer = client.producer()) {
+      producer.send("arrivals", record).join();
+    }
+  }
+
+  private List<NewRecord> readAll() {
+    List<NewRecord> all = new ArrayList<>();
+    try (KeelClient client = connect();
+        Reader reader = client.read("arrivals", Start.EARLIEST).join()) {
+      while (all.isEmpty() || !all.getLast().value().equals(Bytes.utf8("end"))) {
+        reader
+            .poll(10, TestProcess.PATIENCE)
+            .join()
+            .records()
+            .forEach(
+                record -> all.add(new NewRecord(record.key(), record.value(), record.headers())));
+      }
+    }
+    return all;
+  }
+
+  private KeelClient connect() {
+    return KeelClient.connect(cluster.servers());
+  }
+
+  private static NewRecord plain(String value) {
+    return new NewRecord(Bytes.utf8("a"), Bytes.utf8(value), Map.of());
   }
 
   private void produce(String lines) {
